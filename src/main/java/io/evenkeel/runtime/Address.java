@@ -1,0 +1,24 @@
+package io.evenkeel.runtime;
+
+/** Where a node listens for other nodes. */
+public record Address(String host, int port) {
+  public Address {
+    if (host.isEmpty() || port < 0 || port > 65_535) {
+      throw new IllegalArgumentException("'" + host + ":" + port + "' is not a host and port");
+    }
+  }
+
+  /** Reads {@code host:port}. */
+  public static Address parse(String text) {
+    int colon = text.lastIndexOf(':');
+    if (colon < 0 || !text.substring(colon + 1).matches("[0-9]{1,5}")) {
+      throw new IllegalArgumentException("'" + text + "' is not of the form host:port");
+    }
+    return new Address(text.substring(0, colon), Integer.parseInt(text.substring(colon + 1)));
+  }
+
+  @Override
+  public String toString() {
+    return host + ":" + port;
+  }
+}

@@ -1,0 +1,33 @@
+package io.evenkeel.runtime;
+
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/** Runs tasks one at a time, in the order given. A task must not block. */
+public interface Loop extends Clock, Executor {
+  /** A task that has not run yet. */
+  @FunctionalInterface
+  interface Timer {
+    void cancel();
+  }
+
+  /** Runs the task once, no sooner than the delay. */
+  Timer schedule(Duration delay, Runnable task);
+
+  /** The source of every random choice. Use it only from this loop's tasks. */
+  RandomGenerator random();
+
+  /** Runs the task a period from now and a period after each run, until the loop ends. */
+  default void every(Duration period, Runnable task) {
+    schedule(
+        period,
+        () -> {
+          try {
+            task.run();
+          } finally {
+            every(period, task);
+          }
+        });
+  }
+}

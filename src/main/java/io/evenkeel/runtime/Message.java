@@ -1,0 +1,12 @@
+package io.evenkeel.runtime;
+
+/**
+ * A public record that travels between nodes. Its class name identifies it on the wire and its
+ * components are its layout, so a change to either is a change of the wire format.
+ */
+public interface Message {
+  /** Whether this can be large, and so must not queue ahead of heartbeats and searches. */
+  default boolean bulky() {
+    return false;
+  }
+}

@@ -1,0 +1,31 @@
+package io.evenkeel.runtime;
+
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** One node's link to the others. A message may be lost, repeated or overtaken, never damaged. */
+public interface Network {
+  /** Takes the messages of one family. */
+  @FunctionalInterface
+  interface Receiver<M> {
+    void receive(Address from, M message);
+  }
+
+  /** The address at which the others reach this node. */
+  Address self();
+
+  /** Sends without blocking. The message must not change afterwards. A node may send to itself. */
+  void send(Address to, Message message);
+
+  /**
+   * Hands each message of a record class, or of every record under a sealed interface, to the
+   * receiver on the executor. A class has one receiver; messages that have none are dropped.
+   */
+  <M extends Message> void listen(Class<M> family, Executor executor, Receiver<? super M> receiver);
+
+  /**
+   * Tells the listener when a connection is refused or breaks. It is a hint that saves waiting for
+   * a timeout, and proves nothing: the node may be alive, and may have got what was sent.
+   */
+  void onUnreachable(Executor executor, Consumer<Address> listener);
+}

@@ -1,0 +1,9 @@
+package io.evenkeel.runtime;
+
+/**
+ * A message that expects a reply. A request names its reply type where it implements this
+ * interface. The reply travels on the bulky connection if the request did.
+ *
+ * @param <R> the reply: a public record, or a sealed interface of them
+ */
+public interface Request<R> extends Message {}
