@@ -1,0 +1,140 @@
+package io.evenkeel.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandler;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** Sends requests to an endpoint's URLs in turn. It never resends a write. Thread-safe. */
+public final class ClusterClient implements AutoCloseable {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+
+  private final HttpClient http;
+  private final List<String> bases;
+  private final @Nullable String authorization;
+  private final AtomicInteger turn = new AtomicInteger();
+
+  public ClusterClient(Endpoint endpoint) {
+    var builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(CONNECT_TIMEOUT);
+    if (endpoint.authority() != null) {
+      builder.sslContext(Trust.only(endpoint.authority()));
+    }
+    http = builder.build();
+    bases = endpoint.urls().stream().map(url -> url.toString().replaceFirst("/+$", "")).toList();
+    String credentials = endpoint.credentials();
+    authorization =
+        credentials == null
+            ? null
+            : "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8));
+  }
+
+  /** Completes with the reply, whatever its status, or fails with an {@link IOException}. */
+  public CompletableFuture<Response> sendAsync(Request request) {
+    return http.sendAsync(build(request), BodyHandlers.ofByteArray())
+        .thenApply(reply -> new Response(reply.statusCode(), reply.body()));
+  }
+
+  /**
+   * Waits for the reply, whatever its status. A URL that takes no connection is passed over.
+   *
+   * @throws CommandException if there is no reply; its cause is the {@link IOException}
+   */
+  public Response send(Request request) {
+    HttpResponse<byte[]> reply = exchange(request, BodyHandlers.ofByteArray());
+    return new Response(reply.statusCode(), reply.body());
+  }
+
+  /** Streams a successful reply's body, which the caller closes. */
+  public InputStream stream(Request request) throws IOException {
+    HttpResponse<InputStream> reply = exchange(request, BodyHandlers.ofInputStream());
+    if (reply.statusCode() / 100 != 2) {
+      try (InputStream error = reply.body()) {
+        new Response(reply.statusCode(), error.readAllBytes()).orThrow();
+      }
+    }
+    return reply.body();
+  }
+
+  /** Whether a failure proves that the request reached nobody. */
+  public static boolean neverSent(Throwable failure) {
+    return failure instanceof ConnectException
+        || failure instanceof HttpConnectTimeoutException
+        || (failure.getCause() != null && neverSent(failure.getCause()));
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+
+  private <T> HttpResponse<T> exchange(Request request, BodyHandler<T> handler) {
+    int first = turn.getAndIncrement();
+    for (int tried = 1; ; tried++) {
+      HttpRequest built = build(request, first + tried - 1);
+      try {
+        return http.send(built, handler);
+      } catch (IOException e) {
+        if (!neverSent(e) || tried == bases.size()) {
+          throw new CommandException(explain(built.uri(), e), e);
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new CommandException("Interrupted while waiting for the cluster.", e);
+      }
+    }
+  }
+
+  private HttpRequest build(Request request) {
+    return build(request, turn.getAndIncrement());
+  }
+
+  private HttpRequest build(Request request, int urlTurn) {
+    String base = bases.get(Math.floorMod(urlTurn, bases.size()));
+    var builder = HttpRequest.newBuilder(URI.create(base + request.path()));
+    builder.timeout(request.timeout());
+    if (request.body().length == 0) {
+      builder.method(request.method(), BodyPublishers.noBody());
+    } else {
+      builder.method(request.method(), BodyPublishers.ofByteArray(request.body()));
+      builder.header("Content-Type", request.contentType());
+    }
+    if (authorization != null) {
+      builder.header("Authorization", authorization);
+    }
+    return builder.build();
+  }
+
+  private static String explain(URI uri, IOException failure) {
+    String router = uri.getScheme() + "://" + uri.getAuthority();
+    if (neverSent(failure)) {
+      return "Nothing is listening at " + router + "; check --url and that the cluster is up.";
+    }
+    return switch (failure) {
+      case HttpTimeoutException _ -> router + " did not answer in time.";
+      case SSLException _ ->
+          "No trusted TLS connection to %s (%s); check --url and --ca."
+              .formatted(router, failure.getMessage());
+      default -> "The connection to " + router + " broke (" + failure.getMessage() + ").";
+    };
+  }
+}

@@ -1,0 +1,47 @@
+package io.evenkeel.client;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a cluster is and how to be let in.
+ *
+ * @param credentials {@code user:password} for HTTP basic authentication
+ * @param authority a PEM file with the certificate to trust instead of the system's
+ */
+public record Endpoint(List<URI> urls, @Nullable String credentials, @Nullable Path authority) {
+  public Endpoint {
+    if (urls.isEmpty()) {
+      throw new CommandException("Give at least one URL.");
+    }
+    urls.forEach(Endpoint::check);
+    urls = List.copyOf(urls);
+  }
+
+  /** An endpoint without credentials, such as a local cluster's. */
+  public static Endpoint of(List<URI> urls) {
+    return new Endpoint(urls, null, null);
+  }
+
+  /** The same credentials for one URL only. */
+  public Endpoint only(URI url) {
+    return new Endpoint(List.of(url), credentials, authority);
+  }
+
+  @Override
+  public String toString() {
+    return urls.toString();
+  }
+
+  private static void check(URI url) {
+    if (url.getUserInfo() != null) {
+      throw new CommandException("Pass the password with --credentials FILE, not in the URL.");
+    }
+    boolean http = "http".equals(url.getScheme()) || "https".equals(url.getScheme());
+    if (!http || url.getHost() == null) {
+      throw new CommandException("'" + url + "' is not a URL such as http://127.0.0.1:9200.");
+    }
+  }
+}
