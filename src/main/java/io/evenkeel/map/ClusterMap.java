@@ -1,0 +1,101 @@
+package io.evenkeel.map;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One version of the map.
+ *
+ * @param servers by id, including those that are gone
+ * @param groups by id; empty until the first servers have all registered, and fixed in number then
+ * @param pinnedWords the words that an operator wants tracked
+ */
+public record ClusterMap(
+    long version,
+    List<ServerInfo> servers,
+    List<Group> groups,
+    @Nullable IndexInfo index,
+    List<String> pinnedWords) {
+
+  /** The map of a cluster in which nothing has happened, and of a node that has heard nothing. */
+  public static final ClusterMap EMPTY = new ClusterMap(0, List.of(), List.of(), null, List.of());
+
+  public ClusterMap {
+    servers = SharedList.copyOf(servers);
+    groups = SharedList.copyOf(groups);
+    pinnedWords = List.copyOf(pinnedWords);
+  }
+
+  /** Whether the groups exist yet. */
+  public boolean laidOut() {
+    return !groups.isEmpty();
+  }
+
+  public ServerInfo server(int id) {
+    return servers.get(id);
+  }
+
+  public Group group(int id) {
+    return groups.get(id);
+  }
+
+  /** The newest server of that name. Older ones are gone. */
+  public @Nullable ServerInfo serverNamed(String name) {
+    for (ServerInfo server : servers.reversed()) {
+      if (server.name().equals(name)) {
+        return server;
+      }
+    }
+    return null;
+  }
+
+  /** The group of the listings whose id has this hash. */
+  public Group groupOf(long idHash) {
+    return groups.get(groupIndex(idHash, groups.size()));
+  }
+
+  /** Cuts the unsigned hash into equal ranges, in order. */
+  public static int groupIndex(long idHash, int groupCount) {
+    return (int) Math.unsignedMultiplyHigh(idHash, groupCount);
+  }
+
+  /** The lowest unsigned hash of a group. */
+  public static long firstHash(int group, int groupCount) {
+    long whole = Long.divideUnsigned(-1L, groupCount);
+    long rest = Long.remainderUnsigned(-1L, groupCount) + 1;
+    return group * whole + Math.ceilDiv(group * rest, groupCount);
+  }
+
+  /** The highest unsigned hash of a group. */
+  public static long lastHash(int group, int groupCount) {
+    return firstHash(group + 1, groupCount) - 1;
+  }
+
+  /** The groups that {@linkplain Group#involves involve} the server. This reads every group. */
+  public List<Group> groupsOf(int server) {
+    var found = new ArrayList<Group>();
+    for (Group group : groups) {
+      if (group.involves(server)) {
+        found.add(group);
+      }
+    }
+    return found;
+  }
+
+  /** The groups that differ from an earlier version's, at a cost in step with their number. */
+  public List<Group> groupsChangedSince(ClusterMap earlier) {
+    return SharedList.copyOf(groups).changedFrom(SharedList.copyOf(earlier.groups));
+  }
+
+  /** The servers that differ from an earlier version's, at a cost in step with their number. */
+  public List<ServerInfo> serversChangedSince(ClusterMap earlier) {
+    return SharedList.copyOf(servers).changedFrom(SharedList.copyOf(earlier.servers));
+  }
+
+  /** Whether the server is in sync in the group, in its latest run, and believed to be running. */
+  public boolean serves(int server, Group group) {
+    ServerInfo info = server(server);
+    return info.live() && group.inSync().contains(info.replica());
+  }
+}

@@ -1,0 +1,64 @@
+package io.evenkeel.map;
+
+import io.evenkeel.runtime.Address;
+import java.util.List;
+
+/** A request to change the map. Each is harmless when it arrives late or twice. */
+public sealed interface Command {
+  /** Announces a run of a server. It changes no in-sync set. */
+  record RegisterServer(String name, Address address, String machine, String zone, long bootId)
+      implements Command {}
+
+  /**
+   * Sets a group's leader and in-sync set and raises its epoch by one, if the epoch is still {@code
+   * epoch}. The leader must be in the set. A replica that enters must be the latest run of a member
+   * or holder. The new set keeps a replica of the last, unless {@code recovery} is set.
+   *
+   * @param recovery the proposer has heard from every holder that is not gone, and the new set has
+   *     the best of their logs. It is accepted only if every replica of the last set that is not in
+   *     the new one is fenced: its server has registered a later run, or is gone
+   */
+  record ChangeGroup(int group, long epoch, int leader, List<Replica> inSync, boolean recovery)
+      implements Command {}
+
+  /** Raises a group's generation, if its epoch is still {@code epoch}. It can wait a second. */
+  record PublishGeneration(int group, long epoch, long generation) implements Command {}
+
+  /**
+   * Drops an owner that is no longer a member, if the group's epoch and generation are still these.
+   *
+   * @param mapVersion a version in which the proposer saw that the server was not a member, and
+   *     since which its share has been found empty, tombstones included
+   */
+  record DropOwner(int group, long epoch, long generation, int server, long mapVersion)
+      implements Command {}
+
+  /**
+   * Creates the index if there is none.
+   *
+   * @param requestId random, so that a repeat is told from another client's request
+   */
+  record CreateIndex(String name, String definition, long createdMillis, long requestId)
+      implements Command {}
+
+  /** Replaces the definition, if the mapping version is still {@code mappingVersion}. */
+  record UpdateIndex(long indexId, int mappingVersion, String definition) implements Command {}
+
+  /** Deletes the index of that id. */
+  record DeleteIndex(long indexId) implements Command {}
+
+  /** Starts to hand over the groups of the server with that id. It is gone once it has none. */
+  record Drain(int server) implements Command {}
+
+  /** Gives up on the disk of the server with that id: no group waits for it any more. */
+  record DeclareLost(int server) implements Command {}
+
+  /** Adds words to the pinned ones, and removes others. */
+  record PinWords(List<String> pin, List<String> unpin) implements Command {}
+
+  /** The leading coordinator's finding that a run of a server does or does not answer. */
+  record MarkServer(Replica replica, boolean answers) implements Command {}
+
+  /** The leading coordinator's choice of a group's members, if they are still {@code expected}. */
+  record SetMembers(int group, List<Integer> expected, List<Integer> members) implements Command {}
+}

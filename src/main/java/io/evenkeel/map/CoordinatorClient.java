@@ -1,0 +1,14 @@
+package io.evenkeel.map;
+
+import java.util.concurrent.CompletableFuture;
+
+/** Asks the coordinators to change the map. */
+@FunctionalInterface
+public interface CoordinatorClient {
+  /**
+   * Batches the command with others, finds the leader and retries for some seconds. The future
+   * never fails: when no answer comes it holds {@link Outcome.Unknown}. A command may be applied
+   * late or more than once, so each says what it expects to find.
+   */
+  CompletableFuture<Outcome> submit(Command command);
+}

@@ -1,0 +1,41 @@
+package io.evenkeel.map;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The step from the version before to this one. It is read in the order of its components.
+ *
+ * @param servers those that are new or changed
+ * @param groups those that are new or changed, except the advanced ones
+ * @param advanced the groups whose only change is that their generation rose by one
+ * @param indexChanged whether {@code index} replaces the index; null then means deleted
+ * @param pinnedWords the new list, or null if it is unchanged
+ */
+public record MapDelta(
+    long version,
+    List<ServerInfo> servers,
+    List<Group> groups,
+    List<Integer> advanced,
+    boolean indexChanged,
+    @Nullable IndexInfo index,
+    @Nullable List<String> pinnedWords) {
+
+  /** The map of this version, given the one before. */
+  public ClusterMap applyTo(ClusterMap before) {
+    if (before.version() != version - 1) {
+      throw new IllegalArgumentException("delta " + version + " on map " + before.version());
+    }
+    var changed = new ArrayList<>(groups);
+    for (int id : advanced) {
+      changed.add(before.group(id).withGeneration(before.group(id).generation() + 1));
+    }
+    return new ClusterMap(
+        version,
+        SharedList.copyOf(before.servers()).with(servers, ServerInfo::id),
+        SharedList.copyOf(before.groups()).with(changed, Group::id),
+        indexChanged ? index : before.index(),
+        pinnedWords == null ? before.pinnedWords() : pinnedWords);
+  }
+}

@@ -1,0 +1,28 @@
+package io.evenkeel.map;
+
+/** What became of a command. */
+public sealed interface Outcome {
+  /** The map is as the command asked, at that version. */
+  record Applied(long version) implements Outcome {}
+
+  /**
+   * The command did not fit the map of that version. An earlier copy of it may have been applied,
+   * so the map, not this, says where things stand.
+   */
+  record Rejected(long version, Reason reason, String detail) implements Outcome {}
+
+  /** No leader answered in time. The command may yet be applied. */
+  record Unknown() implements Outcome {}
+
+  /** Why a command was rejected. */
+  enum Reason {
+    /** The map has moved on from what the command expected. */
+    CONFLICT,
+    /** It names a server or index that does not exist. */
+    NOT_FOUND,
+    /** The cluster already holds an index. */
+    EXISTS,
+    /** It would break a rule of the map. */
+    INVALID
+  }
+}

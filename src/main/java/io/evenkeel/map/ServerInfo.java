@@ -1,0 +1,38 @@
+package io.evenkeel.map;
+
+import io.evenkeel.runtime.Address;
+
+/**
+ * A server as the coordinators know it.
+ *
+ * @param id its position in the map, never given to another server
+ * @param bootId the run that registered last
+ */
+public record ServerInfo(
+    int id, String name, Address address, String machine, String zone, long bootId, State state) {
+
+  /** What the coordinators believe of a server. No promise rests on UP or DOWN being right. */
+  public enum State {
+    UP,
+    /** It has not answered lately. Ask it only when nobody else is left. */
+    DOWN,
+    /** It is running, and is handing over its groups. */
+    DRAINING,
+    /** It was drained or declared lost. If it starts again it gets a new id. */
+    GONE
+  }
+
+  /** Whether it is believed to be running and part of the cluster. */
+  public boolean live() {
+    return state == State.UP || state == State.DRAINING;
+  }
+
+  /** The run that registered last. */
+  public Replica replica() {
+    return new Replica(id, bootId);
+  }
+
+  public ServerInfo withState(State newState) {
+    return new ServerInfo(id, name, address, machine, zone, bootId, newState);
+  }
+}
