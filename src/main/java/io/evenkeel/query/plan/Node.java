@@ -1,0 +1,101 @@
+package io.evenkeel.query.plan;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query: which listings match, and with what score.
+ *
+ * <p>Only {@link Term}, {@link Synonyms}, {@link Phrase}, {@link Fuzzy}, {@link Constant} and
+ * {@link FunctionScore} produce a score. Every other leaf is a pure filter that scores 0. A {@code
+ * weight} is boost times idf; {@link Bm25} turns it into a score.
+ */
+public sealed interface Node {
+  Node ALL = new All();
+  Node NONE = new None();
+
+  /** Every listing. */
+  record All() implements Node {}
+
+  /** No listing. */
+  record None() implements Node {}
+
+  /** One term, scored by BM25. Where the field has no norms, its length counts as 1. */
+  record Term(String field, String text, float weight, float averageLength) implements Node {}
+
+  /** Any of the terms, scored as one term whose frequency is the sum of theirs. */
+  record Synonyms(String field, List<String> texts, float weight, float averageLength)
+      implements Node {}
+
+  /** Words in order, scored by BM25 on the phrase's frequency. */
+  record Phrase(String field, List<Word> words, int slop, float weight, float averageLength)
+      implements Node {
+    /** Words that share a position are alternatives. */
+    public record Word(String text, int position) {}
+  }
+
+  /** Terms within a few edits. Each adds its BM25 score, lowered by its distance. */
+  record Fuzzy(
+      String field,
+      String text,
+      int maxEdits,
+      int prefixLength,
+      boolean transpositions,
+      float weight,
+      float averageLength)
+      implements Node {}
+
+  /** Any of one or more terms, which are sorted and distinct. This is every keyword filter. */
+  record TermSet(String field, List<String> texts) implements Node {}
+
+  /** Any term between the bounds, in UTF-8 order. A null bound is open. */
+  record TermRange(
+      String field,
+      @Nullable String lower,
+      boolean includeLower,
+      @Nullable String upper,
+      boolean includeUpper)
+      implements Node {}
+
+  /** Any term that starts with the prefix. */
+  record Prefix(String field, String prefix) implements Node {}
+
+  /** Any stored number from {@code min} to {@code max}, both included. */
+  record NumberRange(String field, long min, long max) implements Node {}
+
+  /** Any of the stored numbers, which are sorted and distinct. */
+  record NumberSet(String field, List<Long> values) implements Node {}
+
+  /** Any value in the field. */
+  record Exists(String field) implements Node {}
+
+  /** Any point within the radius, as {@code LatLonPoint.newDistanceQuery} decides it. */
+  record Distance(String field, double latitude, double longitude, double meters) implements Node {}
+
+  /** Any point in the box, which crosses the date line if {@code left > right}. */
+  record Box(String field, double bottom, double top, double left, double right) implements Node {}
+
+  /** The filter's listings, all with one score. */
+  record Constant(Node filter, float score) implements Node {}
+
+  /**
+   * All of {@code must} and {@code filter}, none of {@code mustNot}, and at least {@code
+   * minimumShould} of {@code should}. The score is the sum over {@code must} and the matching
+   * {@code should}. Without {@code must} and {@code filter}, {@code minimumShould} is at least 1.
+   */
+  record Bool(
+      List<Node> must, List<Node> should, List<Node> filter, List<Node> mustNot, int minimumShould)
+      implements Node {
+    public Bool {
+      if (must.isEmpty() && filter.isEmpty() && minimumShould < 1) {
+        throw new IllegalArgumentException("a bool needs a positive clause");
+      }
+    }
+  }
+
+  /** Any choice. The score is the best one's plus {@code tieBreaker} times the others'. */
+  record DisMax(List<Node> choices, float tieBreaker) implements Node {}
+
+  /** The query's listings, with scores changed by functions of their fields. */
+  record FunctionScore(Node query, Rescoring rescoring, float boost) implements Node {}
+}

@@ -1,0 +1,54 @@
+package io.evenkeel.query.plan;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a server needs to answer one search.
+ *
+ * @param postFilter narrows the hits and the total, but not the aggregations
+ * @param sort the hit order. If empty, hits go by descending score and have no sort values
+ * @param after if not empty, one value per sort key: only hits strictly after these are returned,
+ *     while the total and the aggregations still cover all matches
+ * @param topN how many hits to return; 0 for a count
+ * @param scored whether hits need scores. If not, a hit's score is NaN
+ */
+public record Plan(
+    Node query,
+    @Nullable Node postFilter,
+    List<SortKey> sort,
+    List<SortValue> after,
+    int topN,
+    boolean scored,
+    List<AggPlan> aggs) {
+  public Plan {
+    if (topN < 0 || (!after.isEmpty() && after.size() != sort.size())) {
+      throw new IllegalArgumentException("topN " + topN + ", sort " + sort + ", after " + after);
+    }
+  }
+
+  /** The best {@code topN} hits by score, and the total. */
+  public static Plan of(Node query, int topN) {
+    return new Plan(query, null, List.of(), List.of(), topN, topN > 0, List.of());
+  }
+
+  public Plan withTopN(int count) {
+    return new Plan(query, postFilter, sort, after, count, scored, aggs);
+  }
+
+  /** Compares two listings' sort values: negative if {@code a} is shown first. */
+  public int compare(List<SortValue> a, List<SortValue> b) {
+    for (int i = 0; i < sort.size(); i++) {
+      int order = sort.get(i).compare(a.get(i), b.get(i));
+      if (order != 0) {
+        return order;
+      }
+    }
+    return 0;
+  }
+
+  /** Whether a listing with these sort values lies past the paging cursor. */
+  public boolean isPastCursor(List<SortValue> values) {
+    return after.isEmpty() || compare(values, after) > 0;
+  }
+}

@@ -1,0 +1,68 @@
+package io.evenkeel.query.plan;
+
+import java.util.List;
+
+/**
+ * How {@code function_score} changes a score: the values of the functions that apply are combined
+ * by {@code scoreMode}, capped at {@code maxBoost}, and joined to the score by {@code boostMode}.
+ */
+public record Rescoring(
+    List<Part> parts, ScoreMode scoreMode, BoostMode boostMode, float maxBoost) {
+  /** A function, its weight, and the listings that it applies to. */
+  public record Part(Node filter, Formula formula, float weight) {}
+
+  /** A number computed from one listing. */
+  public sealed interface Formula {
+    /** Always 1, so that only the weight counts. */
+    record One() implements Formula {}
+
+    /** Falls as the field's nearest value leaves the origin. 1 without a value. */
+    record NumberDecay(String field, boolean floating, double origin, Curve curve)
+        implements Formula {}
+
+    /** Falls with the metres to the field's nearest point. 1 without a point. */
+    record DistanceDecay(String field, double latitude, double longitude, Curve curve)
+        implements Formula {}
+  }
+
+  /** Is 1 up to {@code offset}, and {@code decay} at {@code offset + scale}. */
+  public record Curve(Shape shape, double offset, double scale, double decay) {
+    /** The curve's height at a distance from the origin. */
+    public double at(double distance) {
+      double scaled = Math.max(0, distance - offset) / scale;
+      // StrictMath, because every machine must compute the same score.
+      return switch (shape) {
+        case GAUSS -> StrictMath.pow(decay, scaled * scaled);
+        case EXP -> StrictMath.pow(decay, scaled);
+        case LINEAR -> Math.max(0, 1 - scaled * (1 - decay));
+      };
+    }
+  }
+
+  /** The form of a decay. */
+  public enum Shape {
+    GAUSS,
+    EXP,
+    LINEAR
+  }
+
+  /** How the functions' values combine. */
+  public enum ScoreMode {
+    MULTIPLY,
+    SUM,
+    AVG,
+    FIRST,
+    MAX,
+    MIN
+  }
+
+  /** How the combined value joins the query's score. */
+  public enum BoostMode {
+    MULTIPLY,
+    REPLACE,
+    SUM,
+    AVG,
+    MAX,
+    MIN
+  }
+}

@@ -1,0 +1,49 @@
+package io.evenkeel.query.plan;
+
+import io.evenkeel.schema.LuceneLayout;
+
+/**
+ * One level of a hit order. Each key yields one {@link SortValue} per listing. Of a listing's
+ * several values, {@code useMax} picks the largest and otherwise the smallest counts.
+ */
+public sealed interface SortKey {
+  boolean descending();
+
+  /** Compares two values of this key: negative if {@code a} is shown first. */
+  default int compare(SortValue a, SortValue b) {
+    int order = Long.compare(a.number(), b.number());
+    if (order == 0 && a.text() != null && b.text() != null) {
+      order = SortValue.compareText(a.text(), b.text());
+    }
+    return descending() ? -order : order;
+  }
+
+  /** The value is {@code SortValue.ofDouble(score)}. */
+  record Score(boolean descending) implements SortKey {}
+
+  /** The value is {@code SortValue.of(storedNumber)}, with {@code missing} for no number. */
+  record Numeric(String field, boolean descending, boolean useMax, long missing)
+      implements SortKey {}
+
+  /** The value is {@code SortValue.of(keyword)}, or {@link #missing()}. */
+  record Keyword(String field, boolean descending, boolean useMax, boolean missingFirst)
+      implements SortKey {
+    /** The value of a listing without a keyword. */
+    public SortValue missing() {
+      return SortValue.of(missingFirst == descending ? 1 : -1);
+    }
+  }
+
+  /** The value is {@code SortValue.ofDouble(meters(point))}, with infinity for no point. */
+  record Distance(
+      String field, boolean descending, boolean useMax, double latitude, double longitude)
+      implements SortKey {
+    /** The distance to a point as {@code LatLonDocValuesField} encodes it. */
+    public double meters(long point) {
+      return LuceneLayout.meters(latitude, longitude, point);
+    }
+  }
+
+  /** The value is {@code SortValue.of(id)}. */
+  record Id(boolean descending) implements SortKey {}
+}

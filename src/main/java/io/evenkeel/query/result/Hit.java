@@ -1,0 +1,29 @@
+package io.evenkeel.query.result;
+
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.SortValue;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * One matching listing.
+ *
+ * @param hash the hash of the id
+ * @param seqNo the version of the listing that was indexed
+ * @param server the owner of the listing's share
+ * @param score NaN unless the plan is scored
+ * @param sort one value per sort key of the plan
+ */
+public record Hit(String id, long hash, long seqNo, int server, float score, List<SortValue> sort) {
+  /** The order in which hits are shown. Ties go by ascending signed hash, then by id. */
+  public static Comparator<Hit> order(Plan plan) {
+    boolean byScore = plan.sort().isEmpty();
+    return (a, b) -> {
+      int order = byScore ? Float.compare(b.score, a.score) : plan.compare(a.sort, b.sort);
+      if (order != 0) {
+        return order;
+      }
+      return a.hash != b.hash ? Long.compare(a.hash, b.hash) : a.id.compareTo(b.id);
+    };
+  }
+}

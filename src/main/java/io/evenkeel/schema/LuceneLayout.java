@@ -1,0 +1,60 @@
+package io.evenkeel.schema;
+
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.core.KeywordTokenizer;
+import org.apache.lucene.geo.GeoEncodingUtils;
+import org.apache.lucene.util.NumericUtils;
+import org.apache.lucene.util.SloppyMath;
+
+/**
+ * How each field type is held in Lucene. A field's Lucene name is its full dotted path.
+ *
+ * <ul>
+ *   <li>text: terms with frequencies, positions and BM25 norms.
+ *   <li>keyword: terms without frequencies or norms, and sorted-set doc values.
+ *   <li>boolean: a keyword whose values are {@code false} and {@code true}.
+ *   <li>numbers and dates: a {@code LongField}, which is a point and sorted-numeric doc values, of
+ *       the <em>stored number</em>. That is the value itself for whole numbers, epoch milliseconds
+ *       for dates, and {@code NumericUtils.doubleToSortableLong} for floating types.
+ *   <li>geo_point: a {@code LatLonPoint} and a {@code LatLonDocValuesField}.
+ * </ul>
+ *
+ * <p>Any field may hold several values. Names that start with {@code _ek} are kept for the index.
+ */
+public final class LuceneLayout {
+  /** The field in which the index must hold a listing's id as one term. */
+  public static final String ID = "_id";
+
+  /**
+   * The analyzer to give to an {@code IndexWriter} or {@code MemoryIndex}. Text fields bring their
+   * own analysis; this one only keeps phrases from matching across two values.
+   */
+  public static final Analyzer ANALYZER =
+      new Analyzer() {
+        @Override
+        protected TokenStreamComponents createComponents(String field) {
+          return new TokenStreamComponents(new KeywordTokenizer());
+        }
+
+        @Override
+        public int getPositionIncrementGap(String field) {
+          return 100;
+        }
+      };
+
+  private LuceneLayout() {}
+
+  /** The value of a stored number. */
+  public static double toDouble(long stored, boolean floating) {
+    return floating ? NumericUtils.sortableLongToDouble(stored) : (double) stored;
+  }
+
+  /** The distance from a place to a point's doc value. */
+  public static double meters(double latitude, double longitude, long point) {
+    return SloppyMath.haversinMeters(
+        latitude,
+        longitude,
+        GeoEncodingUtils.decodeLatitude((int) (point >> 32)),
+        GeoEncodingUtils.decodeLongitude((int) point));
+  }
+}
