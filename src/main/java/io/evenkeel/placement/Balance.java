@@ -1,0 +1,33 @@
+package io.evenkeel.placement;
+
+import java.util.List;
+
+/**
+ * How level the tracked words are, from counts taken just now. Means and maxima are over the
+ * servers that are up and not draining.
+ *
+ * @param tracked the number of words that carry the promise
+ * @param steered the number of words that placement looks at
+ * @param moved the listings moved so far
+ * @param words the least level tracked words, worst first; empty while none is tracked
+ * @param history the worst ratio over the last ten minutes, oldest first
+ * @param missing the names of servers whose counts are not included
+ */
+public record Balance(
+    int tracked,
+    int steered,
+    long moved,
+    List<Word> words,
+    List<Sample> history,
+    List<String> missing) {
+
+  /** A word, and the server with the most listings that hold it. */
+  public record Word(String word, double mean, int max, String server) {
+    public double ratio() {
+      return max / mean;
+    }
+  }
+
+  /** The worst tracked word's ratio (0 if none was tracked), and the listings moved until then. */
+  public record Sample(int secondsAgo, float ratio, long moved) {}
+}

@@ -1,0 +1,15 @@
+package io.evenkeel.placement;
+
+import java.util.concurrent.CompletableFuture;
+
+/** Asks the servers how level the words are. Thread-safe. */
+public interface BalanceClient {
+  /** The totals, and the {@code size} least level tracked words. */
+  CompletableFuture<Balance> balance(int size);
+
+  /** The counts of an analysed term such as {@code nurse}, or a keyword as {@code city=Austin}. */
+  CompletableFuture<WordBalance> word(String word);
+
+  /** The least level words against the servers, which share rows if there are more than that. */
+  CompletableFuture<HeatMap> heatMap(int words, int maxRows);
+}
