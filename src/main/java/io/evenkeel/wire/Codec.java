@@ -1,0 +1,73 @@
+package io.evenkeel.wire;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+
+/**
+ * Writes and reads one type. It handles records, sealed interfaces, enums, strings, numbers, arrays
+ * of byte, int, long, float and double, lists, maps (in their order), and anything marked
+ * {@code @Nullable}. Lists and maps come back unmodifiable.
+ */
+public final class Codec<T> {
+  private final Class<T> type;
+  private final Layout layout;
+
+  private Codec(Class<T> type) {
+    this.type = type;
+    layout = Layouts.of(type);
+  }
+
+  public static <T> Codec<T> of(Class<T> type) {
+    return new Codec<>(type);
+  }
+
+  /** Lets this process read the family's variants where an open type is declared. */
+  public static void accept(Class<?> family) {
+    variantsOf(family).forEach(OpenLayout::accept);
+  }
+
+  /** The concrete classes under a sealed type, by name; any other type is its own one variant. */
+  public static List<Class<?>> variantsOf(Class<?> family) {
+    if (!family.isSealed()) {
+      return List.of(family);
+    }
+    return Arrays.stream(family.getPermittedSubclasses())
+        .flatMap(each -> variantsOf(each).stream())
+        .distinct()
+        .sorted(Comparator.comparing(Class::getName))
+        .toList();
+  }
+
+  public byte[] encode(T value) {
+    var out = new ByteWriter();
+    write(out, value);
+    return out.toByteArray();
+  }
+
+  /** Reads a value that fills the array, or throws {@link MalformedException}. */
+  public T decode(byte[] bytes) {
+    var in = new ByteReader(bytes);
+    T value = read(in);
+    if (in.remaining() > 0) {
+      throw new MalformedException(in.remaining() + " bytes follow a " + type.getSimpleName());
+    }
+    return value;
+  }
+
+  public void write(ByteWriter out, T value) {
+    layout.write(out, value);
+  }
+
+  public T read(ByteReader in) {
+    return type.cast(requireNonNull(layout.read(in)));
+  }
+
+  /** The whole layout as text. A test that pins it notices any change to a stored format. */
+  public String describe() {
+    return layout.describe(new HashSet<>());
+  }
+}

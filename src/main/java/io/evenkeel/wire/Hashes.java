@@ -1,0 +1,21 @@
+package io.evenkeel.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+
+/** The 64-bit hash of ids and words: XXH3 of their UTF-8 bytes. Stored keys depend on it. */
+public final class Hashes {
+  private static final Hasher64 HASHER = Hashing.xxh3_64();
+
+  private Hashes() {}
+
+  public static long of(String text) {
+    return HASHER.hashBytesToLong(text.getBytes(UTF_8));
+  }
+
+  public static long of(byte[] bytes, int offset, int length) {
+    return HASHER.hashBytesToLong(bytes, offset, length);
+  }
+}

@@ -1,0 +1,141 @@
+package io.evenkeel.wire;
+
+import static java.util.Objects.requireNonNull;
+
+import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.TypeVariable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the layout of a declared type. */
+final class Layouts {
+  private static final ClassValue<Layout> BY_CLASS =
+      new ClassValue<>() {
+        @Override
+        protected Layout computeValue(Class<?> type) {
+          return derive(type);
+        }
+      };
+
+  private Layouts() {}
+
+  static Layout of(Class<?> type) {
+    return BY_CLASS.get(type);
+  }
+
+  static Layout of(AnnotatedType type) {
+    Layout present = ofPresent(type);
+    return type.isAnnotationPresent(Nullable.class) ? new Maybe(present) : present;
+  }
+
+  private static Layout ofPresent(AnnotatedType type) {
+    if (type.getType() instanceof TypeVariable<?>) {
+      return of(Object.class);
+    }
+    if (!(type instanceof AnnotatedParameterizedType generic)) {
+      return of((Class<?>) type.getType());
+    }
+    Class<?> raw = (Class<?>) ((ParameterizedType) type.getType()).getRawType();
+    AnnotatedType[] arguments = generic.getAnnotatedActualTypeArguments();
+    if (raw == List.class) {
+      return new ListOf(of(arguments[0]));
+    }
+    return raw == Map.class ? new MapOf(of(arguments[0]), of(arguments[1])) : of(raw);
+  }
+
+  private static Layout derive(Class<?> type) {
+    Layout scalar = Scalars.of(type);
+    if (scalar != null) {
+      return scalar;
+    } else if (type.isRecord()) {
+      return new RecordLayout(type);
+    } else if (type.isSealed()) {
+      return new SealedLayout(type);
+    } else if (type == Object.class || (type.isInterface() && type.getClassLoader() != null)) {
+      return new OpenLayout(type);
+    }
+    throw new IllegalArgumentException(type.getName() + " has no layout");
+  }
+
+  private record Maybe(Layout present) implements Layout {
+    @Override
+    public void write(ByteWriter out, @Nullable Object value) {
+      out.writeByte(value == null ? 0 : 1);
+      if (value != null) {
+        present.write(out, value);
+      }
+    }
+
+    @Override
+    public @Nullable Object read(ByteReader in) {
+      return in.readByte() == 0 ? null : present.read(in);
+    }
+
+    @Override
+    public String describe(Set<Class<?>> seen) {
+      return present.describe(seen) + "?";
+    }
+  }
+
+  private record ListOf(Layout item) implements Layout {
+    @Override
+    public void write(ByteWriter out, @Nullable Object value) {
+      List<?> list = (List<?>) requireNonNull(value);
+      out.writeUnsigned(list.size());
+      for (Object each : list) {
+        item.write(out, each);
+      }
+    }
+
+    @Override
+    public Object read(ByteReader in) {
+      int count = in.readCount(1);
+      if (count == 0) {
+        return List.of();
+      }
+      List<@Nullable Object> list = new ArrayList<>(Math.min(count, 1024));
+      for (int i = 0; i < count; i++) {
+        list.add(item.read(in));
+      }
+      return Collections.unmodifiableList(list);
+    }
+
+    @Override
+    public String describe(Set<Class<?>> seen) {
+      return "List<" + item.describe(seen) + ">";
+    }
+  }
+
+  private record MapOf(Layout key, Layout item) implements Layout {
+    @Override
+    public void write(ByteWriter out, @Nullable Object value) {
+      Map<?, ?> map = (Map<?, ?>) requireNonNull(value);
+      out.writeUnsigned(map.size());
+      for (Map.Entry<?, ?> entry : map.entrySet()) {
+        key.write(out, entry.getKey());
+        item.write(out, entry.getValue());
+      }
+    }
+
+    @Override
+    public Object read(ByteReader in) {
+      Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
+      for (int left = in.readCount(2); left > 0; left--) {
+        map.put(key.read(in), item.read(in));
+      }
+      return Collections.unmodifiableMap(map);
+    }
+
+    @Override
+    public String describe(Set<Class<?>> seen) {
+      return "Map<" + key.describe(seen) + ", " + item.describe(seen) + ">";
+    }
+  }
+}
