@@ -1,0 +1,171 @@
+package io.evenkeel.net;
+
+import io.evenkeel.config.NodeConfig;
+import io.evenkeel.net.Connection.Lane;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Message;
+import io.evenkeel.runtime.Receivers;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link io.evenkeel.runtime.Network} of a real node. Connections open on first use. */
+public final class NettyNetwork extends Receivers implements AutoCloseable {
+  private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+  private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 5000;
+  private static final int REDIAL_DELAY_MILLIS = 50;
+  private static final int IDLE_SECONDS = 300;
+
+  private final String clusterId;
+  private final Address self;
+  private final @Nullable MutualTls tls;
+  private final EventLoopGroup threads = Sockets.threads("network", 1);
+  private final Map<Lane, Connection> connections = new ConcurrentHashMap<>();
+  private final Map<Address, Long> failedAtNanos = new ConcurrentHashMap<>();
+
+  private NettyNetwork(String clusterId, NodeConfig node) throws IOException {
+    this.clusterId = clusterId;
+    self = node.address();
+    tls = node.tls() == null ? null : MutualTls.load(node.tls());
+  }
+
+  /** Starts listening. Beyond loopback that is refused without TLS. */
+  public static NettyNetwork open(String clusterId, NodeConfig node) throws IOException {
+    InetAddress host = InetAddress.getByName(node.bindHost());
+    if (node.tls() == null && !host.isLoopbackAddress()) {
+      throw new IOException(
+          node.name()
+              + " will not listen on "
+              + node.bindHost()
+              + " without certificates; make them with init");
+    }
+    var network = new NettyNetwork(clusterId, node);
+    network.bind(host);
+    return network;
+  }
+
+  private void bind(InetAddress host) throws IOException {
+    var bound =
+        new ServerBootstrap()
+            .group(threads)
+            .channel(Sockets.serverChannel())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                pipeline(tls == null ? null : tls.accepting(), () -> new Connection(this, null)))
+            .bind(host, self.port())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      close();
+      throw new IOException("cannot listen on " + self + ": " + bound.cause().getMessage());
+    }
+  }
+
+  @Override
+  public Address self() {
+    return self;
+  }
+
+  @Override
+  public void send(Address to, Message message) {
+    if (threads.isShuttingDown()) {
+      return;
+    }
+    if (to.equals(self)) {
+      threads.execute(() -> deliver(self, message));
+    } else {
+      connections.computeIfAbsent(new Lane(to, message.bulky()), this::dial).send(message);
+    }
+  }
+
+  private Connection dial(Lane lane) {
+    var connection = new Connection(this, lane);
+    Long failed = failedAtNanos.remove(lane.peer());
+    boolean justFailed = failed != null && System.nanoTime() - failed < TimeUnit.SECONDS.toNanos(1);
+    threads.schedule(
+        () -> connect(lane.peer(), connection),
+        justFailed ? REDIAL_DELAY_MILLIS : 0,
+        TimeUnit.MILLISECONDS);
+    return connection;
+  }
+
+  private void connect(Address peer, Connection connection) {
+    new Bootstrap()
+        .group(threads)
+        .channel(Sockets.clientChannel())
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+        .handler(pipeline(tls == null ? null : tls.dialling(), () -> connection))
+        .connect(peer.host(), peer.port())
+        .addListener(
+            attempt -> {
+              if (!attempt.isSuccess()) {
+                connection.forget(true);
+              }
+            });
+  }
+
+  private static ChannelInitializer<SocketChannel> pipeline(
+      @Nullable SslContext tls, Supplier<Connection> connection) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(SocketChannel channel) {
+        channel.config().setTcpNoDelay(true);
+        channel
+            .config()
+            .setWriteBufferWaterMark(
+                new WriteBufferWaterMark(Connection.MAX_BYTES / 2, Connection.MAX_BYTES));
+        // Without this, TCP's back-off keeps a link silent for minutes after a partition heals.
+        channel
+            .config()
+            .setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
+        if (tls != null) {
+          channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+        }
+        channel
+            .pipeline()
+            .addLast(new FlushConsolidationHandler(64, true))
+            .addLast(new IdleStateHandler(0, 0, IDLE_SECONDS))
+            .addLast(connection.get());
+      }
+    };
+  }
+
+  String clusterId() {
+    return clusterId;
+  }
+
+  /** The newest connection wins: a peer that dials again has given up on the one before. */
+  void accepted(Lane lane, Connection connection) {
+    connections.put(lane, connection);
+  }
+
+  void received(Address from, Message message) {
+    deliver(from, message);
+  }
+
+  void closed(Lane lane, Connection connection, boolean failed) {
+    if (connections.remove(lane, connection) && failed && !threads.isShuttingDown()) {
+      failedAtNanos.put(lane.peer(), System.nanoTime());
+      reportUnreachable(lane.peer());
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+}

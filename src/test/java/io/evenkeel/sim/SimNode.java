@@ -1,0 +1,149 @@
+package io.evenkeel.sim;
+
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Message;
+import io.evenkeel.runtime.Receivers;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** One boot of one simulated process: its loop, its clock and its end of the network. */
+public final class SimNode extends Receivers implements Loop {
+  private final SimWorld world;
+  private final Address address;
+  private final RandomGenerator random;
+  private final Queue<Runnable> due = new ArrayDeque<>();
+  private final Calls calls;
+  private long clockOffsetNanos;
+  private boolean alive = true;
+  private boolean silent;
+  private boolean paused;
+  private long sent;
+  private long received;
+
+  SimNode(SimWorld world, Address address, RandomGenerator random) {
+    this.world = world;
+    this.address = address;
+    this.random = random;
+    clockOffsetNanos = random.nextLong() >> 2;
+    calls = new Calls(this, this);
+  }
+
+  public Calls calls() {
+    return calls;
+  }
+
+  /** Ends the process. Peers' connections are refused, unless the whole machine fell silent. */
+  public void crash(boolean silently) {
+    alive = false;
+    silent = silently;
+    due.clear();
+  }
+
+  public boolean isAlive() {
+    return alive;
+  }
+
+  /** Holds every task and message back. The clock runs on. */
+  public void pause() {
+    paused = true;
+  }
+
+  public boolean isPaused() {
+    return paused;
+  }
+
+  public void resume() {
+    paused = false;
+    for (int i = due.size(); i > 0; i--) {
+      world.afterNanos(0, this::runNext);
+    }
+  }
+
+  /** Moves this node's monotonic clock forward. */
+  public void jumpClock(Duration by) {
+    clockOffsetNanos += by.toNanos();
+  }
+
+  public long messagesSent() {
+    return sent;
+  }
+
+  public long messagesReceived() {
+    return received;
+  }
+
+  @Override
+  public long nowNanos() {
+    return world.nowNanos() + clockOffsetNanos;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (alive) {
+      due.add(task);
+      world.afterNanos(0, this::runNext);
+    }
+  }
+
+  @Override
+  public Timer schedule(Duration delay, Runnable task) {
+    Runnable[] pending = {task};
+    Runnable unlessCancelled =
+        () -> {
+          if (pending[0] != null) {
+            pending[0].run();
+          }
+        };
+    world.afterNanos(delay.toNanos(), () -> runNow(unlessCancelled));
+    return () -> pending[0] = null;
+  }
+
+  @Override
+  public Address self() {
+    return address;
+  }
+
+  @Override
+  public void send(Address to, Message message) {
+    if (alive) {
+      sent++;
+      world.transmit(this, to, message);
+    }
+  }
+
+  boolean refusesConnections() {
+    return !silent;
+  }
+
+  void receive(Address from, Supplier<Message> message) {
+    received++;
+    runNow(() -> deliver(from, message.get()));
+  }
+
+  void refusedBy(Address peer) {
+    runNow(() -> reportUnreachable(peer));
+  }
+
+  private void runNow(Runnable task) {
+    if (alive) {
+      due.add(task);
+      runNext();
+    }
+  }
+
+  private void runNext() {
+    if (!paused && !due.isEmpty()) {
+      due.remove().run();
+    }
+  }
+}

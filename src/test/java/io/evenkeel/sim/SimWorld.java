@@ -1,0 +1,197 @@
+package io.evenkeel.sim;
+
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Message;
+import io.evenkeel.wire.Codec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+
+/** One seeded queue that owns time, task order and the network of a whole simulated cluster. */
+public final class SimWorld {
+  /** Decides whether a message is lost, on top of the random losses. */
+  @FunctionalInterface
+  public interface Filter {
+    boolean drops(Address from, Address to, Message message);
+  }
+
+  /**
+   * How the network behaves. A message takes up to {@code usualDelay}, or with the chance {@code
+   * slowRate} up to {@code slowDelay}.
+   */
+  public record Weather(
+      Duration usualDelay,
+      double slowRate,
+      Duration slowDelay,
+      double lossRate,
+      double repeatRate) {
+    public static final Weather CALM = new Weather(Duration.ofMillis(1), 0, Duration.ZERO, 0, 0);
+  }
+
+  private record Event(long atNanos, long order, Runnable task) implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      int byTime = Long.compare(atNanos, other.atNanos);
+      return byTime != 0 ? byTime : Long.compare(order, other.order);
+    }
+  }
+
+  private record Link(Address from, Address to) {}
+
+  private static final Codec<Message> MESSAGES = Codec.of(Message.class);
+
+  private final long seed;
+  private final SplittableRandom random;
+  private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final Map<Address, SimNode> nodes = new HashMap<>();
+  private final Set<Link> cuts = new HashSet<>();
+  private final Set<Address> isolated = new HashSet<>();
+  private final List<Runnable> invariants = new ArrayList<>();
+  private Filter filter = (_, _, _) -> false;
+  private Weather weather = Weather.CALM;
+  private boolean encodes = true;
+  private long nowNanos;
+  private long order;
+
+  public SimWorld(long seed) {
+    this.seed = seed;
+    random = new SplittableRandom(seed);
+  }
+
+  public long seed() {
+    return seed;
+  }
+
+  public RandomGenerator random() {
+    return random;
+  }
+
+  /** The true time, which no node sees. */
+  public long nowNanos() {
+    return nowNanos;
+  }
+
+  /** Starts a process at the address, and ends the one that was there. */
+  public SimNode boot(Address address) {
+    var node = new SimNode(this, address, random.split());
+    SimNode earlier = nodes.put(address, node);
+    if (earlier != null) {
+      earlier.crash(false);
+    }
+    return node;
+  }
+
+  public void weather(Weather weather) {
+    this.weather = weather;
+  }
+
+  public void filter(Filter filter) {
+    this.filter = filter;
+  }
+
+  /** Whether messages pass through the codec, as they do by default. Without, runs are faster. */
+  public void encodeMessages(boolean encodes) {
+    this.encodes = encodes;
+  }
+
+  /** Loses what {@code from} sends to {@code to}, in that direction only. */
+  public void cut(Address from, Address to) {
+    cuts.add(new Link(from, to));
+  }
+
+  /** Loses everything to and from the address. */
+  public void isolate(Address address) {
+    isolated.add(address);
+  }
+
+  /** Ends every cut and isolation. */
+  public void heal() {
+    cuts.clear();
+    isolated.clear();
+  }
+
+  /** Runs the check after every event. */
+  public void invariant(Runnable check) {
+    invariants.add(check);
+  }
+
+  /** Runs a task that belongs to no node. */
+  public void after(Duration delay, Runnable task) {
+    afterNanos(delay.toNanos(), task);
+  }
+
+  public void runFor(Duration duration) {
+    runUntil(() -> false, duration);
+  }
+
+  /** Runs until the condition holds or the limit has passed, and says whether it holds. */
+  public boolean runUntil(BooleanSupplier condition, Duration limit) {
+    long endNanos = nowNanos + limit.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (events.isEmpty() || events.peek().atNanos > endNanos) {
+        nowNanos = endNanos;
+        return false;
+      }
+      step(events.remove());
+    }
+    return true;
+  }
+
+  private void step(Event event) {
+    nowNanos = event.atNanos;
+    try {
+      event.task.run();
+      invariants.forEach(Runnable::run);
+    } catch (RuntimeException | AssertionError failure) {
+      throw new AssertionError(
+          "seed " + seed + " at " + nowNanos / 1_000_000 + " ms: " + failure.getMessage(), failure);
+    }
+  }
+
+  void afterNanos(long delayNanos, Runnable task) {
+    events.add(new Event(nowNanos + Math.max(0, delayNanos), order++, task));
+  }
+
+  void transmit(SimNode sender, Address to, Message message) {
+    if (filter.drops(sender.self(), to, message) || random.nextDouble() < weather.lossRate) {
+      return;
+    }
+    byte[] bytes = encodes ? MESSAGES.encode(message) : null;
+    for (int copies = random.nextDouble() < weather.repeatRate ? 2 : 1; copies > 0; copies--) {
+      afterNanos(delayNanos(), () -> arrive(sender, to, message, bytes));
+    }
+  }
+
+  private long delayNanos() {
+    boolean slow = random.nextDouble() < weather.slowRate;
+    return 1 + random.nextLong(1 + (slow ? weather.slowDelay : weather.usualDelay).toNanos());
+  }
+
+  private void arrive(SimNode sender, Address to, Message message, byte[] bytes) {
+    Address from = sender.self();
+    if (isCut(from, to)) {
+      return;
+    }
+    SimNode receiver = nodes.get(to);
+    if (receiver != null && receiver.isAlive()) {
+      receiver.receive(from, () -> bytes == null ? message : MESSAGES.decode(bytes));
+    } else if ((receiver == null || receiver.refusesConnections()) && !isCut(to, from)) {
+      sender.refusedBy(to);
+    }
+  }
+
+  private boolean isCut(Address from, Address to) {
+    return !from.equals(to)
+        && (isolated.contains(from)
+            || isolated.contains(to)
+            || (!cuts.isEmpty() && cuts.contains(new Link(from, to))));
+  }
+}
