@@ -1,0 +1,72 @@
+package io.evenkeel.http;
+
+import io.evenkeel.runtime.ApiException;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides who sent a request, from its headers alone. One per connection, since a client repeats
+ * the same headers and the last verdict can be reused.
+ *
+ * <p>A browser will send requests to loopback, and with remembered credentials, for any page. So a
+ * request from another origin is always refused. Without credentials, so is one addressed to a name
+ * that is not loopback's, which is how a page would arrive by rebinding its own DNS name.
+ */
+final class Gate {
+  private static final Pattern LOOPBACK_HOST =
+      Pattern.compile("(?i)(localhost|127(\\.\\d{1,3}){3}|\\[::1]|\\[(0:){7}1])(:\\d{1,5})?");
+
+  private final @Nullable Credentials credentials;
+  private @Nullable String admittedHeader;
+  private Role admittedRole = Role.READ;
+
+  Gate(@Nullable Credentials credentials) {
+    this.credentials = credentials;
+  }
+
+  /** Returns the sender's role, or throws a 401 or 403. */
+  Role admit(HttpHeaders headers) {
+    String host = headers.get(HttpHeaderNames.HOST, "localhost");
+    refuseOtherOrigins(headers.get(HttpHeaderNames.ORIGIN), host);
+    String proof = credentials == null ? host : headers.get(HttpHeaderNames.AUTHORIZATION, "");
+    if (!proof.equals(admittedHeader)) {
+      admittedRole = credentials == null ? loopbackRole(proof) : provenRole(credentials, proof);
+      admittedHeader = proof;
+    }
+    return admittedRole;
+  }
+
+  private void refuseOtherOrigins(@Nullable String origin, String host) {
+    if (origin != null
+        && !origin.equalsIgnoreCase((credentials == null ? "http://" : "https://") + host)) {
+      throw forbidden("requests from web pages of another origin [" + origin + "] are refused");
+    }
+  }
+
+  private static Role loopbackRole(String host) {
+    if (!LOOPBACK_HOST.matcher(host).matches()) {
+      throw forbidden(
+          "a router without credentials answers only to localhost or a loopback address, not to host ["
+              + host
+              + "]");
+    }
+    return Role.ADMIN;
+  }
+
+  private static Role provenRole(Credentials credentials, String authorization) {
+    Role role = credentials.roleOf(authorization);
+    if (role == null) {
+      throw new ApiException(
+          401,
+          "security_exception",
+          authorization.isEmpty() ? "missing credentials" : "wrong user name or password");
+    }
+    return role;
+  }
+
+  static ApiException forbidden(String reason) {
+    return new ApiException(403, "security_exception", reason);
+  }
+}

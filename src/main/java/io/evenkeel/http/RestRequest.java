@@ -1,0 +1,33 @@
+package io.evenkeel.http;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.runtime.ApiException;
+import java.util.function.LongConsumer;
+
+/**
+ * A request that passed every check of its route.
+ *
+ * @param params the URL's parameters and the path's placeholders
+ * @param body whole and decompressed; empty if there was none
+ * @param startNanos when its first line was read, on {@link System#nanoTime}
+ * @param memory charges more bytes to the body budget until the response is sent, or throws a 429
+ */
+public record RestRequest(Params params, byte[] body, long startNanos, LongConsumer memory) {
+  /** The body as an object, which is empty if there is no body. */
+  public ObjectNode json() {
+    return Json.parseObject(body);
+  }
+
+  /** The body, or a 400 if there is none. */
+  public byte[] requiredBody() {
+    if (body.length == 0) {
+      throw new ApiException(400, "parse_exception", "request body is required");
+    }
+    return body;
+  }
+
+  /** The value of a response's {@code took}. */
+  public long elapsedMillis() {
+    return (System.nanoTime() - startNanos) / 1_000_000;
+  }
+}

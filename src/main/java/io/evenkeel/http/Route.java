@@ -1,0 +1,117 @@
+package io.evenkeel.http;
+
+import io.evenkeel.runtime.ApiException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** One endpoint. Built by chained calls before the server starts, and only read afterwards. */
+public final class Route {
+  /** Answers a request now or later. It may throw, or fail its future with, an ApiException. */
+  @FunctionalInterface
+  public interface Handler {
+    CompletableFuture<RestResponse> handle(RestRequest request);
+  }
+
+  record Path(String method, String pattern) {}
+
+  /** {@code human} and {@code error_trace} add nothing: no response has sizes or stack traces. */
+  private static final Set<String> COMMON_PARAMS =
+      Set.of("pretty", "filter_path", "human", "error_trace");
+
+  private final String name;
+  private final Role role;
+  private final Handler handler;
+  private final List<Path> paths = new ArrayList<>();
+  private final Set<String> params = new HashSet<>(COMMON_PARAMS);
+  private int maxBodyBytes;
+  private boolean heavy;
+
+  private Route(String name, Role role, Handler handler) {
+    this.name = name;
+    this.role = role;
+    this.handler = handler;
+  }
+
+  /** A route that takes no body and no parameters yet. The name labels its metrics. */
+  public static Route of(String name, Role role, Handler handler) {
+    return new Route(name, role, handler);
+  }
+
+  /** A route whose handler has its answer at once. */
+  public static Route immediate(
+      String name, Role role, Function<RestRequest, RestResponse> handler) {
+    return of(name, role, request -> CompletableFuture.completedFuture(handler.apply(request)));
+  }
+
+  /** Serves space-separated methods on paths such as {@code /{index}/_doc/{id}}. GET adds HEAD. */
+  public Route on(String methods, String... patterns) {
+    for (String method : methods.split(" ", -1)) {
+      for (String pattern : patterns) {
+        paths.add(new Path(method, pattern));
+      }
+    }
+    return this;
+  }
+
+  /** Accepts these URL parameters. Any other is a 400. */
+  public Route params(String... names) {
+    return params(List.of(names));
+  }
+
+  /** Accepts these URL parameters. Any other is a 400. */
+  public Route params(Collection<String> names) {
+    params.addAll(names);
+    return this;
+  }
+
+  /** Accepts a body of up to this size, once decompressed. */
+  public Route body(int maxBytes) {
+    maxBodyBytes = maxBytes;
+    return this;
+  }
+
+  /** Runs the handler, and renders its response, on the worker pool. */
+  public Route heavy() {
+    heavy = true;
+    return this;
+  }
+
+  String name() {
+    return name;
+  }
+
+  Role role() {
+    return role;
+  }
+
+  Handler handler() {
+    return handler;
+  }
+
+  List<Path> paths() {
+    return paths;
+  }
+
+  int maxBodyBytes() {
+    return maxBodyBytes;
+  }
+
+  boolean isHeavy() {
+    return heavy;
+  }
+
+  void refuseUnknown(String path, Set<String> given) {
+    if (!params.containsAll(given)) {
+      List<String> unknown =
+          given.stream().filter(param -> !params.contains(param)).sorted().toList();
+      throw ApiException.badRequest(
+          "request [%s] contains unrecognized parameter%s: [%s]"
+              .formatted(path, unknown.size() > 1 ? "s" : "", String.join("], [", unknown)));
+    }
+  }
+}
