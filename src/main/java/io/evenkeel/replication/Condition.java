@@ -1,0 +1,19 @@
+package io.evenkeel.replication;
+
+/** What must hold of an id's stored version for a write to go ahead. */
+public sealed interface Condition {
+  Condition NONE = new None();
+
+  /** Nothing. The version rises by one. */
+  record None() implements Condition {}
+
+  /** {@code if_seq_no} and {@code if_primary_term}: the last write must be that one. */
+  record IfSeqNo(long seqNo, long term) implements Condition {}
+
+  /**
+   * {@code version_type=external}: the version must be above the stored one, and replaces it.
+   *
+   * @param orEqual {@code external_gte}: the same version will do too
+   */
+  record External(long version, boolean orEqual) implements Condition {}
+}

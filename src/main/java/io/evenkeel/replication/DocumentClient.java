@@ -1,0 +1,37 @@
+package io.evenkeel.replication;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A router's way to the listings. It finds the servers, batches, and retries through changes of
+ * leader. Any thread may call it. Futures complete on its loop, so hand long work to another
+ * thread.
+ */
+public interface DocumentClient {
+  /** Writes, and gives one result per write, in order. Writes to one id apply in order. */
+  CompletableFuture<List<WriteResult>> write(List<WriteOp> ops);
+
+  /** Reads, and gives one result per id, in order, by the timeout at the latest. */
+  CompletableFuture<List<ReadResult>> read(long indexId, List<String> ids, Duration timeout);
+
+  /**
+   * Reads about {@code limit} listings in order of hash, from 0 at first and then from the last
+   * page's {@code next}. A listing that exists throughout is on exactly one page. It fails with a
+   * 503 if no member of a group answers.
+   */
+  CompletableFuture<ScanPage> scan(long indexId, long fromHash, int limit);
+
+  /**
+   * Waits until every acknowledged write to these ids is searchable at every in-sync member.
+   *
+   * @param hurry refresh now ({@code refresh=true}), and not at the usual time ({@code wait_for})
+   * @return the names of the servers that did not confirm in time; usually none
+   */
+  CompletableFuture<List<String>> awaitSearchable(Collection<String> ids, boolean hurry);
+
+  /** As {@link #awaitSearchable} in a hurry, for every id. */
+  CompletableFuture<List<String>> refreshAll();
+}

@@ -1,0 +1,34 @@
+package io.evenkeel.replication;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Moves listings between the members of the groups that this server leads. Thread-safe. */
+public interface Mover {
+  /** Whether this server leads the group and can commit. */
+  boolean leads(int group);
+
+  /**
+   * The servers that may be given listings now, in rising order: the members that are in sync and
+   * that every searchable map version lists as owners. Empty unless this server leads the group.
+   */
+  int[] candidates(int group);
+
+  /**
+   * The newest generation whose listings may move again. A listing whose owner has a later
+   * generation moved in the last few seconds, and stays where it is for now.
+   */
+  long settledGeneration(int group);
+
+  /** How many listings the group has moved since it was created; 0 if it is not held here. */
+  long moved(int group);
+
+  /**
+   * Logs one batch of moves, and completes with the number moved once searches see them. It skips a
+   * move whose listing is gone, has not settled or is already there, or whose target is no
+   * candidate. It completes with 0 at once if this server does not lead the group or a batch is
+   * under way, and with 0 when leadership is lost, although the batch may still finish. It never
+   * fails. Tombstones need no moves: they follow by themselves when their owner leaves.
+   */
+  CompletableFuture<Integer> move(int group, List<Move> moves);
+}

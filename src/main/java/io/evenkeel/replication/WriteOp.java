@@ -1,0 +1,39 @@
+package io.evenkeel.replication;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One write to one id.
+ *
+ * @param mappingVersion the mapping that the source was checked against
+ * @param source null exactly for a delete
+ * @param words the hashes of the source's placement words
+ */
+public record WriteOp(
+    Kind kind,
+    long indexId,
+    int mappingVersion,
+    String id,
+    byte @Nullable [] source,
+    long[] words,
+    Condition condition) {
+
+  /** What the write does. */
+  public enum Kind {
+    /** Adds the listing or replaces it. */
+    INDEX,
+    /** Adds the listing, and conflicts if it exists. */
+    CREATE,
+    DELETE
+  }
+
+  public WriteOp {
+    if ((kind == Kind.DELETE) != (source == null)) {
+      throw new IllegalArgumentException("a write has a source unless it is a delete");
+    }
+  }
+
+  public static WriteOp delete(long indexId, String id, Condition condition) {
+    return new WriteOp(Kind.DELETE, indexId, 0, id, null, new long[0], condition);
+  }
+}

@@ -1,0 +1,34 @@
+package io.evenkeel.replication;
+
+import io.evenkeel.runtime.ApiException;
+
+/** What became of one write. */
+public sealed interface WriteResult {
+  /**
+   * The write is acknowledged.
+   *
+   * @param copies how many servers had synced it to disk
+   */
+  record Written(Effect effect, long version, long seqNo, long term, int copies)
+      implements WriteResult {}
+
+  /**
+   * The write was not acknowledged. With status 504 it may have been applied, but never after a
+   * write sent later. With any other it was not and never will be: 409 for a version conflict, 404
+   * for a deleted index, 429 for overload, and 503 when too few replicas can be reached.
+   */
+  record Failed(int status, String type, String reason) implements WriteResult {
+    public ApiException toException() {
+      return new ApiException(status, type, reason);
+    }
+  }
+
+  /** OpenSearch's {@code result}. */
+  enum Effect {
+    CREATED,
+    UPDATED,
+    DELETED,
+    /** A delete of an id that was not there. It still leaves a tombstone. */
+    NOT_FOUND
+  }
+}

@@ -1,0 +1,25 @@
+package io.evenkeel.store;
+
+/**
+ * How far the search index has followed the record store. Every method is cheap and thread-safe.
+ */
+public interface IndexProgress {
+  /** The position of a group that has been reset and not yet reconciled. */
+  long NOT_READY = -1;
+
+  /** The last position whose changes, in both roles, a search that starts now would see. */
+  long searchablePosition(int group);
+
+  /**
+   * Whether every change handed over so far should be searchable within about 1.2 seconds from now.
+   * While this is false, writes are acknowledged only once they are searchable. It must turn false
+   * as soon as a large backlog arrives, before that backlog has had time to grow old.
+   */
+  boolean keepsUp();
+
+  /** Asks for the changes handed over so far to be made searchable without the usual pause. */
+  void hurry();
+
+  /** Runs the task, on any thread, whenever a position advances or the index keeps up again. */
+  void onProgress(Runnable task);
+}

@@ -1,0 +1,36 @@
+package io.evenkeel.store;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest version of one id.
+ *
+ * @param hash the id's hash, which picks its group
+ * @param source the JSON as the client sent it, or null for a tombstone
+ * @param external whether the id has ever been given an external version
+ * @param seqNo rises with every write to the group. A move does not change it
+ * @param term the group's epoch when it was written
+ * @param mappingVersion the mapping that the source was checked against
+ */
+public record Listing(
+    long indexId,
+    long hash,
+    String id,
+    byte @Nullable [] source,
+    long version,
+    boolean external,
+    long seqNo,
+    long term,
+    int mappingVersion,
+    Owner owner) {
+
+  /** Whether this is a tombstone. */
+  public boolean deleted() {
+    return source == null;
+  }
+
+  public Listing withOwner(Owner newOwner) {
+    return new Listing(
+        indexId, hash, id, source, version, external, seqNo, term, mappingVersion, newOwner);
+  }
+}

@@ -1,0 +1,31 @@
+package io.evenkeel.store;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads this server's committed listings, tombstones included, from any thread. It checks no lease,
+ * so what it returns may be out of date. A failing disk shows as a {@link StoreException}.
+ */
+public interface RecordReader {
+  /** A group's listings as they were at one position, in order of unsigned hash and then id. */
+  interface Scan extends AutoCloseable {
+    /** The last entry whose changes the scan shows. */
+    long position();
+
+    /** The next listing, or null at the end. Use a scan from one thread at a time. */
+    @Nullable Listing next();
+
+    @Override
+    void close();
+  }
+
+  @Nullable Listing get(int group, long indexId, long hash, String id);
+
+  /** Scans a group. One that is not held, or only half copied, is empty at position 0. */
+  default Scan scan(int group, long indexId) {
+    return scanFrom(group, indexId, 0);
+  }
+
+  /** Scans the part of a group from that unsigned hash on. */
+  Scan scanFrom(int group, long indexId, long firstHash);
+}
