@@ -1,8 +1,6 @@
 package io.evenkeel.client;
 
-import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,23 +31,11 @@ public final class ClientOptions {
   private @Nullable Path authority;
 
   public Endpoint endpoint() {
-    return new Endpoint(urls, credentials == null ? null : read(credentials), authority);
+    return Endpoint.of(urls, credentials, authority);
   }
 
   /** A new client, which the caller closes. */
   public ClusterClient connect() {
     return new ClusterClient(endpoint());
-  }
-
-  private static String read(Path file) {
-    try {
-      String line = Files.readString(file).strip();
-      if (!line.contains(":") || line.contains("\n")) {
-        throw new CommandException(file + " must hold one line, user:password.");
-      }
-      return line;
-    } catch (IOException e) {
-      throw new CommandException("Cannot read credentials from " + file + ".", e);
-    }
   }
 }

@@ -1,6 +1,8 @@
 package io.evenkeel.client;
 
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,11 @@ public record Endpoint(List<URI> urls, @Nullable String credentials, @Nullable P
     return new Endpoint(urls, null, null);
   }
 
+  /** An endpoint whose {@code user:password} is in a file. */
+  public static Endpoint of(List<URI> urls, @Nullable Path credentials, @Nullable Path authority) {
+    return new Endpoint(urls, credentials == null ? null : read(credentials), authority);
+  }
+
   /** The same credentials for one URL only. */
   public Endpoint only(URI url) {
     return new Endpoint(List.of(url), credentials, authority);
@@ -33,6 +40,18 @@ public record Endpoint(List<URI> urls, @Nullable String credentials, @Nullable P
   @Override
   public String toString() {
     return urls.toString();
+  }
+
+  private static String read(Path file) {
+    try {
+      String line = Files.readString(file).strip();
+      if (!line.contains(":") || line.contains("\n")) {
+        throw new CommandException(file + " must hold one line, user:password.");
+      }
+      return line;
+    } catch (IOException e) {
+      throw new CommandException("Cannot read credentials from " + file + ".", e);
+    }
   }
 
   private static void check(URI url) {

@@ -1,0 +1,99 @@
+package io.evenkeel.cli;
+
+import io.evenkeel.client.CommandException;
+import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.config.ClusterConfig.Placement;
+import io.evenkeel.local.SettingsFolder;
+import io.evenkeel.runtime.Address;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "init",
+    description = "Create the settings, certificates and credentials for a cluster of machines.")
+final class InitCommand implements Callable<Integer> {
+  private static final int COORDINATOR_PORT = 9300;
+
+  @Option(names = "--dir", required = true, description = "The settings folder to create.")
+  private Path dir = Path.of("");
+
+  @Option(
+      names = "--coordinators",
+      required = true,
+      split = ",",
+      paramLabel = "HOST[:PORT]",
+      description = "Three or five coordinators. Default port: " + COORDINATOR_PORT + ".")
+  private List<String> coordinators = List.of();
+
+  @Option(
+      names = "--servers",
+      required = true,
+      paramLabel = "N",
+      description = "The cluster opens once this many servers have joined. More can join later.")
+  private int servers;
+
+  @Option(
+      names = "--router-hosts",
+      required = true,
+      split = ",",
+      paramLabel = "HOST",
+      description = "Every name or IP address by which clients reach routers, or *.DOMAIN.")
+  private List<String> routerHosts = List.of();
+
+  @Option(
+      names = "--groups",
+      paramLabel = "N",
+      description = "Fixed for good. Default: four per server, and at least 24.")
+  private @Nullable Integer groups;
+
+  @Option(names = "--group-size", paramLabel = "N", description = "Copies kept. Default: 3.")
+  private int groupSize = 3;
+
+  @Option(
+      names = "--placement",
+      paramLabel = "two-choice|hash",
+      converter = PlacementName.class,
+      description = "How listings are placed. Default: two-choice.")
+  private Placement placement = Placement.TWO_CHOICE;
+
+  @Override
+  public Integer call() throws IOException, GeneralSecurityException {
+    List<Address> addresses = coordinators.stream().map(InitCommand::address).toList();
+    if (!Set.of(3, 5).contains(addresses.size())
+        || Set.copyOf(addresses).size() < addresses.size()) {
+      throw new CommandException("Give three or five different addresses to --coordinators.");
+    }
+    int groupCount = Objects.requireNonNullElse(groups, ClusterConfig.defaultGroups(servers));
+    var cluster =
+        new ClusterConfig(
+            SettingsFolder.newClusterId(), addresses, servers, groupCount, groupSize, placement);
+    var settings = new SettingsFolder(dir);
+    settings.createSecure(cluster, routerHosts);
+    System.out.printf(
+        """
+        Created cluster %s in %s.
+        Copy that folder, without private/, to each machine, and there run:
+          evenkeel start --config FOLDER --dir DATA --host HOST --zone ZONE --servers N --routers N
+        Clients connect with:
+          --url https://%s:9200 --ca %s --credentials %s
+        """,
+        cluster.clusterId(),
+        dir,
+        routerHosts.getFirst(),
+        settings.authority(),
+        settings.credentials("admin"));
+    return 0;
+  }
+
+  private static Address address(String text) {
+    return text.contains(":") ? Address.parse(text) : new Address(text, COORDINATOR_PORT);
+  }
+}

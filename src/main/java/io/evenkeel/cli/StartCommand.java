@@ -1,0 +1,95 @@
+package io.evenkeel.cli;
+
+import io.evenkeel.client.CommandException;
+import io.evenkeel.local.Layout;
+import io.evenkeel.local.Lifetime;
+import io.evenkeel.local.NodeFolder;
+import io.evenkeel.local.NodeLaunch;
+import io.evenkeel.local.SettingsFolder;
+import io.evenkeel.runtime.Address;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "start",
+    description = {
+      "Start this machine's nodes of a cluster in the background.",
+      "A coordinator is among them if 'init' named this host as one. Servers are called "
+          + "server-MACHINE-0 and so on. Run again, it starts the nodes that are not running."
+    })
+final class StartCommand implements Callable<Integer> {
+  @Option(names = "--config", required = true, description = "The folder that 'init' made.")
+  private Path config = Path.of("");
+
+  @Option(names = "--dir", required = true, description = "The folder for data and logs.")
+  private Path dir = Path.of("");
+
+  @Option(names = "--host", description = "Where others reach this machine. Default: its name.")
+  private @Nullable String host;
+
+  @Option(names = "--bind", description = "The interface to listen on. Default: that of --host.")
+  private @Nullable String bind;
+
+  @Mixin private Location location = new Location();
+
+  @Option(names = "--servers", paramLabel = "N", description = "Default: 1.")
+  private int servers = 1;
+
+  @Option(names = "--routers", paramLabel = "N", description = "Default: 0.")
+  private int routers;
+
+  @Option(
+      names = "--port",
+      description = "The first router's port. Servers listen from 110 above it. Default: 9200.")
+  private int port = 9200;
+
+  @Override
+  public Integer call() throws IOException {
+    var settings = new SettingsFolder(config);
+    String reachedAt = Objects.requireNonNullElseGet(host, Location::hostName);
+    List<Address> coordinators = settings.cluster().coordinators();
+    try (var _ = NodeFolder.lockAllUnder(dir)) {
+      List<String> binding = bind == null ? List.of() : List.of("--bind=" + bind);
+      List<NodeLaunch> nodes =
+          nodes(reachedAt, coordinators).stream().map(node -> node.with(binding)).toList();
+      if (nodes.isEmpty()) {
+        throw new CommandException("Nothing is to start: " + reachedAt + " is no coordinator.");
+      }
+      int started = NodeLaunch.startAll(nodes, settings, Lifetime.DETACHED);
+      List<String> names = nodes.stream().map(node -> node.folder().name()).toList();
+      System.out.printf("Running, %d started just now: %s%n", started, String.join(" ", names));
+    }
+    return 0;
+  }
+
+  private List<NodeLaunch> nodes(String reachedAt, List<Address> coordinators) {
+    var layout = new Layout(servers, routers, port);
+    String machine = location.machine();
+    var nodes = new ArrayList<NodeLaunch>();
+    for (int i = 0; i < coordinators.size(); i++) {
+      if (coordinators.get(i).host().equals(reachedAt)) {
+        NodeFolder folder = NodeFolder.of(dir, "coordinator-" + i);
+        nodes.add(NodeLaunch.coordinator(folder, coordinators.get(i)));
+      }
+    }
+    for (int i = 0; i < servers; i++) {
+      NodeFolder folder = NodeFolder.of(dir, "server-" + machine + "-" + i);
+      var address = new Address(reachedAt, layout.serverPort(i));
+      nodes.add(NodeLaunch.server(folder, address, machine, location.zone()));
+    }
+    for (int i = 0; i < routers; i++) {
+      NodeFolder folder = NodeFolder.of(dir, "router-" + machine + "-" + i);
+      var address = new Address(reachedAt, layout.routerPort(i));
+      nodes.add(NodeLaunch.router(folder, address, layout.httpPort(i)));
+    }
+    return nodes;
+  }
+}

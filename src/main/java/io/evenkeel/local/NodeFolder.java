@@ -1,0 +1,142 @@
+package io.evenkeel.local;
+
+import io.evenkeel.client.CommandException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A node's {@code pid}, {@code log} and {@code data}, and through them its process.
+ *
+ * <p>Pids are reused, so a process counts as this node only while its command line names this data
+ * folder. No other process is ever signalled.
+ */
+public record NodeFolder(Path dir) {
+  private static final Duration GRACE = Duration.ofSeconds(20);
+
+  /** The folder of the node with this name, which need not exist yet. */
+  public static NodeFolder of(Path parent, String name) {
+    try {
+      // One spelling per folder, whichever link or relative path led to it.
+      return new NodeFolder(parent.toRealPath().resolve("nodes").resolve(name));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Every node that was ever started under a folder. */
+  public static List<NodeFolder> allUnder(Path parent) {
+    try (Stream<Path> nodes = Files.list(parent.resolve("nodes"))) {
+      return nodes.sorted().map(node -> of(parent, node.getFileName().toString())).toList();
+    } catch (IOException e) {
+      throw new CommandException("No nodes were started in " + parent + ".", e);
+    }
+  }
+
+  /** Creates the folder, and keeps other processes from starting nodes in it until closed. */
+  public static Closeable lockAllUnder(Path parent) throws IOException {
+    Files.createDirectories(parent);
+    var lock =
+        FileChannel.open(
+            parent.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    lock.lock();
+    return lock;
+  }
+
+  /** Stops nodes side by side: politely, and by force after a while. Returns how many ran. */
+  public static int stop(List<NodeFolder> nodes) {
+    List<NodeFolder> running = nodes.stream().filter(NodeFolder::isRunning).toList();
+    running.forEach(node -> node.process().ifPresent(ProcessHandle::destroy));
+    running.forEach(NodeFolder::resume);
+    Wait.until(GRACE, () -> running.stream().noneMatch(NodeFolder::isRunning));
+    running.forEach(NodeFolder::kill);
+    return running.size();
+  }
+
+  public String name() {
+    return dir.getFileName().toString();
+  }
+
+  public Path data() {
+    return dir.resolve("data");
+  }
+
+  public Path log() {
+    return dir.resolve("log");
+  }
+
+  public Path pidFile() {
+    return dir.resolve("pid");
+  }
+
+  /** True also while it is paused. */
+  public boolean isRunning() {
+    return process().isPresent();
+  }
+
+  public Optional<ProcessHandle> process() {
+    try {
+      String pid = Files.readString(pidFile()).strip();
+      return pid.matches("[0-9]{1,18}")
+          ? ProcessHandle.of(Long.parseLong(pid)).filter(this::isThisNode)
+          : Optional.empty();
+    } catch (NoSuchFileException neverStarted) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Sends SIGKILL and waits for the process to end. */
+  public void kill() {
+    process().ifPresent(ProcessHandle::destroyForcibly);
+    if (!Wait.until(GRACE, () -> !isRunning())) {
+      throw new CommandException(name() + " is still running after SIGKILL.");
+    }
+  }
+
+  /** Sends SIGTERM and waits for the process to end. */
+  public void stop() {
+    stop(List.of(this));
+  }
+
+  /** Freezes the process with SIGSTOP. */
+  public void pause() {
+    signal("STOP");
+  }
+
+  public void resume() {
+    signal("CONT");
+  }
+
+  /** The argument by which the node's process is recognized. */
+  String dataArgument() {
+    return "--data=" + data();
+  }
+
+  private boolean isThisNode(ProcessHandle process) {
+    return process.info().commandLine().orElse("").contains(" " + dataArgument() + " ");
+  }
+
+  private void signal(String name) {
+    process().ifPresent(process -> signal(name, process.pid()));
+  }
+
+  private static void signal(String name, long pid) {
+    try {
+      // The shell's own kill, since small systems lack the program.
+      new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid).start().onExit().join();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package io.evenkeel.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.evenkeel.client.CommandException;
+import io.evenkeel.runtime.Address;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * How to start one node in the background. It goes through {@code bin/evenkeel}, so that it gets
+ * the same JVM options as a node started by hand.
+ *
+ * @param ports what it will listen on, checked first so that a clash gets a clear message
+ */
+public record NodeLaunch(
+    NodeFolder folder, String role, List<String> options, List<Integer> ports) {
+  /** A node logs this, after its name, once it is listening. */
+  public static final String STARTED = " has started";
+
+  private static final Duration START_LIMIT = Duration.ofMinutes(3);
+  private static final Duration PORT_RELEASE = Duration.ofSeconds(3);
+
+  public static NodeLaunch coordinator(NodeFolder folder, Address address) {
+    return new NodeLaunch(folder, "coordinator", List.of(), List.of(address.port()));
+  }
+
+  public static NodeLaunch server(NodeFolder folder, Address address, String machine, String zone) {
+    var options = List.of("--address=" + address, "--machine=" + machine, "--zone=" + zone);
+    return new NodeLaunch(folder, "server", options, List.of(address.port()));
+  }
+
+  public static NodeLaunch router(NodeFolder folder, Address address, int httpPort) {
+    var options = List.of("--address=" + address, "--http-port=" + httpPort);
+    return new NodeLaunch(folder, "router", options, List.of(address.port(), httpPort));
+  }
+
+  public NodeLaunch with(List<String> more) {
+    var all = Stream.concat(options.stream(), more.stream()).toList();
+    return new NodeLaunch(folder, role, all, ports);
+  }
+
+  /** Starts those that are not running, a few per core at a time. Returns how many that was. */
+  public static int startAll(List<NodeLaunch> nodes, SettingsFolder settings, Lifetime lifetime) {
+    int atOnce = 2 * Runtime.getRuntime().availableProcessors();
+    List<NodeLaunch> stopped = nodes.stream().filter(node -> !node.folder.isRunning()).toList();
+    stopped.forEach(node -> requireFree(node.ports));
+    return stopped.stream()
+        .gather(Gatherers.mapConcurrent(atOnce, node -> node.start(settings, lifetime)))
+        .toList()
+        .size();
+  }
+
+  private Process start(SettingsFolder settings, Lifetime lifetime) {
+    try {
+      Files.createDirectories(folder.dir());
+      File log = folder.log().toFile();
+      long logStart = log.length();
+      var builder =
+          new ProcessBuilder(command(settings))
+              .directory(folder.dir().toFile())
+              .redirectInput(new File("/dev/null"))
+              .redirectOutput(Redirect.appendTo(log))
+              .redirectErrorStream(true);
+      builder.environment().put("EVENKEEL_NO_BUILD", "1");
+      lifetime.applyTo(builder);
+      Process process = builder.start();
+      Files.writeString(folder.pidFile(), process.pid() + "\n");
+      awaitStart(process, logStart);
+      return process;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private List<String> command(SettingsFolder settings) {
+    var command = new ArrayList<String>();
+    // A session of its own keeps the terminal's Ctrl-C and hang-up from the node.
+    Stream.of("/usr/bin/setsid", "/bin/setsid")
+        .filter(program -> Files.isExecutable(Path.of(program)))
+        .findFirst()
+        .ifPresent(command::add);
+    Path home = Path.of(System.getProperty("evenkeel.home", "")).toAbsolutePath();
+    command.addAll(List.of(home.resolve("bin/evenkeel").toString(), role, folder.dataArgument()));
+    command.add("--config=" + settings.dir().toAbsolutePath());
+    command.add("--name=" + folder.name());
+    command.addAll(options);
+    return command;
+  }
+
+  private void awaitStart(Process process, long logStart) {
+    String started = folder.name() + STARTED;
+    Wait.until(START_LIMIT, () -> !process.isAlive() || logFrom(logStart).contains(started));
+    String log = logFrom(logStart);
+    if (!process.isAlive() || !log.contains(started)) {
+      String last = log.lines().reduce("", (_, line) -> line).replaceFirst("\\.$", "");
+      throw new CommandException(
+          "%s did not start (%s); see %s.".formatted(folder.name(), last, folder.log()));
+    }
+  }
+
+  private String logFrom(long offset) {
+    try (InputStream in = Files.newInputStream(folder.log())) {
+      in.skipNBytes(offset);
+      return new String(in.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static void requireFree(List<Integer> ports) {
+    for (int port : ports) {
+      // A process that was just killed may hold its port for a moment more.
+      if (!Wait.until(PORT_RELEASE, () -> isFree(port))) {
+        throw new CommandException(
+            "Port " + port + " is in use; free it or choose another --port.");
+      }
+    }
+  }
+
+  /** Whether nothing on the loopback interface, or on all interfaces, listens at a port. */
+  static boolean isFree(int port) {
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (BindException taken) {
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package io.evenkeel.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.evenkeel.certs.Authority;
+import io.evenkeel.certs.Secrets;
+import io.evenkeel.client.CommandException;
+import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.config.TlsFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The folder that {@code init} makes. Nodes need all of it except {@code private/}, which holds the
+ * authority's key and the passwords.
+ */
+public record SettingsFolder(Path dir) {
+  private static final List<String> ROLES = List.of("read", "write", "admin");
+
+  public static String newClusterId() {
+    return Secrets.randomHex(8);
+  }
+
+  public boolean exists() {
+    return Files.exists(clusterFile());
+  }
+
+  /** Creates settings without certificates, which are good for the loopback interface only. */
+  public void createInsecure(ClusterConfig cluster) throws IOException {
+    createFolder();
+    SettingsFile.write(clusterFile(), cluster);
+  }
+
+  /** Creates settings, certificates and credentials. The settings come last, to mark it whole. */
+  public void createSecure(ClusterConfig cluster, Collection<String> routerHosts)
+      throws IOException, GeneralSecurityException {
+    createFolder();
+    Files.createDirectories(
+        privateFolder(),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    Authority.create(cluster.clusterId()).identity().write(authority(), authorityKey());
+    issueCertificates(routerHosts);
+    createCredentials();
+    SettingsFile.write(clusterFile(), cluster);
+  }
+
+  /** Replaces the node and HTTPS certificates. Nodes that have the old ones accept the new. */
+  public void issueCertificates(Collection<String> routerHosts)
+      throws IOException, GeneralSecurityException {
+    var hosts = new LinkedHashSet<>(routerHosts);
+    hosts.addAll(List.of("localhost", "127.0.0.1"));
+    Authority authority = Authority.read(authority(), authorityKey());
+    TlsFiles https = tlsFiles("https");
+    authority.issueForHttps(hosts).write(https.certificate(), https.key());
+    TlsFiles node = tlsFiles("node");
+    authority.issueForNodes().write(node.certificate(), node.key());
+  }
+
+  public ClusterConfig cluster() {
+    if (!exists()) {
+      throw new CommandException(dir + " has no cluster.json; make one with 'evenkeel init'.");
+    }
+    return SettingsFile.read(clusterFile(), ClusterConfig.class);
+  }
+
+  public boolean isSecure() {
+    return Files.exists(authority());
+  }
+
+  public @Nullable TlsFiles nodeTls() {
+    return isSecure() ? tlsFiles("node") : null;
+  }
+
+  public @Nullable TlsFiles httpsTls() {
+    return isSecure() ? tlsFiles("https") : null;
+  }
+
+  /** The certificate that clients trust. */
+  public Path authority() {
+    return dir.resolve("ca.pem");
+  }
+
+  /** The routers' list of users, with their passwords' hashes. */
+  public Path users() {
+    return dir.resolve("users");
+  }
+
+  /** The file with {@code user:password} for the role read, write or admin. */
+  public Path credentials(String role) {
+    return privateFolder().resolve(role + ".credentials");
+  }
+
+  private void createFolder() throws IOException {
+    if (exists()) {
+      throw new CommandException(dir + " already holds a cluster's settings; choose a new folder.");
+    }
+    Files.createDirectories(dir);
+  }
+
+  private void createCredentials() throws IOException, GeneralSecurityException {
+    var users = new StringBuilder();
+    for (String role : ROLES) {
+      String password = Secrets.randomHex(24);
+      Secrets.write(credentials(role), role + ":" + password + "\n");
+      byte[] hash = MessageDigest.getInstance("SHA-256").digest(password.getBytes(UTF_8));
+      users.append(role + ":" + role + ":" + HexFormat.of().formatHex(hash) + "\n");
+    }
+    Secrets.write(users(), users.toString());
+  }
+
+  private TlsFiles tlsFiles(String name) {
+    return new TlsFiles(authority(), dir.resolve(name + ".pem"), dir.resolve(name + ".key"));
+  }
+
+  private Path clusterFile() {
+    return dir.resolve("cluster.json");
+  }
+
+  private Path privateFolder() {
+    return dir.resolve("private");
+  }
+
+  private Path authorityKey() {
+    return privateFolder().resolve("ca.key");
+  }
+}

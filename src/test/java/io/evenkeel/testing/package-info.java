@@ -1,0 +1,2 @@
+/** Real clusters for the tests that run after packaging. */
+package io.evenkeel.testing;
