@@ -76,7 +76,7 @@ public final class Calls {
    */
   @SuppressWarnings("unchecked") // The request's declaration names its reply type.
   public <R> CompletableFuture<R> call(Address to, Request<R> request, Duration timeout) {
-    REPLY_TYPES.get(request.getClass());
+    expectRepliesTo(request.getClass());
     var reply = new CompletableFuture<Object>();
     long id;
     synchronized (this) {
@@ -93,6 +93,11 @@ public final class Calls {
     var handler = new Handler(executor, request -> function.apply(family.cast(request)));
     Codec.variantsOf(family).forEach(variant -> handlers.put(variant, handler));
     Codec.accept(family);
+  }
+
+  /** Lets this process read the reply type that a kind of request declares. */
+  public static void expectRepliesTo(Class<?> request) {
+    REPLY_TYPES.get(request);
   }
 
   private void receive(Address from, Envelope envelope) {

@@ -1,0 +1,12 @@
+/**
+ * Asks every server a question and merges the answers, with no node talking to more than a few.
+ *
+ * <p>A <em>subtree</em> is a range of server ids. Its first live server answers for itself, cuts
+ * the rest of the range into parts and asks each part's first live server in turn. Ranges never
+ * overlap, so no server is counted twice even when nodes hold different maps. Everything here is
+ * thread-safe.
+ */
+@NullMarked
+package io.evenkeel.tree;
+
+import org.jspecify.annotations.NullMarked;
