@@ -1,0 +1,89 @@
+package io.evenkeel.corpus;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a job seeker asks for, in a form that a checker can evaluate without parsing a query.
+ *
+ * @param postedBefore a paging cursor in date order, which narrows the hits but not the total
+ */
+public record Search(
+    @Nullable Text text,
+    List<Filter> filters,
+    Order order,
+    int from,
+    int size,
+    @Nullable Long postedBefore,
+    List<Facet> facets) {
+
+  public static final int TITLE_BOOST = 3;
+
+  /** The body of a {@code _search} request. */
+  public String json() {
+    return SearchJson.of(this);
+  }
+
+  /** The scored words. Over both fields, the better field gives the score. */
+  @SuppressWarnings("ArrayRecordComponent") // Read in the checker's inner loop; never compared.
+  public record Text(int[] words, Match match, Fields fields) {}
+
+  public enum Match {
+    ALL,
+    ANY,
+    PHRASE
+  }
+
+  public enum Fields {
+    BOTH,
+    TITLE,
+    DESCRIPTION
+  }
+
+  /** Highest first, in each case. Listings with no salary come last. */
+  public enum Order {
+    RELEVANCE,
+    NEWEST,
+    SALARY
+  }
+
+  public sealed interface Filter {
+    record Within(Point centre, int kilometres) implements Filter {}
+
+    record OneOf(Keyword keyword, List<Integer> values) implements Filter {}
+
+    record SalaryAtLeast(int salary) implements Filter {}
+
+    record HasSalary() implements Filter {}
+
+    record PostedSince(long millis) implements Filter {}
+
+    record Remote() implements Filter {}
+
+    record Saved(List<Long> numbers) implements Filter {}
+
+    record TitleLacks(int word) implements Filter {}
+  }
+
+  public sealed interface Facet {
+    String name();
+
+    /** The {@code size} commonest values. */
+    record Top(Keyword keyword, int size) implements Facet {
+      @Override
+      public String name() {
+        return keyword.field();
+      }
+    }
+
+    /** Bands keyed "0", "1" and so on, each from its floor up to the next. */
+    record SalaryBands() implements Facet {
+      public static final List<Integer> FLOORS = List.of(1, 40_000, 60_000, 80_000, 120_000);
+
+      @Override
+      public String name() {
+        return "salary";
+      }
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package io.evenkeel.corpus;
+
+import static java.util.stream.Collectors.joining;
+
+import io.evenkeel.corpus.Search.Facet;
+import io.evenkeel.corpus.Search.Filter;
+import io.evenkeel.corpus.Search.Match;
+import io.evenkeel.corpus.Search.Text;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.stream.Stream;
+
+/**
+ * Spells a search in OpenSearch's query language. No generated value holds a quote, so the pieces
+ * are written with single quotes, which are swapped at the end.
+ */
+final class SearchJson {
+  /** What a page of results shows, and the revision that tells a checker which text it was. */
+  private static final String SOURCE = "['title','employer','city','salary','posted','revision']";
+
+  private SearchJson() {}
+
+  static String of(Search search) {
+    var body = new StringJoiner(",", "{", "}");
+    body.add("'query':" + query(search)).add("'size':" + search.size());
+    body.add("'track_total_hits':true").add("'_source':" + SOURCE);
+    if (search.from() > 0) {
+      body.add("'from':" + search.from());
+    }
+    switch (search.order()) {
+      case RELEVANCE -> {}
+      case NEWEST -> body.add("'sort':[{'posted':'desc'}]");
+      case SALARY -> body.add("'sort':[{'salary':'desc'}]");
+    }
+    if (search.postedBefore() != null) {
+      body.add("'search_after':[" + search.postedBefore() + "]");
+    }
+    if (!search.facets().isEmpty()) {
+      body.add(
+          search.facets().stream().map(SearchJson::facet).collect(joining(",", "'aggs':{", "}")));
+    }
+    return body.toString().replace('\'', '"');
+  }
+
+  private static String query(Search search) {
+    Text text = search.text();
+    if (search.filters().isEmpty()) {
+      return text == null ? "{'match_all':{}}" : text(text);
+    }
+    var required = new ArrayList<String>();
+    var excluded = new ArrayList<String>();
+    for (Filter filter : search.filters()) {
+      (filter instanceof Filter.TitleLacks ? excluded : required).add(clause(filter));
+    }
+    var bool = new StringJoiner(",", "{'bool':{", "}}");
+    addClauses(bool, "must", text == null ? List.of() : List.of(text(text)));
+    addClauses(bool, "filter", required);
+    addClauses(bool, "must_not", excluded);
+    return bool.toString();
+  }
+
+  private static void addClauses(StringJoiner bool, String role, List<String> clauses) {
+    if (!clauses.isEmpty()) {
+      bool.add("'" + role + "':[" + String.join(",", clauses) + "]");
+    }
+  }
+
+  private static String text(Text text) {
+    boolean phrase = text.match() == Match.PHRASE;
+    String words = "'query':'" + Vocabulary.text(text.words()) + "'";
+    String options = text.match() == Match.ALL ? words + ",'operator':'and'" : words;
+    String oneField = phrase ? "{'match_phrase':" : "{'match':";
+    return switch (text.fields()) {
+      case TITLE -> oneField + "{'title':{" + options + "}}}";
+      case DESCRIPTION -> oneField + "{'description':{" + options + "}}}";
+      case BOTH ->
+          "{'multi_match':{"
+              + (phrase ? options + ",'type':'phrase'" : options)
+              + (",'fields':['title^" + Search.TITLE_BOOST + "','description']}}");
+    };
+  }
+
+  private static String clause(Filter filter) {
+    return switch (filter) {
+      case Filter.Within(Point centre, int kilometres) ->
+          "{'geo_distance':{'distance':'" + kilometres + "km','location':" + centre.json() + "}}";
+      case Filter.OneOf(Keyword keyword, List<Integer> values) when values.size() == 1 ->
+          "{'term':{'" + keyword.field() + "':'" + keyword.names().get(values.getFirst()) + "'}}";
+      case Filter.OneOf(Keyword keyword, List<Integer> values) ->
+          "{'terms':{'"
+              + keyword.field()
+              + "':"
+              + list(values.stream().map(keyword.names()::get))
+              + "}}";
+      case Filter.SalaryAtLeast(int salary) -> "{'range':{'salary':{'gte':" + salary + "}}}";
+      case Filter.HasSalary _ -> "{'exists':{'field':'salary'}}";
+      case Filter.PostedSince(long millis) ->
+          "{'range':{'posted':{'gte':'" + Instant.ofEpochMilli(millis) + "'}}}";
+      case Filter.Remote _ -> "{'term':{'remote':true}}";
+      case Filter.Saved(List<Long> numbers) ->
+          "{'ids':{'values':" + list(numbers.stream().map(number -> Job.id(number))) + "}}";
+      case Filter.TitleLacks(int word) -> "{'match':{'title':'" + Vocabulary.word(word) + "'}}";
+    };
+  }
+
+  private static String list(Stream<String> values) {
+    return values.collect(joining("','", "['", "']"));
+  }
+
+  private static String facet(Facet facet) {
+    String aggregation =
+        switch (facet) {
+          case Facet.Top(Keyword keyword, int size) ->
+              "{'terms':{'field':'" + keyword.field() + "','size':" + size + "}}";
+          case Facet.SalaryBands _ -> "{'range':{'field':'salary','ranges':" + bands() + "}}";
+        };
+    return "'" + facet.name() + "':" + aggregation;
+  }
+
+  private static String bands() {
+    List<Integer> floors = Facet.SalaryBands.FLOORS;
+    var bands = new StringJoiner(",", "[", "]");
+    for (int i = 0; i < floors.size(); i++) {
+      String to = i + 1 < floors.size() ? ",'to':" + floors.get(i + 1) : "";
+      bands.add("{'key':'" + i + "','from':" + floors.get(i) + to + "}");
+    }
+    return bands.toString();
+  }
+}
