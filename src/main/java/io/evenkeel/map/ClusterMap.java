@@ -98,4 +98,12 @@ public record ClusterMap(
     ServerInfo info = server(server);
     return info.live() && group.inSync().contains(info.replica());
   }
+
+  /**
+   * How many machines the servers are on. Members never share one, but a member may share one with
+   * the server that it replaces, so an in-sync set can have fewer machines than replicas.
+   */
+  public int machinesOf(List<Integer> ids) {
+    return (int) ids.stream().map(id -> server(id).machine()).distinct().count();
+  }
 }

@@ -61,4 +61,13 @@ public sealed interface Command {
 
   /** The leading coordinator's choice of a group's members, if they are still {@code expected}. */
   record SetMembers(int group, List<Integer> expected, List<Integer> members) implements Command {}
+
+  /** The leading coordinator's first layout, by group id. The first member of each leads it. */
+  record LayOut(List<List<Integer>> members) implements Command {}
+
+  /**
+   * Mends a map that may have gone back in time: takes this one, which a server still had, if it is
+   * newer, and skips far enough ahead that no version is used twice.
+   */
+  record Adopt(ClusterMap map) implements Command {}
 }

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param members the servers that should hold the group. One that is in sync or an owner but no
  *     longer a member is leaving: its share is moved away, and then it is dropped from both
  * @param inSync the replicas that hold every acknowledged write; never empty
- * @param holders the servers of the last in-sync set of two or more, which is the last that could
- *     acknowledge a write. They are whom to ask when no in-sync replica is still running
+ * @param holders the servers of the last in-sync set on two machines or more, which is the last
+ *     that could acknowledge a write. They are whom to ask when no in-sync replica is still running
  * @param owners the servers that may serve listings of the group at this version of the map. A
  *     member becomes one in the same version in which it enters the in-sync set
  * @param generation the newest placement generation that searches see

@@ -1,0 +1,95 @@
+package io.evenkeel.map;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The next version of the map while a batch of commands changes it. It holds only the changes. */
+final class Draft {
+  private final ClusterMap base;
+  private final TreeMap<Integer, ServerInfo> servers = new TreeMap<>();
+  private final TreeMap<Integer, Group> groups = new TreeMap<>();
+  @Nullable IndexInfo index;
+  List<String> pinnedWords;
+
+  Draft(ClusterMap base) {
+    this.base = base;
+    index = base.index();
+    pinnedWords = base.pinnedWords();
+  }
+
+  long version() {
+    return base.version() + 1;
+  }
+
+  int serverCount() {
+    return Math.max(base.servers().size(), servers.isEmpty() ? 0 : servers.lastKey() + 1);
+  }
+
+  int groupCount() {
+    return Math.max(base.groups().size(), groups.isEmpty() ? 0 : groups.lastKey() + 1);
+  }
+
+  ServerInfo server(int id) {
+    Rejection.unless(id >= 0 && id < serverCount(), Outcome.Reason.NOT_FOUND, "no such server");
+    ServerInfo changed = servers.get(id);
+    return changed == null ? base.server(id) : changed;
+  }
+
+  Group group(int id) {
+    Rejection.unless(id >= 0 && id < groupCount(), Outcome.Reason.NOT_FOUND, "no such group");
+    Group changed = groups.get(id);
+    return changed == null ? base.group(id) : changed;
+  }
+
+  int machinesOf(List<Integer> ids) {
+    return (int) ids.stream().map(id -> server(id).machine()).distinct().count();
+  }
+
+  void put(ServerInfo server) {
+    if (server.id() == serverCount() || !server.equals(server(server.id()))) {
+      servers.put(server.id(), server);
+    }
+  }
+
+  void put(Group group) {
+    if (group.id() == groupCount() || !group.equals(group(group.id()))) {
+      groups.put(group.id(), group);
+    }
+  }
+
+  /** The whole map as it now stands, for the rare command that must look at all of it. */
+  ClusterMap whole() {
+    MapDelta delta = delta();
+    return delta == null ? base : delta.applyTo(base);
+  }
+
+  /** The changes so far, or null if there are none. */
+  @Nullable MapDelta delta() {
+    boolean indexChanged = !Objects.equals(index, base.index());
+    boolean pinsChanged = !pinnedWords.equals(base.pinnedWords());
+    if (servers.isEmpty() && groups.isEmpty() && !indexChanged && !pinsChanged) {
+      return null;
+    }
+    var changed = new ArrayList<Group>();
+    var advanced = new ArrayList<Integer>();
+    for (Group group : groups.values()) {
+      if (base.laidOut()
+          && base.group(group.id()).equals(group.withGeneration(group.generation() - 1))) {
+        advanced.add(group.id());
+      } else {
+        changed.add(group);
+      }
+    }
+    return new MapDelta(
+        version(),
+        List.copyOf(servers.values()),
+        changed,
+        advanced,
+        indexChanged,
+        indexChanged ? index : null,
+        pinsChanged ? pinnedWords : null);
+  }
+}

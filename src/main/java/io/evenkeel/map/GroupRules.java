@@ -1,0 +1,139 @@
+package io.evenkeel.map;
+
+import static io.evenkeel.map.Outcome.Reason.CONFLICT;
+import static io.evenkeel.map.Outcome.Reason.INVALID;
+import static io.evenkeel.map.Rejection.unless;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.stream.Stream;
+
+/**
+ * The commands that change groups.
+ *
+ * <p>Invariants: the leader is in sync; members are on different machines; every in-sync member is
+ * an owner; and an in-sync set shares a replica with the one before, unless all of those have
+ * provably stopped.
+ */
+final class GroupRules {
+  private final Draft draft;
+  private final SortedMap<Integer, Long> membersChangedAt;
+
+  GroupRules(Draft draft, SortedMap<Integer, Long> membersChangedAt) {
+    this.draft = draft;
+    this.membersChangedAt = membersChangedAt;
+  }
+
+  void layOut(Command.LayOut command) {
+    unless(draft.groupCount() == 0, CONFLICT, "the groups are laid out already");
+    command.members().forEach(this::checkMembers);
+    for (List<Integer> members : command.members()) {
+      List<Replica> inSync = members.stream().map(id -> draft.server(id).replica()).toList();
+      draft.put(
+          new Group(
+              draft.groupCount(), 1, members.getFirst(), members, inSync, members, members, 0));
+    }
+  }
+
+  void change(Command.ChangeGroup command) {
+    Group group = atEpoch(command.group(), command.epoch());
+    List<Integer> servers = command.inSync().stream().map(Replica::server).toList();
+    unless(servers.contains(command.leader()), INVALID, "the leader must be in sync");
+    unless(isDistinct(servers), INVALID, "a server can be in sync only once");
+    command.inSync().stream()
+        .filter(replica -> !group.inSync().contains(replica))
+        .forEach(replica -> checkEntering(group, replica));
+    if (Collections.disjoint(group.inSync(), command.inSync())) {
+      unless(command.recovery(), INVALID, "the new in-sync set must keep a replica of the last");
+      unless(
+          group.inSync().stream().allMatch(this::isFenced),
+          CONFLICT,
+          "a replica of the last in-sync set may still be running");
+    }
+    draft.put(
+        new Group(
+            group.id(),
+            group.epoch() + 1,
+            command.leader(),
+            group.members(),
+            command.inSync(),
+            draft.machinesOf(servers) >= 2 ? servers : group.holders(),
+            owners(group.owners(), group.members(), servers),
+            group.generation()));
+  }
+
+  private void checkEntering(Group group, Replica replica) {
+    ServerInfo server = draft.server(replica.server());
+    unless(server.state() != ServerInfo.State.GONE, CONFLICT, server.name() + " is gone");
+    unless(server.replica().equals(replica), CONFLICT, server.name() + " has another boot id");
+    unless(
+        group.members().contains(server.id()) || group.holders().contains(server.id()),
+        CONFLICT,
+        server.name() + " is neither a member nor a holder");
+  }
+
+  private boolean isFenced(Replica replica) {
+    ServerInfo server = draft.server(replica.server());
+    return server.state() == ServerInfo.State.GONE || server.bootId() != replica.bootId();
+  }
+
+  void publish(Command.PublishGeneration command) {
+    Group group = atEpoch(command.group(), command.epoch());
+    draft.put(group.withGeneration(Math.max(group.generation(), command.generation())));
+  }
+
+  void dropOwner(Command.DropOwner command) {
+    Group group = atEpoch(command.group(), command.epoch());
+    unless(group.generation() == command.generation(), CONFLICT, "the generation has changed");
+    // Otherwise a late copy could drop a server that has come back, been filled and left again.
+    unless(
+        membersChangedAt.getOrDefault(group.id(), 0L) <= command.mapVersion(),
+        CONFLICT,
+        "the members have changed");
+    unless(!group.members().contains(command.server()), INVALID, "a member stays an owner");
+    draft.put(
+        group.withOwners(group.owners().stream().filter(id -> id != command.server()).toList()));
+  }
+
+  void setMembers(Command.SetMembers command) {
+    Group group = draft.group(command.group());
+    unless(group.members().equals(command.expected()), CONFLICT, "the members have changed");
+    checkMembers(command.members());
+    for (int member : command.members()) {
+      unless(
+          group.members().contains(member) || draft.server(member).state() == ServerInfo.State.UP,
+          CONFLICT,
+          "a new member must be up");
+    }
+    membersChangedAt.put(group.id(), draft.version());
+    draft.put(
+        group
+            .withMembers(command.members())
+            .withOwners(owners(group.owners(), command.members(), group.inSyncServers())));
+  }
+
+  private void checkMembers(List<Integer> members) {
+    unless(
+        !members.isEmpty() && draft.machinesOf(members) == members.size(),
+        INVALID,
+        "a group needs members, each on a machine of its own");
+  }
+
+  private Group atEpoch(int id, long epoch) {
+    Group group = draft.group(id);
+    unless(group.epoch() == epoch, CONFLICT, "the epoch has changed");
+    return group;
+  }
+
+  private static List<Integer> owners(
+      List<Integer> owners, List<Integer> members, List<Integer> inSync) {
+    return Stream.concat(owners.stream(), members.stream().filter(inSync::contains))
+        .distinct()
+        .toList();
+  }
+
+  private static boolean isDistinct(List<Integer> ids) {
+    return ids.stream().distinct().count() == ids.size();
+  }
+}

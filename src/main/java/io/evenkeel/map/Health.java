@@ -1,0 +1,167 @@
+package io.evenkeel.map;
+
+import io.evenkeel.map.ServerInfo.State;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * What a map says of the cluster's state. It trails a failure by the time that takes to notice.
+ *
+ * @param problems one sentence each: what is wrong or under way, and what happens next
+ * @param wholeGroups groups with every member in sync
+ * @param unwritableGroups groups in sync on fewer than two machines
+ * @param unreadableGroups groups with no running replica in sync
+ */
+public record Health(
+    Status status,
+    List<String> problems,
+    int groups,
+    int wholeGroups,
+    int unwritableGroups,
+    int unreadableGroups) {
+  private static final int NAMES_SHOWN = 10;
+
+  /** From worst to best. */
+  public enum Status {
+    /** Some share cannot be answered. */
+    RED,
+    /** Every share can be answered, but some group lacks a member. */
+    YELLOW,
+    /** Every group has all its members in sync. */
+    GREEN;
+
+    public boolean atLeast(Status other) {
+      return compareTo(other) >= 0;
+    }
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** Reads every group, so keep the result for as long as the map's version is the same. */
+  public static Health of(ClusterMap map, int initialServers) {
+    if (!map.laidOut()) {
+      return new Health(Status.RED, List.of(notLaidOut(map, initialServers)), 0, 0, 0, 0);
+    }
+    List<Group> unreadable = groups(map, group -> serving(map, group).isEmpty());
+    List<Group> unwritable = groups(map, group -> map.machinesOf(serving(map, group)) < 2);
+    List<Group> whole =
+        groups(map, g -> g.members().size() > 1 && serving(map, g).containsAll(g.members()));
+    var problems = new ArrayList<String>();
+    describeUnreadable(map, unreadable, problems);
+    if (unwritable.size() > unreadable.size()) {
+      problems.add(
+          count(unwritable.size() - unreadable.size())
+              + " in sync on one machine only, and writes there are refused until a second machine"
+              + " has a copy.");
+    }
+    describeServers(map, problems);
+    describeWork(map, problems);
+    boolean allWhole = whole.size() == map.groups().size();
+    return new Health(
+        !unreadable.isEmpty() ? Status.RED : allWhole ? Status.GREEN : Status.YELLOW,
+        problems,
+        map.groups().size(),
+        whole.size(),
+        unwritable.size(),
+        unreadable.size());
+  }
+
+  private static String notLaidOut(ClusterMap map, int initialServers) {
+    if (map.version() == 0) {
+      return "No map has come from the coordinators yet: they must all be running at their first"
+          + " start, and a server must register.";
+    }
+    long up = map.servers().stream().filter(server -> server.state() == State.UP).count();
+    return "%d of the first %d servers are up; the groups are laid out when all are, on two machines"
+            .formatted(up, initialServers)
+        + " or more.";
+  }
+
+  private static void describeUnreadable(ClusterMap map, List<Group> groups, List<String> out) {
+    if (groups.isEmpty()) {
+      return;
+    }
+    var awaited = new TreeSet<Integer>();
+    groups.forEach(group -> awaited.addAll(group.holders()));
+    awaited.removeIf(id -> map.server(id).state() != State.DOWN);
+    out.add(
+        count(groups.size())
+            + " without a running copy, so searches are partial. "
+            + (awaited.isEmpty()
+                ? "The servers are comparing their logs."
+                : "Start " + names(map, awaited) + ", or use declare-lost if the disk is gone."));
+  }
+
+  private static void describeServers(ClusterMap map, List<String> out) {
+    List<Integer> down = servers(map, State.DOWN);
+    if (!down.isEmpty()) {
+      out.add(
+          "Down: %s. Neighbours answer in their place, and after a grace period their groups are"
+                  .formatted(names(map, down))
+              + " copied to other servers that have room.");
+    }
+    List<Integer> draining = servers(map, State.DRAINING);
+    if (!draining.isEmpty()) {
+      long left = groups(map, g -> draining.stream().anyMatch(g::involves)).size();
+      out.add("Draining: %s, with %d groups to hand over.".formatted(names(map, draining), left));
+    }
+  }
+
+  private static void describeWork(ClusterMap map, List<String> out) {
+    var behind = new TreeSet<Integer>();
+    int copies = 0;
+    for (Group group : map.groups()) {
+      List<Integer> late =
+          group.members().stream()
+              .filter(id -> map.server(id).live() && !map.serves(id, group))
+              .toList();
+      copies += late.isEmpty() ? 0 : 1;
+      behind.addAll(late);
+    }
+    if (copies > 0) {
+      out.add(count(copies) + " being brought up to date on " + names(map, behind) + ".");
+    }
+    int unplaced =
+        groups(map, g -> g.members().stream().anyMatch(id -> map.server(id).state() == State.GONE))
+            .size();
+    if (unplaced > 0) {
+      out.add(count(unplaced) + " waiting for a new member in place of a lost one.");
+    }
+    int leaving = groups(map, group -> !group.leavingOwners().isEmpty()).size();
+    if (leaving > 0) {
+      out.add(count(leaving) + " moving listings away from a former member.");
+    }
+  }
+
+  private static List<Integer> serving(ClusterMap map, Group group) {
+    return group.inSyncServers().stream().filter(id -> map.serves(id, group)).toList();
+  }
+
+  private static List<Group> groups(ClusterMap map, Predicate<Group> test) {
+    return map.groups().stream().filter(test).toList();
+  }
+
+  private static List<Integer> servers(ClusterMap map, State state) {
+    return map.servers().stream().filter(s -> s.state() == state).map(ServerInfo::id).toList();
+  }
+
+  private static String count(int groups) {
+    return groups == 1 ? "1 group is" : groups + " groups are";
+  }
+
+  private static String names(ClusterMap map, Collection<Integer> ids) {
+    return ids.stream()
+            .limit(NAMES_SHOWN)
+            .map(id -> map.server(id).name())
+            .collect(Collectors.joining(", "))
+        + (ids.size() > NAMES_SHOWN ? " and " + (ids.size() - NAMES_SHOWN) + " more" : "");
+  }
+}

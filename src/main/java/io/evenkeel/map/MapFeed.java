@@ -1,0 +1,135 @@
+package io.evenkeel.map;
+
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Network;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+
+/** The giving side of the map's spread: answers pulls, and pushes each version to its watchers. */
+public final class MapFeed {
+  static final Duration WATCH_PERIOD = Duration.ofSeconds(1);
+  private static final long WATCH_NANOS = Duration.ofMillis(3_500).toNanos();
+  private static final long DELTAS_KEPT_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /** In groups per second: one node sends a map of 8,000 groups about four times a second. */
+  private static final int WHOLE_MAP_BUDGET = 32_000;
+
+  private static final int RECIPIENTS_REMEMBERED = 256;
+
+  private record Kept(MapDelta delta, long atNanos) {}
+
+  private final Loop loop;
+  private final Network network;
+  private final Map<Address, Long> watchers = new LinkedHashMap<>();
+  private final ArrayDeque<Kept> deltas = new ArrayDeque<>();
+  private final List<Address> recipients = new ArrayList<>();
+  private ClusterMap map = ClusterMap.EMPTY;
+  private int wholeMapBudget = WHOLE_MAP_BUDGET;
+
+  MapFeed(Loop loop, Network network) {
+    this.loop = loop;
+    this.network = network;
+    loop.every(WATCH_PERIOD, this::expire);
+  }
+
+  /**
+   * A coordinator's feed. While it is out of touch with a leader it gives what it has but no sign
+   * of life, so that its watchers look elsewhere.
+   */
+  public static MapFeed forCoordinator(Loop loop, Network network, BooleanSupplier inTouch) {
+    var feed = new MapFeed(loop, network);
+    network.listen(
+        MapMessage.Pull.class,
+        loop,
+        (from, pull) -> {
+          if (inTouch.getAsBoolean() || pull.have() < feed.map.version()) {
+            feed.answer(from, pull);
+          }
+        });
+    return feed;
+  }
+
+  public ClusterMap map() {
+    return map;
+  }
+
+  /** Takes the next version and the step to it, and passes it on. */
+  public void publish(ClusterMap next, MapDelta delta) {
+    if (delta.version() != map.version() + 1) {
+      replace(next);
+      return;
+    }
+    map = next;
+    deltas.add(new Kept(delta, loop.nowNanos()));
+    announce(new MapMessage.Deltas(next.version(), List.of(delta)));
+  }
+
+  /** Takes a map that no delta leads to, if it is newer. The watchers will ask for it. */
+  public void replace(ClusterMap next) {
+    if (next.version() > map.version()) {
+      map = next;
+      deltas.clear();
+      announce(new MapMessage.Deltas(next.version(), List.of()));
+    }
+  }
+
+  /** Sends the newest step to a node that should not wait for it to spread. */
+  public void push(Address to) {
+    if (!watchers.containsKey(to)) {
+      network.send(to, since(deltas.isEmpty() ? map.version() : map.version() - 1));
+    }
+  }
+
+  void answer(Address from, MapMessage.Pull pull) {
+    if (pull.watch()) {
+      watchers.put(from, loop.nowNanos());
+    }
+    if (map.version() - pull.have() <= deltas.size()) {
+      network.send(from, since(pull.have()));
+    } else if (wholeMapBudget > 0 || recipients.isEmpty()) {
+      sendWhole(from);
+    } else {
+      Address other = recipients.get(loop.random().nextInt(recipients.size()));
+      network.send(from, new MapMessage.AskThere(other));
+    }
+  }
+
+  private void sendWhole(Address to) {
+    wholeMapBudget -= map.groups().size() + map.servers().size();
+    recipients.add(to);
+    if (recipients.size() > RECIPIENTS_REMEMBERED) {
+      recipients.removeFirst();
+    }
+    network.send(to, new MapMessage.Whole(map));
+  }
+
+  private MapMessage.Deltas since(long version) {
+    var wanted = new ArrayList<MapDelta>();
+    for (Kept kept : deltas.reversed()) {
+      if (kept.delta().version() <= version) {
+        break;
+      }
+      wanted.add(kept.delta());
+    }
+    return new MapMessage.Deltas(map.version(), wanted.reversed());
+  }
+
+  private void announce(MapMessage message) {
+    watchers.keySet().forEach(watcher -> network.send(watcher, message));
+  }
+
+  private void expire() {
+    long now = loop.nowNanos();
+    watchers.values().removeIf(since -> now - since > WATCH_NANOS);
+    while (!deltas.isEmpty() && now - deltas.getFirst().atNanos() > DELTAS_KEPT_NANOS) {
+      deltas.removeFirst();
+    }
+    wholeMapBudget = WHOLE_MAP_BUDGET;
+  }
+}

@@ -1,0 +1,144 @@
+package io.evenkeel.map;
+
+import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Network;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a server's or router's copy of the map current, and passes it on. New versions are pushed
+ * by its {@link Upstreams}, and pulled from any node that turns out to be ahead.
+ */
+public final class MapFollower implements MapSource {
+  private static final long PULL_GAP_NANOS = Duration.ofMillis(100).toNanos();
+  private static final Duration FIRST_MAP_RETRY = Duration.ofMillis(250);
+
+  private final Loop loop;
+  private final Network network;
+  private final MapHistory history;
+  private final MapFeed feed;
+  private final Upstreams upstreams;
+  private volatile long nextPullNanos;
+
+  private MapFollower(ClusterConfig cluster, List<Address> seeds, Loop loop, Network network) {
+    this.loop = loop;
+    this.network = network;
+    history = new MapHistory(loop);
+    feed = new MapFeed(loop, network);
+    upstreams =
+        new Upstreams(cluster.coordinators(), seeds, loop, network.self(), history::current);
+    nextPullNanos = loop.nowNanos();
+  }
+
+  /** Starts to follow the map, from the coordinators at first. */
+  public static MapFollower start(ClusterConfig cluster, Loop loop, Network network) {
+    return start(cluster, List.of(), loop, network);
+  }
+
+  /** Starts a router's follower, which keeps a {@link SeedFile} in the folder. */
+  public static MapFollower forRouter(
+      ClusterConfig cluster, Path folder, Loop loop, Network network) {
+    var seeds = new SeedFile(folder);
+    MapFollower follower = start(cluster, seeds.read(), loop, network);
+    follower.subscribe(loop, seeds::update);
+    return follower;
+  }
+
+  /**
+   * Starts to follow the map, with servers to get the first map from if the coordinators are down.
+   */
+  public static MapFollower start(
+      ClusterConfig cluster, List<Address> seeds, Loop loop, Network network) {
+    var follower = new MapFollower(cluster, seeds, loop, network);
+    network.listen(MapMessage.class, loop, follower::receive);
+    network.onUnreachable(loop, follower.upstreams::unreachable);
+    loop.execute(follower::watch);
+    return follower;
+  }
+
+  @Override
+  public ClusterMap current() {
+    return history.current();
+  }
+
+  @Override
+  public @Nullable ClusterMap at(long version) {
+    return history.at(version);
+  }
+
+  @Override
+  public CompletableFuture<ClusterMap> atLeast(long version) {
+    return history.atLeast(version);
+  }
+
+  @Override
+  public void subscribe(Executor executor, Consumer<ClusterMap> listener) {
+    history.subscribe(executor, listener);
+  }
+
+  @Override
+  public void heard(Address from, long version) {
+    long have = current().version();
+    if (version > have && loop.nowNanos() - nextPullNanos >= 0) {
+      nextPullNanos = loop.nowNanos() + PULL_GAP_NANOS;
+      network.send(from, new MapMessage.Pull(have, false));
+    }
+  }
+
+  /** Takes this server's place in the tree, now that the map names it. */
+  void registered() {
+    upstreams.forget();
+  }
+
+  private void watch() {
+    long have = current().version();
+    upstreams.renew(upstream -> network.send(upstream, new MapMessage.Pull(have, true)));
+    loop.schedule(have == 0 ? FIRST_MAP_RETRY : MapFeed.WATCH_PERIOD, this::watch);
+  }
+
+  private void receive(Address from, MapMessage message) {
+    switch (message) {
+      case MapMessage.Pull pull -> {
+        if (current().version() > 0) {
+          feed.answer(from, pull);
+        }
+      }
+      case MapMessage.Deltas(long version, List<MapDelta> deltas) -> {
+        upstreams.heard(from);
+        deltas.forEach(this::apply);
+        heard(from, version);
+      }
+      case MapMessage.Whole(ClusterMap map) -> {
+        upstreams.heard(from);
+        if (map.version() > current().version()) {
+          feed.replace(map);
+          advance(map);
+        }
+      }
+      case MapMessage.AskThere(Address other) -> {
+        upstreams.heard(from);
+        heard(other, Long.MAX_VALUE);
+      }
+    }
+  }
+
+  private void apply(MapDelta delta) {
+    if (delta.version() == current().version() + 1) {
+      ClusterMap next = delta.applyTo(current());
+      feed.publish(next, delta);
+      advance(next);
+    }
+  }
+
+  private void advance(ClusterMap next) {
+    history.advance(next);
+    nextPullNanos = loop.nowNanos(); // The last pull, if any, is answered or overtaken.
+  }
+}

@@ -1,0 +1,84 @@
+package io.evenkeel.map;
+
+import io.evenkeel.runtime.Clock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The recent versions of the map on one node. One thread advances it, and any may read it. */
+public final class MapHistory {
+  private record Superseded(ClusterMap map, long atNanos) {}
+
+  private final Clock clock;
+  private final NavigableMap<Long, Superseded> older = new ConcurrentSkipListMap<>();
+  private final NavigableMap<Long, CompletableFuture<ClusterMap>> awaited = new TreeMap<>();
+  private final List<Consumer<ClusterMap>> listeners = new CopyOnWriteArrayList<>();
+  private volatile ClusterMap current = ClusterMap.EMPTY;
+
+  public MapHistory(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** See {@link MapSource#current}. */
+  public ClusterMap current() {
+    return current;
+  }
+
+  /** See {@link MapSource#at}. */
+  public @Nullable ClusterMap at(long version) {
+    ClusterMap newest = current;
+    if (version == newest.version()) {
+      return newest;
+    }
+    Superseded kept = older.get(version);
+    return kept == null || hasExpired(kept) ? null : kept.map();
+  }
+
+  /** See {@link MapSource#atLeast}. */
+  public CompletableFuture<ClusterMap> atLeast(long version) {
+    if (current.version() < version) {
+      synchronized (this) {
+        if (current.version() < version) {
+          // A copy, so that one caller's timeout or cancellation does not reach the others.
+          return awaited.computeIfAbsent(version, _ -> new CompletableFuture<>()).copy();
+        }
+      }
+    }
+    return CompletableFuture.completedFuture(current);
+  }
+
+  /** See {@link MapSource#subscribe}. */
+  public synchronized void subscribe(Executor executor, Consumer<ClusterMap> listener) {
+    Consumer<ClusterMap> relay = map -> executor.execute(() -> listener.accept(map));
+    listeners.add(relay);
+    relay.accept(current);
+  }
+
+  /** Makes a newer map the current one. */
+  public void advance(ClusterMap next) {
+    List<CompletableFuture<ClusterMap>> due;
+    synchronized (this) {
+      older.put(current.version(), new Superseded(current, clock.nowNanos()));
+      current = next;
+      var reached = awaited.headMap(next.version(), true);
+      due = new ArrayList<>(reached.values());
+      reached.clear();
+      listeners.forEach(listener -> listener.accept(next));
+    }
+    while (!older.isEmpty() && hasExpired(older.firstEntry().getValue())) {
+      older.pollFirstEntry();
+    }
+    due.forEach(future -> future.complete(next));
+  }
+
+  private boolean hasExpired(Superseded kept) {
+    return clock.nowNanos() - kept.atNanos() >= MapSource.KEPT.toNanos();
+  }
+}

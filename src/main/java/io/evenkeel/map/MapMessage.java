@@ -1,0 +1,34 @@
+package io.evenkeel.map;
+
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Message;
+import java.util.List;
+
+/** How the map travels between any two nodes. */
+sealed interface MapMessage extends Message {
+  /**
+   * Asks for what is newer than {@code have}.
+   *
+   * @param watch also asks for each new version, for the next few seconds
+   */
+  record Pull(long have, boolean watch) implements MapMessage {}
+
+  /** The sender's version, and the consecutive deltas that lead up to it, if any are wanted. */
+  record Deltas(long version, List<MapDelta> deltas) implements MapMessage {
+    @Override
+    public boolean bulky() {
+      return deltas.stream().mapToInt(delta -> delta.groups().size()).sum() > 1_000;
+    }
+  }
+
+  /** For a node that is further behind than the sender keeps deltas. */
+  record Whole(ClusterMap map) implements MapMessage {
+    @Override
+    public boolean bulky() {
+      return true;
+    }
+  }
+
+  /** The sender is busy sending whole maps, and names a node that it has given one. */
+  record AskThere(Address address) implements MapMessage {}
+}

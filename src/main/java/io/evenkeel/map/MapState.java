@@ -1,0 +1,133 @@
+package io.evenkeel.map;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine that the coordinators replicate. It reads no clock and draws no random number,
+ * so the same batches give the same maps everywhere.
+ */
+public final class MapState {
+  /** More versions than a coordinator's disk could plausibly have missed. */
+  private static final long ADOPTION_GAP = 1_000_000_000;
+
+  /** Everything that the state machine remembers, which is a little more than the map. */
+  public record Snapshot(
+      ClusterMap map,
+      List<Integer> draining,
+      Map<Integer, Long> membersChangedAt,
+      List<Long> recentCreations) {
+    public static final Snapshot EMPTY = of(ClusterMap.EMPTY);
+
+    /** The state in which nothing but the map is known. */
+    public static Snapshot of(ClusterMap map) {
+      return new Snapshot(map, List.of(), Map.of(), List.of());
+    }
+  }
+
+  /**
+   * What a batch did.
+   *
+   * @param delta null if the map is unchanged, or was replaced whole
+   */
+  public record Result(List<Outcome> outcomes, @Nullable MapDelta delta) {}
+
+  private final int groupSize;
+  private final SortedSet<Integer> draining;
+  private final SortedMap<Integer, Long> membersChangedAt;
+  private final List<Long> recentCreations;
+  private ClusterMap map;
+
+  public MapState(int groupSize) {
+    this(groupSize, Snapshot.EMPTY);
+  }
+
+  public MapState(int groupSize, Snapshot snapshot) {
+    this.groupSize = groupSize;
+    map = snapshot.map();
+    draining = new TreeSet<>(snapshot.draining());
+    membersChangedAt = new TreeMap<>(snapshot.membersChangedAt());
+    recentCreations = new ArrayList<>(snapshot.recentCreations());
+  }
+
+  public ClusterMap map() {
+    return map;
+  }
+
+  public Snapshot snapshot() {
+    return new Snapshot(
+        map, List.copyOf(draining), new TreeMap<>(membersChangedAt), List.copyOf(recentCreations));
+  }
+
+  /** Applies each command on its own, in order, adoptions first. Together they make one version. */
+  public Result apply(List<Command> batch) {
+    long versionBefore = map.version();
+    for (Command command : batch) {
+      if (command instanceof Command.Adopt(ClusterMap found)) {
+        adopt(found);
+      }
+    }
+    boolean adopted = map.version() != versionBefore;
+    var draft = new Draft(map);
+    var rejections = new ArrayList<@Nullable Rejection>();
+    for (Command command : batch) {
+      rejections.add(attempt(draft, command));
+    }
+    MapDelta delta = draft.delta();
+    map = delta == null ? map : delta.applyTo(map);
+    var outcomes = new ArrayList<Outcome>();
+    for (Rejection rejection : rejections) {
+      outcomes.add(
+          rejection == null ? new Outcome.Applied(map.version()) : rejection.at(map.version()));
+    }
+    return new Result(outcomes, adopted ? null : delta);
+  }
+
+  private @Nullable Rejection attempt(Draft draft, Command command) {
+    var servers = new ServerRules(draft, draining, groupSize);
+    var groups = new GroupRules(draft, membersChangedAt);
+    var index = new IndexRules(draft, recentCreations);
+    try {
+      switch (command) {
+        case Command.RegisterServer register -> servers.register(register);
+        case Command.MarkServer mark -> servers.mark(mark);
+        case Command.Drain drain -> servers.drain(drain);
+        case Command.DeclareLost lost -> servers.declareLost(lost);
+        case Command.LayOut layOut -> groups.layOut(layOut);
+        case Command.ChangeGroup change -> groups.change(change);
+        case Command.PublishGeneration publish -> groups.publish(publish);
+        case Command.DropOwner drop -> groups.dropOwner(drop);
+        case Command.SetMembers members -> groups.setMembers(members);
+        case Command.CreateIndex create -> index.create(create);
+        case Command.UpdateIndex update -> index.update(update);
+        case Command.DeleteIndex delete -> index.delete(delete);
+        case Command.PinWords pin -> index.pin(pin);
+        case Command.Adopt _ -> {}
+      }
+      return null;
+    } catch (Rejection rejection) {
+      return rejection;
+    }
+  }
+
+  private void adopt(ClusterMap found) {
+    ClusterMap newest = found.version() > map.version() ? found : map;
+    map =
+        new ClusterMap(
+            newest.version() + ADOPTION_GAP,
+            newest.servers(),
+            newest.groups(),
+            newest.index(),
+            newest.pinnedWords());
+    map.groups().forEach(group -> membersChangedAt.put(group.id(), map.version()));
+    map.servers().stream()
+        .filter(server -> server.state() == ServerInfo.State.DRAINING)
+        .forEach(server -> draining.add(server.id()));
+  }
+}

@@ -1,0 +1,101 @@
+package io.evenkeel.map;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Picks a group's next member: on a machine that the group lacks, in a zone that it lacks if there
+ * is one, and among those the server in the fewest groups. Ties are drawn at random, so that a
+ * server's groups have different partners and its loss is shared widely.
+ */
+public final class MemberChooser {
+  private final ClusterMap map;
+  private final RandomGenerator random;
+  private final List<ServerInfo> candidates = new ArrayList<>();
+  private final int[] groupCounts;
+  private final int zones;
+  private final int machines;
+
+  /** Chooses among the map's servers that are up, counting the groups that they are members of. */
+  public MemberChooser(ClusterMap map, RandomGenerator random) {
+    this.map = map;
+    this.random = random;
+    map.servers().stream().filter(s -> s.state() == ServerInfo.State.UP).forEach(candidates::add);
+    Collections.shuffle(candidates, random);
+    zones = (int) candidates.stream().map(ServerInfo::zone).distinct().count();
+    machines = (int) candidates.stream().map(ServerInfo::machine).distinct().count();
+    groupCounts = new int[map.servers().size()];
+    map.groups().forEach(group -> group.members().forEach(member -> groupCounts[member]++));
+  }
+
+  /** The best allowed server to stand beside those that stay, or null if none can. */
+  public @Nullable ServerInfo choose(List<Integer> staying, IntPredicate allowed) {
+    List<ServerInfo> partners = staying.stream().map(map::server).toList();
+    boolean newZoneExists = zonesOf(staying) < zones;
+    ServerInfo best = newZoneExists ? leastLoaded(partners, true, _ -> true) : null;
+    if (best == null) {
+      return leastLoaded(partners, false, allowed);
+    }
+    // A server that is only busy for now is worth waiting for: its zone cannot be had otherwise.
+    return allowed.test(best.id()) ? best : leastLoaded(partners, true, allowed);
+  }
+
+  private @Nullable ServerInfo leastLoaded(
+      List<ServerInfo> partners, boolean inNewZone, IntPredicate allowed) {
+    ServerInfo best = null;
+    int start = random.nextInt(Math.max(1, candidates.size()));
+    for (int i = 0; i < candidates.size(); i++) {
+      ServerInfo candidate = candidates.get((start + i) % candidates.size());
+      if ((best == null || groupCounts[candidate.id()] < groupCounts[best.id()])
+          && fits(candidate, partners, inNewZone)
+          && allowed.test(candidate.id())) {
+        best = candidate;
+      }
+    }
+    return best;
+  }
+
+  private static boolean fits(ServerInfo candidate, List<ServerInfo> partners, boolean inNewZone) {
+    for (ServerInfo partner : partners) {
+      if (partner.machine().equals(candidate.machine())
+          || (inNewZone && partner.zone().equals(candidate.zone()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Counts a change of one group's members into later choices. */
+  public void count(List<Integer> before, List<Integer> after) {
+    before.forEach(member -> groupCounts[member]--);
+    after.forEach(member -> groupCounts[member]++);
+  }
+
+  /** How many groups the server is a member of. */
+  public int groupsOf(int server) {
+    return groupCounts[server];
+  }
+
+  /** The fewest groups that any server that is up is a member of. */
+  public int fewestGroups() {
+    return candidates.stream().mapToInt(server -> groupCounts[server.id()]).min().orElse(0);
+  }
+
+  public int zonesOf(List<Integer> servers) {
+    return (int) servers.stream().map(id -> map.server(id).zone()).distinct().count();
+  }
+
+  /** How many zones have a server that is up. */
+  public int zones() {
+    return zones;
+  }
+
+  /** How many machines have a server that is up. */
+  public int machines() {
+    return machines;
+  }
+}

@@ -1,0 +1,17 @@
+package io.evenkeel.map;
+
+import io.evenkeel.runtime.Request;
+
+/** The leading coordinator's question to a server: are you running, and which map do you have? */
+public record Probe() implements Request<Probe.Reply> {
+  /** The run that answered, and its version of the map. */
+  public record Reply(long bootId, long mapVersion) {}
+
+  /** Asks for a server's whole map, when that is newer than the coordinators' own. */
+  public record Fetch() implements Request<ClusterMap> {
+    @Override
+    public boolean bulky() {
+      return true;
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package io.evenkeel.map;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Loop;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps this run of a server in the map, and answers the leading coordinator's probes. */
+public final class Registration {
+  private static final Logger LOG = LoggerFactory.getLogger(Registration.class);
+  private static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
+
+  private final Command.RegisterServer self;
+  private final MapFollower maps;
+  private final CoordinatorClient coordinators;
+  private final Loop loop;
+  private final CompletableFuture<Replica> registered = new CompletableFuture<>();
+  private int id = -1;
+  private boolean asking;
+  private long askedAtVersion;
+  private String lastComplaint = "";
+
+  private Registration(
+      Command.RegisterServer self, MapFollower maps, CoordinatorClient coordinators, Loop loop) {
+    this.self = self;
+    this.maps = maps;
+    this.coordinators = coordinators;
+    this.loop = loop;
+  }
+
+  /**
+   * Starts to register. The loop must be the follower's.
+   *
+   * @return completes on the loop, once the follower's map names this run
+   */
+  public static CompletableFuture<Replica> start(
+      Command.RegisterServer self,
+      MapFollower maps,
+      CoordinatorClient coordinators,
+      Loop loop,
+      Calls calls) {
+    calls.serve(
+        Probe.class,
+        loop,
+        _ -> completedFuture(new Probe.Reply(self.bootId(), maps.current().version())));
+    calls.serve(Probe.Fetch.class, loop, _ -> completedFuture(maps.current()));
+    var registration = new Registration(self, maps, coordinators, loop);
+    maps.subscribe(loop, registration::findSelf);
+    loop.execute(registration::check);
+    loop.every(CHECK_PERIOD, registration::check);
+    return registration.registered;
+  }
+
+  private void findSelf(ClusterMap map) {
+    ServerInfo entry = id < 0 ? map.serverNamed(self.name()) : null;
+    if (entry != null && entry.bootId() == self.bootId()) {
+      id = entry.id();
+      maps.registered();
+      registered.complete(entry.replica());
+    }
+  }
+
+  /** A late registration of an earlier run can overwrite this one's, so the check never ends. */
+  private void check() {
+    ClusterMap map = maps.current();
+    if (id >= 0 && map.server(id).state() == ServerInfo.State.GONE) {
+      complain("It was drained or declared lost, and can be stopped");
+    } else if ((id < 0 || map.server(id).bootId() != self.bootId())
+        && !asking
+        && map.version() >= askedAtVersion) {
+      if (id >= 0 && !map.server(id).address().equals(self.address())) {
+        complain("Another server has registered under its name, from " + map.server(id).address());
+      }
+      asking = true;
+      var _ = coordinators.submit(self).thenAcceptAsync(this::answered, loop);
+    }
+  }
+
+  private void answered(Outcome outcome) {
+    asking = false;
+    switch (outcome) {
+      case Outcome.Applied applied -> askedAtVersion = applied.version();
+      case Outcome.Rejected rejected -> complain("It cannot register: " + rejected.detail());
+      case Outcome.Unknown _ -> {
+        complain("It is waiting for the coordinators");
+        check();
+      }
+    }
+  }
+
+  private void complain(String complaint) {
+    if (!complaint.equals(lastComplaint)) {
+      lastComplaint = complaint;
+      LOG.warn("{}: {}.", self.name(), complaint);
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package io.evenkeel.map;
+
+import static io.evenkeel.map.Outcome.Reason.CONFLICT;
+import static io.evenkeel.map.Outcome.Reason.INVALID;
+import static io.evenkeel.map.Rejection.unless;
+
+import io.evenkeel.map.ServerInfo.State;
+import java.util.SortedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The commands that change servers. Legal transitions: UP to DRAINING; either to DOWN and back to
+ * what it was; any to GONE, which is final.
+ */
+final class ServerRules {
+  private final Draft draft;
+  private final SortedSet<Integer> draining;
+  private final int groupSize;
+
+  ServerRules(Draft draft, SortedSet<Integer> draining, int groupSize) {
+    this.draft = draft;
+    this.draining = draining;
+    this.groupSize = groupSize;
+  }
+
+  void register(Command.RegisterServer command) {
+    ServerInfo known = newestNamed(command.name());
+    int id = draft.serverCount();
+    if (known != null && known.state() == State.GONE) {
+      unless(known.bootId() != command.bootId(), INVALID, "it was drained or declared lost");
+    } else if (known != null) {
+      id = known.id();
+      if (!known.machine().equals(command.machine())) {
+        checkNewMachine(known, command.machine());
+      }
+    }
+    draft.put(
+        new ServerInfo(
+            id,
+            command.name(),
+            command.address(),
+            command.machine(),
+            command.zone(),
+            command.bootId(),
+            liveState(id)));
+  }
+
+  private @Nullable ServerInfo newestNamed(String name) {
+    for (int id = draft.serverCount() - 1; id >= 0; id--) {
+      if (draft.server(id).name().equals(name)) {
+        return draft.server(id);
+      }
+    }
+    return null;
+  }
+
+  private void checkNewMachine(ServerInfo server, String machine) {
+    for (Group group : draft.whole().groupsOf(server.id())) {
+      for (int member : group.members()) {
+        unless(
+            !draft.server(member).machine().equals(machine),
+            INVALID,
+            "it shares a group with %s, which is on machine %s too"
+                .formatted(draft.server(member).name(), machine));
+      }
+    }
+  }
+
+  void mark(Command.MarkServer command) {
+    ServerInfo server = draft.server(command.replica().server());
+    unless(
+        server.replica().equals(command.replica()) && server.state() != State.GONE,
+        CONFLICT,
+        "that run of the server is over");
+    draft.put(server.withState(command.answers() ? liveState(server.id()) : State.DOWN));
+  }
+
+  void drain(Command.Drain command) {
+    ServerInfo server = draft.server(command.server());
+    if (server.state() == State.GONE || draining.contains(server.id())) {
+      return;
+    }
+    long needed = Math.clamp(machinesWithout(-1), 2, groupSize);
+    unless(
+        machinesWithout(server.id()) >= needed,
+        INVALID,
+        "draining %s would leave fewer than %d machines; add a server first"
+            .formatted(server.name(), needed));
+    draining.add(server.id());
+    draft.put(server.live() ? server.withState(State.DRAINING) : server);
+  }
+
+  private long machinesWithout(int excluded) {
+    return draft.whole().servers().stream()
+        .filter(server -> server.state() != State.GONE)
+        .filter(server -> server.id() != excluded && !draining.contains(server.id()))
+        .map(ServerInfo::machine)
+        .distinct()
+        .count();
+  }
+
+  void declareLost(Command.DeclareLost command) {
+    ServerInfo server = draft.server(command.server());
+    if (server.live()) {
+      ClusterMap map = draft.whole();
+      for (Group group : map.groupsOf(server.id())) {
+        boolean anotherServes =
+            group.inSyncServers().stream()
+                .anyMatch(id -> id != server.id() && map.serves(id, group));
+        unless(
+            anotherServes || !map.serves(server.id(), group),
+            INVALID,
+            "%s is running and has the only current copy of group %d"
+                .formatted(server.name(), group.id()));
+      }
+    }
+    draining.remove(server.id());
+    draft.put(server.withState(State.GONE));
+  }
+
+  private State liveState(int server) {
+    return draining.contains(server) ? State.DRAINING : State.UP;
+  }
+}

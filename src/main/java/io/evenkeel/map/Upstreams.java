@@ -1,0 +1,126 @@
+package io.evenkeel.map;
+
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The two nodes that this one watches for new versions of the map.
+ *
+ * <p>The first {@value #ROOTS} live servers watch coordinators. The server of rank r watches two at
+ * random between ranks r/16 and r/8, which makes a tree with no cycle, about 22 watchers per inner
+ * server, and at most four levels at 2,000 servers. A router watches any two servers. A silent
+ * upstream is replaced, and now and then a talking one is, since it may be cut off from above.
+ */
+final class Upstreams {
+  private static final int ROOTS = 16;
+  private static final int WATCHED = 2;
+  private static final long SILENCE_NANOS = Duration.ofMillis(2_500).toNanos();
+  private static final int MEAN_PERIODS_BEFORE_ROTATION = 60;
+
+  private static final class Slot {
+    @Nullable Address address;
+    long heardNanos;
+    int failures;
+  }
+
+  private final List<Address> coordinators;
+  private final Loop loop;
+  private final Address self;
+  private final Supplier<ClusterMap> map;
+  private final List<Address> seeds;
+  private final List<Slot> slots = new ArrayList<>();
+
+  /** The seeds are servers to try while there is no map and the coordinators are silent. */
+  Upstreams(
+      List<Address> coordinators,
+      List<Address> seeds,
+      Loop loop,
+      Address self,
+      Supplier<ClusterMap> map) {
+    this.coordinators = coordinators;
+    this.seeds = seeds;
+    this.loop = loop;
+    this.self = self;
+    this.map = map;
+    while (slots.size() < WATCHED) {
+      slots.add(new Slot());
+    }
+  }
+
+  /** Replaces those that have been silent, and hands each upstream to the action. */
+  void renew(Consumer<Address> watch) {
+    for (Slot slot : slots) {
+      if (slot.address != null && loop.nowNanos() - slot.heardNanos > SILENCE_NANOS) {
+        slot.failures++;
+        slot.address = null;
+      }
+      if (slot.address == null || loop.random().nextInt(MEAN_PERIODS_BEFORE_ROTATION) == 0) {
+        slot.address = choose(slot.failures);
+        slot.heardNanos = loop.nowNanos();
+      }
+      watch.accept(slot.address);
+    }
+  }
+
+  /** Chooses afresh at the next renewal, because this node's place in the tree has changed. */
+  void forget() {
+    slots.forEach(slot -> slot.address = null);
+  }
+
+  void heard(Address from) {
+    for (Slot slot : slots) {
+      if (from.equals(slot.address)) {
+        slot.heardNanos = loop.nowNanos();
+        slot.failures = 0;
+      }
+    }
+  }
+
+  void unreachable(Address address) {
+    for (Slot slot : slots) {
+      if (address.equals(slot.address)) {
+        slot.address = null;
+        slot.failures++;
+      }
+    }
+  }
+
+  private Address choose(int failures) {
+    List<Address> live =
+        map.get().servers().stream().filter(ServerInfo::live).map(ServerInfo::address).toList();
+    int rank = live.indexOf(self);
+    List<Address> usual;
+    List<Address> fallback;
+    if (live.isEmpty()) {
+      usual = coordinators;
+      fallback = seeds;
+    } else if (rank < 0) {
+      usual = live;
+      fallback = coordinators;
+    } else if (rank < ROOTS) {
+      usual = coordinators;
+      fallback = live;
+    } else {
+      usual = live.subList(rank / 16, rank / 8 + 1);
+      fallback = failures < 4 ? live.subList(0, rank) : coordinators;
+    }
+    return pick(failures % 2 == 0 || fallback.isEmpty() ? usual : fallback);
+  }
+
+  /** A random one, other than this node and those already watched where there is a choice. */
+  private Address pick(List<Address> choices) {
+    List<Address> fresh =
+        choices.stream()
+            .filter(each -> !each.equals(self))
+            .filter(each -> slots.stream().noneMatch(slot -> each.equals(slot.address)))
+            .toList();
+    List<Address> from = fresh.isEmpty() ? coordinators : fresh;
+    return from.get(loop.random().nextInt(from.size()));
+  }
+}
