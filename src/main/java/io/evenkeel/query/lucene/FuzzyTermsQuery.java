@@ -1,0 +1,109 @@
+package io.evenkeel.query.lucene;
+
+import io.evenkeel.query.plan.Node;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.MultiTerms;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.FuzzyQuery;
+import org.apache.lucene.search.FuzzyTermsEnum;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MultiTermQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Scores every term within a few edits. Lucene's own fuzzy query keeps only the index's best 50,
+ * which would make a listing's match depend on what else its server holds.
+ */
+final class FuzzyTermsQuery extends Query {
+  private final Node.Fuzzy node;
+
+  FuzzyTermsQuery(Node.Fuzzy node) {
+    this.node = node;
+  }
+
+  static Query matching(Node.Fuzzy node) {
+    return fuzzy(node, MultiTermQuery.CONSTANT_SCORE_BLENDED_REWRITE);
+  }
+
+  private static FuzzyQuery fuzzy(Node.Fuzzy node, MultiTermQuery.RewriteMethod rewrite) {
+    var term = new Term(node.field(), node.text());
+    return new FuzzyQuery(
+        term,
+        node.maxEdits(),
+        node.prefixLength(),
+        Integer.MAX_VALUE,
+        node.transpositions(),
+        rewrite);
+  }
+
+  @Override
+  public Weight createWeight(IndexSearcher searcher, ScoreMode mode, float boost)
+      throws IOException {
+    if (!mode.needsScores()) {
+      return searcher.createWeight(searcher.rewrite(matching(node)), mode, boost);
+    }
+    // Nested and never rewritten, so that Lucene's clause limit cannot fail on one server only.
+    int limit = IndexSearcher.getMaxClauseCount();
+    List<Query> clauses = expand(searcher.getIndexReader());
+    var outer = new BooleanQuery.Builder();
+    for (int start = 0; start < clauses.size(); start += limit) {
+      var inner = new BooleanQuery.Builder();
+      clauses.stream()
+          .skip(start)
+          .limit(limit)
+          .forEach(q -> inner.add(q, BooleanClause.Occur.SHOULD));
+      outer.add(inner.build(), BooleanClause.Occur.SHOULD);
+    }
+    return outer.build().createWeight(searcher, mode, boost);
+  }
+
+  private List<Query> expand(IndexReader reader) throws IOException {
+    Terms terms = MultiTerms.getTerms(reader, node.field());
+    List<Query> clauses = new ArrayList<>();
+    if (terms != null) {
+      var typed = new Term(node.field(), node.text());
+      var near =
+          new FuzzyTermsEnum(
+              terms, typed, node.maxEdits(), node.prefixLength(), node.transpositions());
+      for (BytesRef term = near.next(); term != null; term = near.next()) {
+        float weight = node.weight() * Math.max(0, near.getBoost());
+        clauses.add(
+            new WeightedQuery(
+                new TermQuery(new Term(node.field(), term)), weight, node.averageLength()));
+      }
+    }
+    return clauses;
+  }
+
+  @Override
+  public void visit(QueryVisitor visitor) {
+    matching(node).visit(visitor);
+  }
+
+  @Override
+  public String toString(String field) {
+    return node.toString();
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof FuzzyTermsQuery that && node.equals(that.node);
+  }
+
+  @Override
+  public int hashCode() {
+    return node.hashCode();
+  }
+}

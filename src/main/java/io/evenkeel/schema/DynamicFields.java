@@ -1,0 +1,79 @@
+package io.evenkeel.schema;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.schema.value.DateFormat;
+import org.jspecify.annotations.Nullable;
+
+/** Infers mappings for the fields of one listing that the mapping lacks, as OpenSearch does. */
+final class DynamicFields implements ListingReader.UnknownFields {
+  private static final DateFormat ISO = DateFormat.of("strict_date_optional_time");
+  private static final String SLASHED = "yyyy/MM/dd HH:mm:ss||yyyy/MM/dd";
+
+  private final boolean detectDates;
+  private final MappingMerge merge = new MappingMerge();
+  private @Nullable ObjectNode inferred;
+
+  DynamicFields(boolean detectDates) {
+    this.detectDates = detectDates;
+  }
+
+  /** The mappings to add, or null if there are none. */
+  @Nullable JsonNode inferred() {
+    return inferred;
+  }
+
+  @Override
+  public void found(Mapped.Branch parent, String name, JsonNode value) {
+    switch (parent.dynamic()) {
+      case TRUE -> infer(parent.pathOf(name), value);
+      case FALSE -> {}
+      case STRICT ->
+          throw new ApiException(
+              400,
+              "strict_dynamic_mapping_exception",
+              "mapping set to strict, dynamic introduction of [%s] within [%s] is not allowed"
+                  .formatted(name, parent.path().isEmpty() ? "_doc" : parent.path()));
+    }
+  }
+
+  private void infer(String path, JsonNode value) {
+    if (value.isArray()) {
+      value.forEach(element -> infer(path, element));
+    } else if (!value.isNull()) {
+      ObjectNode update = StrictJson.newObject();
+      describe(value, update.putObject("properties").putObject(path));
+      inferred = inferred == null ? StrictJson.newObject() : inferred;
+      merge.merge(inferred, update);
+      value.properties().forEach(entry -> infer(path + "." + entry.getKey(), entry.getValue()));
+    }
+  }
+
+  private void describe(JsonNode value, ObjectNode mapping) {
+    if (value.isObject()) {
+      mapping.put("type", "object");
+    } else if (value.isBoolean()) {
+      mapping.put("type", "boolean");
+    } else if (value.isNumber()) {
+      mapping.put("type", value.isIntegralNumber() ? "long" : "float");
+    } else if (isDate(value.asText(), ISO)) {
+      mapping.put("type", "date");
+    } else if (isDate(value.asText(), DateFormat.of(SLASHED))) {
+      mapping.put("type", "date").put("format", SLASHED + "||epoch_millis");
+    } else {
+      mapping.put("type", "text");
+      mapping
+          .putObject("fields")
+          .putObject("keyword")
+          .put("type", "keyword")
+          .put("ignore_above", 256);
+    }
+  }
+
+  /** A bare number, such as a year, is never taken for a date. */
+  private boolean isDate(String text, DateFormat format) {
+    return detectDates && format.accepts(text) && !text.matches("[+-]?\\d+");
+  }
+}

@@ -1,0 +1,51 @@
+package io.evenkeel.schema;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.json.StrictJson;
+import java.util.regex.Pattern;
+
+/** Checks an index's settings and gives them one form: nested, without the {@code index} level. */
+final class IndexSettings {
+  /** Settings that only size or tune OpenSearch. They are kept, and change nothing. */
+  private static final Pattern INERT =
+      Pattern.compile(
+          "number_of_(shards|replicas|routing_shards)|auto_expand_replicas|refresh_interval"
+              + "|max_ngram_diff|(translog|merge|merge_on_flush)\\..+");
+
+  private IndexSettings() {}
+
+  static ObjectNode normalize(JsonNode settings) {
+    if (!settings.isObject()) {
+      throw ApiException.badRequest("[settings] must be an object");
+    }
+    ObjectNode normalized = StrictJson.newObject();
+    add(normalized, "", settings);
+    return normalized;
+  }
+
+  private static void add(ObjectNode target, String key, JsonNode value) {
+    if (value.isObject()) {
+      value.properties().forEach(e -> add(target, Mapped.join(key, e.getKey()), e.getValue()));
+      return;
+    }
+    String name = key.startsWith("index.") ? key.substring("index.".length()) : key;
+    String[] steps = name.split("\\.", 5);
+    if (steps.length == 5 || !(name.startsWith("analysis.") || INERT.matcher(name).matches())) {
+      throw ApiException.badRequest("unsupported setting [index." + name + "]");
+    }
+    ObjectNode parent = target;
+    for (int i = 0; i < steps.length - 1; i++) {
+      if (parent.has(steps[i]) && !parent.get(steps[i]).isObject()) {
+        throw ApiException.badRequest("setting [index." + name + "] lies inside another setting");
+      }
+      parent = parent.withObjectProperty(steps[i]);
+    }
+    if (!value.isNull()) {
+      parent.set(
+          steps[steps.length - 1], value.isArray() ? value : TextNode.valueOf(value.asText()));
+    }
+  }
+}

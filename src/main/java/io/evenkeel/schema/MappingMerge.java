@@ -1,0 +1,134 @@
+package io.evenkeel.schema;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.json.StrictJson;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Adds mappings to mappings, in place, with dotted names spread into objects. A field that exists
+ * cannot change, because its listings must index the same way whenever they are indexed again.
+ */
+final class MappingMerge {
+  static final int MAX_FIELDS = 1000;
+  static final int MAX_DEPTH = 20;
+
+  private static final Set<String> CHANGEABLE =
+      Set.of("dynamic", "_meta", "date_detection", "search_analyzer");
+  private static final Set<String> RESERVED =
+      Set.of(
+          "_id",
+          "_index",
+          "_source",
+          "_routing",
+          "_version",
+          "_seq_no",
+          "_field_names",
+          "_ignored");
+
+  private final List<String> addedPaths = new ArrayList<>();
+
+  /** The fields and objects that were new. */
+  List<String> addedPaths() {
+    return addedPaths;
+  }
+
+  void merge(ObjectNode mappings, JsonNode update) {
+    merge(mappings, update, "", false);
+  }
+
+  private void merge(ObjectNode target, JsonNode update, String path, boolean existed) {
+    var options =
+        new Options(
+            update, path.isEmpty() ? "mappings" : "mapping of " + path, MappingParser.ERROR);
+    if (existed) {
+      checkUnchanged(target, update, path);
+    }
+    for (String key : options.remaining()) {
+      if (key.equals("properties") || key.equals("fields")) {
+        Options children = options.object(key);
+        for (String name : children.remaining()) {
+          mergeChild(target, key, name, children.require(name), path);
+        }
+      } else {
+        target.set(
+            key, key.equals("dynamic") ? TextNode.valueOf(options.text(key)) : update.get(key));
+      }
+    }
+    if (target.has("properties") && typeOf(target).equals("object")) {
+      target.remove("type");
+    } else if (!path.isEmpty() && !target.has("type")) {
+      target.put("type", "object");
+    }
+  }
+
+  private void mergeChild(
+      ObjectNode parent, String key, String name, JsonNode update, String parentPath) {
+    int dot = name.indexOf('.');
+    String first = dot < 0 ? name : name.substring(0, dot);
+    String path = Mapped.join(parentPath, first);
+    checkName(first, path);
+    JsonNode own = update;
+    if (dot >= 0) {
+      ObjectNode wrapper = StrictJson.newObject();
+      wrapper.putObject("properties").set(name.substring(dot + 1), update);
+      own = wrapper;
+    }
+    ObjectNode children = parent.withObjectProperty(key);
+    boolean existed = children.has(first);
+    if (!existed) {
+      addedPaths.add(path);
+      checkCount(addedPaths.size());
+    }
+    merge(children.withObjectProperty(first), own, path, existed);
+  }
+
+  static void checkCount(int fields) {
+    if (fields > MAX_FIELDS) {
+      throw ApiException.badRequest("Limit of total fields [" + MAX_FIELDS + "] has been exceeded");
+    }
+  }
+
+  private static void checkName(String name, String path) {
+    if (name.isBlank()) {
+      throw new ApiException(
+          400, MappingParser.ERROR, "a field name cannot be empty, in [" + path + "]");
+    }
+    if (RESERVED.contains(path) || path.startsWith("_ek")) {
+      throw new ApiException(
+          400,
+          MappingParser.ERROR,
+          "Field [" + path + "] is a metadata field and cannot be added inside a document");
+    }
+    if (path.chars().filter(c -> c == '.').count() >= MAX_DEPTH) {
+      throw ApiException.badRequest(
+          "Limit of mapping depth [" + MAX_DEPTH + "] has been exceeded at [" + path + "]");
+    }
+  }
+
+  private static void checkUnchanged(JsonNode existing, JsonNode update, String path) {
+    if (!typeOf(existing).equals(typeOf(update))) {
+      throw ApiException.badRequest(
+          "mapper [%s] cannot be changed from type [%s] to [%s]"
+              .formatted(path, typeOf(existing), typeOf(update)));
+    }
+    for (Map.Entry<String, JsonNode> option : update.properties()) {
+      String key = option.getKey();
+      boolean structure = key.equals("type") || key.equals("properties") || key.equals("fields");
+      if (!structure && !CHANGEABLE.contains(key) && !option.getValue().equals(existing.get(key))) {
+        throw ApiException.badRequest(
+            "Cannot update parameter [" + key + "] of mapper [" + path + "]");
+      }
+    }
+  }
+
+  private static String typeOf(JsonNode mapping) {
+    return mapping.path("type").asText("object");
+  }
+}

@@ -1,0 +1,171 @@
+package io.evenkeel.schema;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.analysis.Analyzers;
+import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.value.DateFormat;
+import io.evenkeel.schema.value.NumberKind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.lucene.analysis.Analyzer;
+
+/** Turns mappings, in the form that {@link MappingMerge} gives them, into fields and objects. */
+final class MappingParser {
+  static final String ERROR = "mapper_parsing_exception";
+
+  private final Analyzers analyzers;
+  private final JsonNode added;
+  private final Map<String, Mapped> byPath = new TreeMap<>();
+
+  /** {@code added} maps a path to the mapping version that added it. */
+  MappingParser(Analyzers analyzers, JsonNode added) {
+    this.analyzers = analyzers;
+    this.added = added;
+  }
+
+  /** Every field, sub-field and object. The root's path is empty. */
+  Map<String, Mapped> parse(JsonNode mappings) {
+    var options = new Options(mappings, "mappings", ERROR);
+    options.get("_meta");
+    options.flag("date_detection", true);
+    options.allowOnly("numeric_detection", "false");
+    Options source = options.object("_source");
+    source.allowOnly("enabled", "true");
+    source.finish();
+    byPath.put("", branch("", options, Mapped.Dynamic.TRUE));
+    options.finish();
+    byPath.values().forEach(this::checkCopies);
+    return byPath;
+  }
+
+  private Mapped entry(String path, JsonNode json, Mapped.Dynamic inherited) {
+    var options = new Options(json, "mapping of " + path, ERROR);
+    String type = options.text("type", "object");
+    try {
+      Mapped entry =
+          type.equals("object") ? branch(path, options, inherited) : leaf(path, type, options);
+      options.finish();
+      byPath.put(path, entry);
+      return entry;
+    } catch (IllegalArgumentException e) {
+      throw options.error("is invalid: " + e.getMessage());
+    }
+  }
+
+  private Mapped.Branch branch(String path, Options options, Mapped.Dynamic inherited) {
+    Mapped.Dynamic dynamic = options.choice("dynamic", inherited);
+    Map<String, Mapped> children = new HashMap<>();
+    Options properties = options.object("properties");
+    for (String name : properties.remaining()) {
+      children.put(name, entry(Mapped.join(path, name), properties.require(name), dynamic));
+    }
+    return new Mapped.Branch(path, since(path), options.flag("enabled", true), dynamic, children);
+  }
+
+  private Mapped.Leaf leaf(String path, String typeName, Options options) {
+    FieldType type = type(typeName, options);
+    boolean text = type instanceof FieldType.Text;
+    // Without an index, OpenSearch searches doc values, which every type but text has.
+    boolean sortable = !text && options.flag("doc_values", true);
+    boolean searchable = options.flag("index", true) || sortable;
+    boolean canBeMalformed = !text && !(type instanceof FieldType.Exact);
+    boolean ignoreMalformed = canBeMalformed && options.flag("ignore_malformed", false);
+    JsonNode nullValue = text ? null : options.get("null_value");
+    options.allowOnly("store", "false");
+    var leaf =
+        new Mapped.Leaf(
+            path,
+            since(path),
+            type,
+            searchable,
+            sortable,
+            ignoreMalformed,
+            nullValue,
+            subFields(path, options.object("fields")),
+            options.texts("copy_to"));
+    if (nullValue != null) {
+      ValueSink.DISCARD.read(leaf, nullValue);
+    }
+    return leaf;
+  }
+
+  private List<Mapped.Leaf> subFields(String path, Options fields) {
+    List<Mapped.Leaf> subFields = new ArrayList<>();
+    for (String name : fields.remaining()) {
+      if (!(entry(Mapped.join(path, name), fields.require(name), Mapped.Dynamic.FALSE)
+              instanceof Mapped.Leaf leaf)
+          || !leaf.copyTo().isEmpty()) {
+        throw fields.error("of [" + path + "] may not hold an object or [copy_to]");
+      }
+      subFields.add(leaf);
+    }
+    return subFields;
+  }
+
+  private FieldType type(String name, Options options) {
+    return switch (name) {
+      case "text" -> text(options);
+      case "keyword" -> {
+        options.flag("eager_global_ordinals", false); // Only tunes OpenSearch.
+        options.allowOnly("norms", "false");
+        String normalizer = options.optionalText("normalizer");
+        yield new FieldType.Keyword(
+            normalizer == null ? null : analyzers.normalizer(normalizer),
+            options.integer("ignore_above", Integer.MAX_VALUE, 0, Integer.MAX_VALUE));
+      }
+      case "boolean" -> new FieldType.Bool();
+      case "byte", "short", "integer", "long", "float", "double" ->
+          new FieldType.Numeric(
+              options.choice("type", NumberKind.LONG), options.flag("coerce", true));
+      case "date" -> {
+        String format = options.optionalText("format");
+        yield new FieldType.Date(format == null ? DateFormat.DEFAULT : DateFormat.of(format));
+      }
+      case "geo_point" -> new FieldType.Geo();
+      default -> throw options.unsupported("type", name);
+    };
+  }
+
+  private FieldType text(Options options) {
+    options.allowOnly("norms", "true");
+    options.allowOnly("index_options", "positions");
+    options.allowOnly("fielddata", "false");
+    options.allowOnly("similarity", "BM25");
+    String named = options.optionalText("analyzer");
+    Analyzer index =
+        named != null && !named.equals("default")
+            ? analyzers.analyzer(named)
+            : analyzers.definedOr("default", analyzers.analyzer("standard"));
+    String search = options.optionalText("search_analyzer");
+    if (search != null) {
+      return new FieldType.Text(index, analyzers.analyzer(search));
+    }
+    return new FieldType.Text(
+        index, named != null ? index : analyzers.definedOr("default_search", index));
+  }
+
+  private void checkCopies(Mapped entry) {
+    if (entry instanceof Mapped.Leaf leaf) {
+      for (String target : leaf.copyTo()) {
+        if (!(byPath.get(target) instanceof Mapped.Leaf)) {
+          throw new ApiException(
+              400,
+              ERROR,
+              "[copy_to] of ["
+                  + leaf.path()
+                  + "] names ["
+                  + target
+                  + "], which is not a mapped field");
+        }
+      }
+    }
+  }
+
+  private int since(String path) {
+    return added.path(path).asInt(0);
+  }
+}

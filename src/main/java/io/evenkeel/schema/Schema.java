@@ -1,0 +1,189 @@
+package io.evenkeel.schema;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.analysis.Analyzers;
+import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.json.StrictJson;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.lucene.index.IndexableField;
+import org.jspecify.annotations.Nullable;
+
+/** An index's parsed definition. */
+public final class Schema {
+  /** The version of the definition's layout. */
+  private static final int FORMAT = 1;
+
+  private static final LoadingCache<String, Schema> CACHE =
+      Caffeine.newBuilder().maximumSize(16).executor(Runnable::run).build(Schema::new);
+
+  /**
+   * A listing that passed its check.
+   *
+   * @param words the hashes of its placement words
+   * @param newFields mappings that the index must gain before the listing is written
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Hundreds of hashes for every write.
+  public record Checked(long[] words, @Nullable JsonNode newFields) {}
+
+  private final String text;
+  private final ObjectNode definition;
+  private final Analyzers analyzers;
+  private final Map<String, Mapped> byPath;
+  private final Mapped.Branch root;
+  private final List<Mapped.Leaf> leaves;
+
+  private Schema(String text) {
+    this.text = text;
+    definition = StrictJson.object(text.getBytes(UTF_8), MappingParser.ERROR);
+    if (definition.path("format").asInt() != FORMAT) {
+      throw new IllegalStateException(
+          "the index definition has format ["
+              + definition.get("format")
+              + "], but this release reads "
+              + FORMAT);
+    }
+    JsonNode analysis = definition.path("settings").get("analysis");
+    analyzers = new Analyzers(analysis == null ? StrictJson.newObject() : analysis);
+    var sorted =
+        new MappingParser(analyzers, definition.path("added")).parse(definition.get("mappings"));
+    MappingMerge.checkCount(sorted.size() - 1);
+    byPath = new HashMap<>(sorted);
+    root = (Mapped.Branch) requireNonNull(byPath.get(""));
+    leaves =
+        sorted.values().stream()
+            .filter(Mapped.Leaf.class::isInstance)
+            .map(Mapped.Leaf.class::cast)
+            .toList();
+  }
+
+  /** Checks the body of a request to create an index, which may be empty, and defines it. */
+  public static String define(byte[] body) {
+    var request =
+        new Options(StrictJson.body(body, "parse_exception"), "create index", "parse_exception");
+    ObjectNode definition = StrictJson.newObject().put("format", FORMAT);
+    JsonNode settings = request.get("settings");
+    definition.set(
+        "settings", settings == null ? StrictJson.newObject() : IndexSettings.normalize(settings));
+    ObjectNode mappings = definition.putObject("mappings");
+    new MappingMerge()
+        .merge(
+            mappings, Objects.requireNonNullElse(request.get("mappings"), StrictJson.newObject()));
+    request.object("aliases").finish();
+    request.finish();
+    return parse(definition.toString()).text;
+  }
+
+  /** The schema of a definition. Recent ones are cached. */
+  public static Schema parse(String definition) {
+    return CACHE.get(definition);
+  }
+
+  /**
+   * The definition with more mappings. It equals this one's if they add nothing.
+   *
+   * @param mappingVersion the version that the new definition will have
+   */
+  public String withMappings(JsonNode mappings, int mappingVersion) {
+    return parse(merged(mappings, mappingVersion)).text;
+  }
+
+  private String merged(JsonNode mappings, int mappingVersion) {
+    ObjectNode next = definition.deepCopy();
+    var merge = new MappingMerge();
+    merge.merge(next.withObjectProperty("mappings"), mappings);
+    merge.addedPaths().forEach(path -> next.withObjectProperty("added").put(path, mappingVersion));
+    return next.toString();
+  }
+
+  /** A copy of the mappings, as {@code GET _mapping} shows them. */
+  public JsonNode mappings() {
+    return definition.get("mappings").deepCopy();
+  }
+
+  /** A copy of the settings, as {@code GET _settings} shows them under {@code index}. */
+  public JsonNode settings() {
+    return definition.get("settings").deepCopy();
+  }
+
+  public Analyzers analyzers() {
+    return analyzers;
+  }
+
+  /** The field or sub-field with this full name. */
+  public Mapped.@Nullable Leaf field(String path) {
+    return byPath.get(path) instanceof Mapped.Leaf leaf ? leaf : null;
+  }
+
+  /** Every field and sub-field, by name. */
+  public List<Mapped.Leaf> leaves() {
+    return leaves;
+  }
+
+  /** Checks a listing, and throws a 400 that names the cause if it cannot be indexed. */
+  public Checked check(byte[] source) {
+    var words = new WordCollector(null);
+    var unknown =
+        new DynamicFields(definition.path("mappings").path("date_detection").asBoolean(true));
+    new ListingReader(this, Integer.MAX_VALUE, words, unknown).read(root, parseSource(source));
+    JsonNode newFields = unknown.inferred();
+    if (newFields == null) {
+      return new Checked(words.hashes(), null);
+    }
+    // Checked under its new fields too, so that a bad listing never changes the mapping.
+    Schema grown = new Schema(merged(newFields, 0));
+    return new Checked(grown.wordHashes(source, Integer.MAX_VALUE), newFields);
+  }
+
+  /** The Lucene fields of a listing that was checked at {@code mappingVersion}. */
+  public List<IndexableField> fields(byte[] source, int mappingVersion) {
+    return read(source, mappingVersion, new LuceneFields()).fields();
+  }
+
+  /** The hashes of the distinct placement words of a checked listing. */
+  public long[] wordHashes(byte[] source, int mappingVersion) {
+    return read(source, mappingVersion, new WordCollector(null)).hashes();
+  }
+
+  /** Passes on each distinct placement word of a checked listing. */
+  public void words(byte[] source, int mappingVersion, WordSink sink) {
+    read(source, mappingVersion, new WordCollector(sink));
+  }
+
+  /** The strings that a listing gives to each text and keyword field, copies included. */
+  public Map<String, List<String>> strings(byte[] source) {
+    Map<String, List<String>> strings = new HashMap<>();
+    ValueSink sink =
+        new ValueSink() {
+          @Override
+          public void read(Mapped.Leaf field, JsonNode value) {
+            strings.computeIfAbsent(field.path(), _ -> new ArrayList<>()).add(value.asText());
+          }
+        };
+    try {
+      read(source, Integer.MAX_VALUE, sink);
+    } catch (ApiException _) {
+      // The listing is older than an object mapping that it does not fit. Keep what was read.
+    }
+    return strings;
+  }
+
+  private <S extends ValueSink> S read(byte[] source, int mappingVersion, S sink) {
+    new ListingReader(this, mappingVersion, sink, (_, _, _) -> {}).read(root, parseSource(source));
+    return sink;
+  }
+
+  private static JsonNode parseSource(byte[] source) {
+    return StrictJson.object(source, MappingParser.ERROR);
+  }
+}

@@ -1,0 +1,60 @@
+package io.evenkeel.schema;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.schema.value.GeoPoint;
+import io.evenkeel.schema.value.NumberKind;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.util.UnicodeUtil;
+
+/** Takes a listing's values in the form in which they are indexed. */
+interface ValueSink {
+  /** Only checks values. */
+  ValueSink DISCARD = new ValueSink() {};
+
+  default void text(String field, Analyzer analyzer, String text) {}
+
+  default void term(String field, FieldType.Exact type, String term) {}
+
+  default void number(String field, long stored) {}
+
+  default void point(String field, GeoPoint point) {}
+
+  /** Reads one value of a field, or throws {@link IllegalArgumentException}. */
+  default void read(Mapped.Leaf field, JsonNode value) {
+    if (value.isContainerNode() && !(field.type() instanceof FieldType.Geo)) {
+      throw new IllegalArgumentException("expected a single value, but found an object");
+    }
+    String path = field.path();
+    switch (field.type()) {
+      case FieldType.Text type -> {
+        if (field.searchable()) {
+          text(path, type.analyzer(), value.asText());
+        }
+      }
+      case FieldType.Keyword type when value.asText().length() > type.ignoreAbove() -> {}
+      case FieldType.Exact type -> {
+        if (field.searchable()) {
+          String term = type.term(value.asText());
+          Tokens.checkLength(UnicodeUtil.calcUTF16toUTF8Length(term, 0, term.length()));
+          term(path, type, term);
+        }
+      }
+      case FieldType.Numeric type -> readNumber(path, type, value);
+      case FieldType.Date type -> number(path, type.format().parse(value.asText()));
+      case FieldType.Geo _ -> point(path, GeoPoint.parse(value));
+    }
+  }
+
+  private void readNumber(String path, FieldType.Numeric type, JsonNode value) {
+    if (type.coerce() && value.isTextual() && value.textValue().isEmpty()) {
+      return;
+    }
+    BigDecimal number = NumberKind.decimal(value);
+    if (!type.coerce() && (value.isTextual() || !type.kind().holdsExactly(number))) {
+      throw new IllegalArgumentException("it needs converting, and [coerce] is off");
+    }
+    number(path, type.kind().stored(number, RoundingMode.DOWN));
+  }
+}

@@ -1,0 +1,130 @@
+package io.evenkeel.schema.analysis;
+
+import io.evenkeel.schema.analysis.Chain.Step;
+import io.evenkeel.schema.json.Options;
+import java.io.IOException;
+import java.io.StringReader;
+import java.text.ParseException;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.CharArraySet;
+import org.apache.lucene.analysis.LowerCaseFilter;
+import org.apache.lucene.analysis.StopFilter;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.core.FlattenGraphFilter;
+import org.apache.lucene.analysis.core.UpperCaseFilter;
+import org.apache.lucene.analysis.de.GermanNormalizationFilter;
+import org.apache.lucene.analysis.en.KStemFilter;
+import org.apache.lucene.analysis.en.PorterStemFilter;
+import org.apache.lucene.analysis.fr.FrenchAnalyzer;
+import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
+import org.apache.lucene.analysis.miscellaneous.LengthFilter;
+import org.apache.lucene.analysis.miscellaneous.RemoveDuplicatesTokenFilter;
+import org.apache.lucene.analysis.miscellaneous.SetKeywordMarkerFilter;
+import org.apache.lucene.analysis.miscellaneous.TrimFilter;
+import org.apache.lucene.analysis.ngram.EdgeNGramTokenFilter;
+import org.apache.lucene.analysis.ngram.NGramTokenFilter;
+import org.apache.lucene.analysis.pattern.PatternReplaceFilter;
+import org.apache.lucene.analysis.synonym.SolrSynonymParser;
+import org.apache.lucene.analysis.synonym.SynonymFilter;
+import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
+import org.apache.lucene.analysis.synonym.SynonymMap;
+import org.apache.lucene.analysis.util.ElisionFilter;
+
+/** Token filters by type. */
+final class TokenFilters {
+  private TokenFilters() {}
+
+  /** Builds a filter. {@code before} is the chain ahead of it, which synonym rules pass through. */
+  static Step step(Options options, Analyzer before) {
+    String type = options.text("type");
+    return switch (type) {
+      case "lowercase" -> new Step(LowerCaseFilter::new, true);
+      case "uppercase" -> new Step(UpperCaseFilter::new, true);
+      case "trim" -> new Step(TrimFilter::new, true);
+      case "german_normalization" -> new Step(GermanNormalizationFilter::new, true);
+      case "asciifolding" -> {
+        boolean keep = options.flag("preserve_original", false);
+        yield new Step(in -> new ASCIIFoldingFilter(in, keep), !keep);
+      }
+      case "elision" -> {
+        boolean ignoreCase = options.flag("articles_case", false);
+        CharArraySet articles =
+            options.has("articles")
+                ? new CharArraySet(options.texts("articles"), ignoreCase)
+                : FrenchAnalyzer.DEFAULT_ARTICLES;
+        yield new Step(in -> new ElisionFilter(in, articles), true);
+      }
+      case "pattern_replace" -> {
+        Pattern pattern = Pattern.compile(options.text("pattern"));
+        String replacement = options.text("replacement", "");
+        boolean all = options.flag("all", true);
+        yield new Step(in -> new PatternReplaceFilter(in, pattern, replacement, all), true);
+      }
+      default -> new Step(wordFilter(type, options, before), false);
+    };
+  }
+
+  private static UnaryOperator<TokenStream> wordFilter(
+      String type, Options options, Analyzer before) {
+    return switch (type) {
+      case "stop" -> {
+        var words = Languages.stopWords(options, "_english_");
+        var set = new CharArraySet(words.size(), options.flag("ignore_case", false));
+        set.addAll(words);
+        yield in -> new StopFilter(in, set);
+      }
+      case "stemmer" ->
+          Languages.stemmer(options.text("language", options.text("name", "english")));
+      case "snowball" ->
+          Languages.snowball(options.text("language", options.text("name", "English")));
+      case "porter_stem" -> PorterStemFilter::new;
+      case "kstem" -> KStemFilter::new;
+      case "keyword_marker" -> {
+        var words = new CharArraySet(options.texts("keywords"), options.flag("ignore_case", false));
+        yield in -> new SetKeywordMarkerFilter(in, words);
+      }
+      case "length" -> {
+        int min = options.integer("min", 0, 0, Integer.MAX_VALUE);
+        int max = options.integer("max", Integer.MAX_VALUE, min, Integer.MAX_VALUE);
+        yield in -> new LengthFilter(in, min, max);
+      }
+      case "remove_duplicates" -> RemoveDuplicatesTokenFilter::new;
+      case "flatten_graph" -> FlattenGraphFilter::new;
+      case "edge_ngram", "ngram" -> grams(options, type.equals("edge_ngram"));
+      case "synonym", "synonym_graph" -> synonyms(options, before, type.equals("synonym_graph"));
+      default -> throw options.unsupported("type", type);
+    };
+  }
+
+  private static UnaryOperator<TokenStream> grams(Options options, boolean edge) {
+    int min = options.integer("min_gram", 1, 1, Tokenizers.MAX_GRAM);
+    int max = options.integer("max_gram", 2, min, Tokenizers.MAX_GRAM);
+    boolean keep = options.flag("preserve_original", false);
+    return in ->
+        edge
+            ? new EdgeNGramTokenFilter(in, min, max, keep)
+            : new NGramTokenFilter(in, min, max, keep);
+  }
+
+  @SuppressWarnings("deprecation") // OpenSearch's "synonym" is Lucene's older, graphless filter.
+  private static UnaryOperator<TokenStream> synonyms(
+      Options options, Analyzer before, boolean graph) {
+    var parser = new SolrSynonymParser(true, options.flag("expand", true), before);
+    options.allowOnly("lenient", "false");
+    try {
+      parser.parse(new StringReader(String.join("\n", options.texts("synonyms"))));
+      SynonymMap map = parser.build();
+      if (map.fst == null) {
+        return in -> in;
+      }
+      return in ->
+          graph ? new SynonymGraphFilter(in, map, false) : new SynonymFilter(in, map, false);
+    } catch (ParseException | IOException e) {
+      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+      throw options.error("has a bad rule: " + e.getMessage() + ": " + cause.getMessage());
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package io.evenkeel.schema.analysis;
+
+import io.evenkeel.schema.json.Options;
+import java.io.Reader;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.lucene.analysis.Tokenizer;
+import org.apache.lucene.analysis.charfilter.HTMLStripCharFilter;
+import org.apache.lucene.analysis.charfilter.MappingCharFilter;
+import org.apache.lucene.analysis.charfilter.NormalizeCharMap;
+import org.apache.lucene.analysis.core.KeywordTokenizer;
+import org.apache.lucene.analysis.core.LetterTokenizer;
+import org.apache.lucene.analysis.core.WhitespaceTokenizer;
+import org.apache.lucene.analysis.email.UAX29URLEmailTokenizer;
+import org.apache.lucene.analysis.ngram.EdgeNGramTokenizer;
+import org.apache.lucene.analysis.ngram.NGramTokenizer;
+import org.apache.lucene.analysis.pattern.PatternReplaceCharFilter;
+import org.apache.lucene.analysis.pattern.PatternTokenizer;
+import org.apache.lucene.analysis.standard.StandardTokenizer;
+
+/** Tokenizers, and the character filters that run before them, by type. */
+final class Tokenizers {
+  /** The longest n-gram. Each extra length multiplies a listing's terms. */
+  static final int MAX_GRAM = 64;
+
+  private Tokenizers() {}
+
+  static Supplier<Tokenizer> tokenizer(Options options) {
+    String type = options.text("type");
+    return switch (type) {
+      case "standard" -> StandardTokenizer::new;
+      case "whitespace" -> WhitespaceTokenizer::new;
+      case "keyword" -> KeywordTokenizer::new;
+      case "letter" -> LetterTokenizer::new;
+      case "uax_url_email" -> UAX29URLEmailTokenizer::new;
+      case "pattern" -> {
+        Pattern pattern = Pattern.compile(options.text("pattern", "\\W+"));
+        int group = options.integer("group", -1, -1, pattern.matcher("").groupCount());
+        yield () -> new PatternTokenizer(pattern, group);
+      }
+      case "edge_ngram", "ngram" -> grams(options, type.equals("edge_ngram"));
+      default -> throw options.unsupported("type", type);
+    };
+  }
+
+  static UnaryOperator<Reader> charFilter(Options options) {
+    String type = options.text("type");
+    return switch (type) {
+      case "html_strip" -> {
+        Set<String> kept = Set.copyOf(options.texts("escaped_tags"));
+        yield in -> new HTMLStripCharFilter(in, kept);
+      }
+      case "mapping" -> {
+        var builder = new NormalizeCharMap.Builder();
+        rules(options, "mappings", (from, to) -> builder.add(unescape(from), unescape(to)));
+        NormalizeCharMap map = builder.build();
+        yield in -> new MappingCharFilter(map, in);
+      }
+      case "pattern_replace" -> {
+        Pattern pattern = Pattern.compile(options.text("pattern"));
+        String replacement = options.text("replacement", "");
+        yield in -> new PatternReplaceCharFilter(pattern, replacement, in);
+      }
+      default -> throw options.unsupported("type", type);
+    };
+  }
+
+  /** Reads a list of rules written {@code from => to}. */
+  static void rules(Options options, String key, BiConsumer<String, String> sink) {
+    for (String rule : options.texts(key)) {
+      int arrow = rule.lastIndexOf("=>");
+      if (arrow < 0) {
+        throw options.error("has a rule without [=>]: [" + rule + "]");
+      }
+      sink.accept(rule.substring(0, arrow).trim(), rule.substring(arrow + 2).trim());
+    }
+  }
+
+  private static String unescape(String text) {
+    return Pattern.compile("\\\\u(\\p{XDigit}{4})|\\\\[\\\\ntrbf]")
+        .matcher(text)
+        .replaceAll(
+            escape ->
+                Matcher.quoteReplacement(
+                    escape.group(1) == null
+                        ? escape.group().translateEscapes()
+                        : Character.toString(Integer.parseInt(escape.group(1), 16))));
+  }
+
+  private static Supplier<Tokenizer> grams(Options options, boolean edge) {
+    int min = options.integer("min_gram", 1, 1, MAX_GRAM);
+    int max = options.integer("max_gram", 2, min, MAX_GRAM);
+    IntPredicate inWord =
+        options.texts("token_chars").stream()
+            .map(name -> characters(name, options))
+            .reduce(IntPredicate::or)
+            .orElse(_ -> true);
+    if (edge) {
+      return () ->
+          new EdgeNGramTokenizer(min, max) {
+            @Override
+            protected boolean isTokenChar(int c) {
+              return inWord.test(c);
+            }
+          };
+    }
+    return () ->
+        new NGramTokenizer(min, max) {
+          @Override
+          protected boolean isTokenChar(int c) {
+            return inWord.test(c);
+          }
+        };
+  }
+
+  private static IntPredicate characters(String name, Options options) {
+    return switch (name) {
+      case "letter" -> Character::isLetter;
+      case "digit" -> Character::isDigit;
+      case "whitespace" -> Character::isWhitespace;
+      case "punctuation", "symbol" -> {
+        Pattern category = Pattern.compile(name.equals("symbol") ? "\\p{S}" : "\\p{P}");
+        yield c -> category.matcher(Character.toString(c)).matches();
+      }
+      case "custom" -> {
+        String custom = options.text("custom_token_chars");
+        yield c -> custom.indexOf(c) >= 0;
+      }
+      default -> throw options.unsupported("token_chars", name);
+    };
+  }
+}

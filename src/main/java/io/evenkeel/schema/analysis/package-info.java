@@ -1,0 +1,10 @@
+/**
+ * Builds Lucene analyzers from OpenSearch's {@code analysis} settings.
+ *
+ * <p>An analyzer is a <em>chain</em>: character filters, one tokenizer, then token filters. A
+ * <em>normalizer</em> is a chain that keeps a keyword whole. Analyzers are thread-safe.
+ */
+@NullMarked
+package io.evenkeel.schema.analysis;
+
+import org.jspecify.annotations.NullMarked;

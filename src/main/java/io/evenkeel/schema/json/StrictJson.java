@@ -1,0 +1,80 @@
+package io.evenkeel.schema.json;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.runtime.ApiException;
+import java.io.IOException;
+import java.util.List;
+
+/** Parses UTF-8 JSON, refusing repeated keys, trailing text and deep nesting. */
+public final class StrictJson {
+  /** How deep objects and arrays may nest. */
+  public static final int MAX_DEPTH = 100;
+
+  /** Keeps decimals exactly as they were written. */
+  public static final JsonMapper MAPPER =
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .disable(JsonFactory.Feature.CHARSET_DETECTION)
+                  .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder()
+                          .maxNestingDepth(MAX_DEPTH)
+                          .maxTokenCount(500_000)
+                          .build())
+                  .build())
+          .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+          .build();
+
+  private StrictJson() {}
+
+  /** Parses one object. Anything else is a 400 of type {@code errorType}. */
+  public static ObjectNode object(byte[] json, String errorType) {
+    String problem;
+    try {
+      if (MAPPER.readTree(json) instanceof ObjectNode object) {
+        return object;
+      }
+      problem = "expected a JSON object";
+    } catch (JsonProcessingException e) {
+      problem = e.getOriginalMessage();
+    } catch (IOException | NumberFormatException e) {
+      problem = e.getMessage();
+    }
+    throw new ApiException(400, errorType, "failed to parse: " + problem);
+  }
+
+  /** As {@link #object}, but an absent body is an empty object. */
+  public static ObjectNode body(byte[] json, String errorType) {
+    for (byte b : json) {
+      if (!Character.isWhitespace(b)) {
+        return object(json, errorType);
+      }
+    }
+    return newObject();
+  }
+
+  public static ObjectNode newObject() {
+    return MAPPER.createObjectNode();
+  }
+
+  /** An array's elements, or any other value alone. */
+  public static List<JsonNode> oneOrMany(JsonNode value) {
+    return value.isArray() ? value.valueStream().toList() : List.of(value);
+  }
+
+  /** The start of a value, to quote in an error. */
+  public static String preview(JsonNode value) {
+    String text = value.isValueNode() ? value.asText() : value.toString();
+    return text.length() <= 100 ? text : text.substring(0, 100) + "...";
+  }
+}

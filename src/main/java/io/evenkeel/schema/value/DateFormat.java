@@ -1,0 +1,80 @@
+package io.evenkeel.schema.value;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.time.DateTimeException;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One or more ways to write a date, joined by {@code ||}. The first is used for printing. */
+public final class DateFormat {
+  private static final int MAX_LENGTH = 256;
+  private static final LoadingCache<String, DateFormat> CACHE =
+      Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build(DateFormat::new);
+
+  public static final DateFormat DEFAULT = of("strict_date_optional_time||epoch_millis");
+
+  private final String name;
+  private final List<DateSpelling> spellings;
+
+  private DateFormat(String name) {
+    if (name.length() > MAX_LENGTH) {
+      throw new IllegalArgumentException(
+          "a date format is limited to " + MAX_LENGTH + " characters");
+    }
+    this.name = name;
+    this.spellings = Stream.of(name.split("\\|\\|", -1)).map(DateSpelling::named).toList();
+  }
+
+  public static DateFormat of(String name) {
+    return CACHE.get(name);
+  }
+
+  /** Reads a date as epoch milliseconds, in UTC unless it names a zone. */
+  public long parse(String text) {
+    return parse(text, ZoneOffset.UTC, false);
+  }
+
+  /**
+   * Reads a date as epoch milliseconds.
+   *
+   * @param zone applies if the text names none
+   * @param roundUp whether time fields that the text lacks take their largest value
+   */
+  public long parse(String text, ZoneId zone, boolean roundUp) {
+    Long millis = tryParse(text, zone, roundUp);
+    if (millis == null) {
+      throw new IllegalArgumentException(
+          "failed to parse date field [%.100s] with format [%s]".formatted(text, name));
+    }
+    return millis;
+  }
+
+  public boolean accepts(String text) {
+    return tryParse(text, ZoneOffset.UTC, false) != null;
+  }
+
+  public String print(long millis, ZoneId zone) {
+    return spellings.getFirst().print(millis, zone);
+  }
+
+  private @Nullable Long tryParse(String text, ZoneId zone, boolean roundUp) {
+    if (text.length() > MAX_LENGTH) {
+      return null;
+    }
+    for (DateSpelling spelling : spellings) {
+      try {
+        Long millis = spelling.parse(text, zone, roundUp);
+        if (millis != null) {
+          return millis;
+        }
+      } catch (DateTimeException | ArithmeticException _) {
+        // Well formed but impossible, such as 30 February: a later spelling may still fit.
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,77 @@
+package io.evenkeel.schema.value;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.schema.json.StrictJson;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A place in degrees. */
+public record GeoPoint(double latitude, double longitude) {
+  private static final Pattern WELL_KNOWN_TEXT =
+      Pattern.compile("(?i)POINT\\s*\\(\\s*(\\S++)\\s++([^\\s)]++)[^)]*+\\)");
+  private static final String GEOHASH_DIGITS = "0123456789bcdefghjkmnpqrstuvwxyz";
+
+  public GeoPoint {
+    if (!(Math.abs(latitude) <= 90)) {
+      throw new IllegalArgumentException("illegal latitude value [" + latitude + "]");
+    }
+    if (!(Math.abs(longitude) <= 180)) {
+      throw new IllegalArgumentException("illegal longitude value [" + longitude + "]");
+    }
+  }
+
+  /** Reads {@code {lat, lon}}, GeoJSON, {@code [lon, lat]}, {@code "lat,lon"}, WKT or a geohash. */
+  public static GeoPoint parse(JsonNode value) {
+    if (value.isTextual()) {
+      return parse(value.textValue().trim());
+    }
+    if (isPair(value) && value.size() >= 2 && value.size() <= 3) {
+      return new GeoPoint(degrees(value.get(1)), degrees(value.get(0)));
+    }
+    if (value.size() == 2 && value.has("lat") && value.has("lon")) {
+      return new GeoPoint(degrees(value.get("lat")), degrees(value.get("lon")));
+    }
+    if (value.size() == 2
+        && value.path("type").asText().equalsIgnoreCase("point")
+        && isPair(value.path("coordinates"))) {
+      return parse(value.get("coordinates"));
+    }
+    throw new IllegalArgumentException("[" + StrictJson.preview(value) + "] is not a geo_point");
+  }
+
+  private static GeoPoint parse(String text) {
+    Matcher point = WELL_KNOWN_TEXT.matcher(text);
+    if (point.matches()) {
+      return new GeoPoint(Double.parseDouble(point.group(2)), Double.parseDouble(point.group(1)));
+    }
+    String[] parts = text.split(",", 4);
+    if (parts.length == 2 || parts.length == 3) {
+      return new GeoPoint(Double.parseDouble(parts[0]), Double.parseDouble(parts[1]));
+    }
+    return geohash(text);
+  }
+
+  /** Whether the value is one point written as an array, and not an array of points. */
+  public static boolean isPair(JsonNode value) {
+    return value.isArray() && value.path(0).isNumber();
+  }
+
+  /** The south-west corner of a geohash's cell. */
+  private static GeoPoint geohash(String hash) {
+    if (hash.isEmpty() || !hash.chars().allMatch(c -> GEOHASH_DIGITS.indexOf(c) >= 0)) {
+      throw new IllegalArgumentException("[" + hash + "] is not a geo_point");
+    }
+    double[] corner = {-180, -90};
+    double[] span = {360, 180};
+    for (int bit = 0; bit < Math.min(hash.length(), 12) * 5; bit++) {
+      int digit = GEOHASH_DIGITS.indexOf(hash.charAt(bit / 5));
+      span[bit % 2] /= 2;
+      corner[bit % 2] += span[bit % 2] * ((digit >> (4 - bit % 5)) & 1);
+    }
+    return new GeoPoint(corner[1], corner[0]);
+  }
+
+  private static double degrees(JsonNode value) {
+    return NumberKind.decimal(value).doubleValue();
+  }
+}
