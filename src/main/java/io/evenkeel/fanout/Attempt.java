@@ -1,0 +1,160 @@
+package io.evenkeel.fanout;
+
+import io.evenkeel.fanout.Protocol.Reply;
+import io.evenkeel.map.ClusterMap;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * One try at getting each unit of a source answered.
+ *
+ * <p>Invariant: every unit is in exactly one open call, or one kept reply, or counted as
+ * unanswered. A call that is taken back is forgotten, so its late reply cannot count a unit twice.
+ */
+final class Attempt {
+  private static final int NOBODY = -1;
+
+  private record Call(int serial, int server, List<Integer> units) {}
+
+  private record Try(int server, int unit) {}
+
+  private final Peers peers;
+  private final Frame frame;
+  private final Source source;
+  private final Consumer<Attempt> whenDone;
+  private final List<Call> open = new ArrayList<>(1);
+  private final List<Reply> replies = new ArrayList<>(1);
+  private final Set<Try> failed = new HashSet<>();
+  private int callsMade;
+  private int unanswered;
+
+  Attempt(Peers peers, Frame frame, Source source, Consumer<Attempt> whenDone) {
+    this.peers = peers;
+    this.frame = frame;
+    this.source = source;
+    this.whenDone = whenDone;
+  }
+
+  void start() {
+    assign(source.units());
+  }
+
+  /** A second attempt that leaves out the server that this one waits for. It is not started. */
+  Attempt hedge() {
+    var hedge = new Attempt(peers, frame, source, whenDone);
+    open.forEach(call -> hedge.exclude(call.server, call.units));
+    return hedge;
+  }
+
+  /** Whether this still waits for its first choice. A cover or a replacement is never hedged. */
+  boolean isHedgeable() {
+    return callsMade == 1
+        && open.size() == 1
+        && open.getFirst().server
+            == source.candidates(source.units().getFirst(), peers.map()).getFirst();
+  }
+
+  boolean isDone() {
+    return open.isEmpty();
+  }
+
+  int unanswered() {
+    return unanswered;
+  }
+
+  List<Reply> replies() {
+    return replies;
+  }
+
+  /** Stops waiting, because another attempt has won. */
+  void abandon() {
+    open.clear();
+  }
+
+  /** Probes the servers that it waits for, and takes work back from those that are silent. */
+  void chase() {
+    for (Call call : List.copyOf(open)) {
+      peers.doubt(call.server);
+      if (peers.isSilent(call.server) && wouldGoElsewhere(call) && open.remove(call)) {
+        assign(call.units);
+      }
+    }
+  }
+
+  private boolean wouldGoElsewhere(Call call) {
+    return call.units.stream().anyMatch(unit -> choose(unit, peers.map()) != call.server);
+  }
+
+  private void assign(List<Integer> units) {
+    ClusterMap map = peers.map();
+    Map<Integer, List<Integer>> byServer = new TreeMap<>();
+    for (Integer unit : units) {
+      int server = choose(unit, map);
+      if (server == NOBODY) {
+        unanswered++;
+      } else {
+        byServer.computeIfAbsent(server, _ -> new ArrayList<>()).add(unit);
+      }
+    }
+    byServer.forEach((server, given) -> send(new Call(callsMade++, server, given)));
+    if (open.isEmpty()) {
+      whenDone.accept(this);
+    }
+  }
+
+  /** Prefers a server that should be able to answer, then one that is at least not silent. */
+  private int choose(int unit, ClusterMap map) {
+    int best = NOBODY;
+    int bestRank = Integer.MAX_VALUE;
+    for (int server : source.candidates(unit, map)) {
+      if (peers.isLost(server) || (!failed.isEmpty() && failed.contains(new Try(server, unit)))) {
+        continue;
+      }
+      int rank = (peers.isSilent(server) ? 2 : 0) + (source.expects(server, unit, map) ? 0 : 1);
+      if (rank == 0) {
+        return server;
+      } else if (rank < bestRank) {
+        best = server;
+        bestRank = rank;
+      }
+    }
+    return best;
+  }
+
+  private void send(Call call) {
+    open.add(call);
+    peers.ask(
+        call.server,
+        source.request(frame, call.units),
+        reply -> replied(call, reply),
+        timedOut -> failed(call, timedOut));
+  }
+
+  private void replied(Call call, Reply reply) {
+    if (open.remove(call)) {
+      if (!reply.answers().isEmpty()) {
+        replies.add(reply);
+      }
+      exclude(call.server, reply.refused());
+      assign(reply.refused());
+    }
+  }
+
+  private void failed(Call call, boolean timedOut) {
+    if (open.remove(call)) {
+      exclude(call.server, call.units);
+      // What a live server could not finish in time would only tie up its neighbours too.
+      unanswered += timedOut ? call.units.size() : 0;
+      assign(timedOut ? List.of() : call.units);
+    }
+  }
+
+  private void exclude(int server, List<Integer> units) {
+    units.forEach(unit -> failed.add(new Try(server, unit)));
+  }
+}

@@ -1,0 +1,134 @@
+package io.evenkeel.fanout;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Answers plans over many owners, on a router or a relay.
+ *
+ * <p>Only a few frames are out at a time, and the next is made of whatever has gathered meanwhile.
+ * So an idle cluster adds no delay and a busy one sends few, large frames. Equal plans that wait
+ * together are sent once; a plan never joins a frame that has left, whose answer could be too old.
+ */
+public final class FanOut {
+  private static final int FRESH_FRAMES = 2;
+  private static final int MAX_FRAMES = 16;
+
+  /** A frame this old stops holding the next one back. */
+  private static final Duration FRESH_FOR = Duration.ofMillis(10);
+
+  private final Loop loop;
+  private final Dispatcher dispatcher;
+  private final Lane cheap = new Lane(false, 256);
+  private final Lane costly = new Lane(true, 16);
+
+  private record Batch(ClusterMap asOf, SequencedMap<Plan, CompletableFuture<Answer>> plans) {}
+
+  public FanOut(Loop loop, Calls calls, MapSource maps, Tuning tuning) {
+    this.loop = loop;
+    dispatcher = new Dispatcher(loop, new Peers(loop, calls, maps), tuning);
+  }
+
+  /**
+   * Answers the plan over the owners with ids in the range. Call it on the loop; it never fails.
+   */
+  public CompletableFuture<Answer> search(
+      Plan plan, ClusterMap asOf, int firstOwner, int lastOwner) {
+    Lane lane = PlanCost.isCostly(plan) ? costly : cheap;
+    return lane.add(plan, asOf, new Scope(asOf.version(), firstOwner, lastOwner));
+  }
+
+  private final class Lane {
+    private final boolean isCostly;
+    private final int plansPerFrame;
+    private final SequencedMap<Scope, Batch> waiting = new LinkedHashMap<>();
+    private final List<Object> fresh = new ArrayList<>();
+    private int framesOut;
+    private boolean sendIsDue;
+
+    Lane(boolean isCostly, int plansPerFrame) {
+      this.isCostly = isCostly;
+      this.plansPerFrame = plansPerFrame;
+    }
+
+    CompletableFuture<Answer> add(Plan plan, ClusterMap asOf, Scope scope) {
+      Batch batch = waiting.computeIfAbsent(scope, _ -> new Batch(asOf, new LinkedHashMap<>()));
+      var answer = batch.plans.computeIfAbsent(plan, _ -> new CompletableFuture<>());
+      sendSoon();
+      return answer;
+    }
+
+    /** Goes to the back of the loop's queue, so that plans already queued there join the frame. */
+    private void sendSoon() {
+      if (!sendIsDue && canSend()) {
+        sendIsDue = true;
+        loop.execute(
+            () -> {
+              sendIsDue = false;
+              while (canSend()) {
+                sendOne();
+              }
+            });
+      }
+    }
+
+    private boolean canSend() {
+      return !waiting.isEmpty() && fresh.size() < FRESH_FRAMES && framesOut < MAX_FRAMES;
+    }
+
+    private void sendOne() {
+      Map.Entry<Scope, Batch> oldest = waiting.pollFirstEntry();
+      Batch batch = oldest.getValue();
+      List<Plan> plans = new ArrayList<>();
+      List<CompletableFuture<Answer>> futures = new ArrayList<>();
+      while (!batch.plans.isEmpty() && plans.size() < plansPerFrame) {
+        var next = batch.plans.pollFirstEntry();
+        plans.add(next.getKey());
+        futures.add(next.getValue());
+      }
+      if (!batch.plans.isEmpty()) {
+        waiting.putFirst(oldest.getKey(), batch);
+      }
+      Runnable release = admit();
+      dispatcher.send(
+          batch.asOf,
+          oldest.getKey(),
+          isCostly,
+          plans,
+          answers -> {
+            release.run();
+            for (int i = 0; i < answers.size(); i++) {
+              futures.get(i).complete(answers.get(i));
+            }
+          });
+    }
+
+    /** Counts a frame as out, and returns what to run when it is back. */
+    private Runnable admit() {
+      var ticket = new Object();
+      fresh.add(ticket);
+      framesOut++;
+      Runnable age =
+          () -> {
+            fresh.remove(ticket);
+            sendSoon();
+          };
+      Loop.Timer timer = loop.schedule(FRESH_FOR, age);
+      return () -> {
+        timer.cancel();
+        framesOut--;
+        age.run();
+      };
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.evenkeel.fanout;
+
+import io.evenkeel.fanout.Protocol.Reply;
+import io.evenkeel.query.plan.Plan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One frame on its way: a race per source, the judgement of who is late, and the merge. */
+final class Gather {
+  /** Nobody is late before this. */
+  private static final int PATIENCE_MILLIS = 25;
+
+  /** A source is late once it has taken this many times as long as the median one. */
+  private static final int LATE_FACTOR = 3;
+
+  private final Peers peers;
+  private final List<Plan> plans;
+  private final Consumer<List<Answer>> whenDone;
+  private final List<Race> races = new ArrayList<>();
+  private final List<Reply> replies = new ArrayList<>();
+  private final List<Integer> missing = new ArrayList<>();
+  private final long startMillis;
+  private long medianMillis = -1;
+  private int finished;
+
+  Gather(
+      Peers peers,
+      Frame frame,
+      List<Plan> plans,
+      List<Source> sources,
+      Consumer<List<Answer>> whenDone) {
+    this.peers = peers;
+    this.plans = plans;
+    this.whenDone = whenDone;
+    startMillis = peers.watchedMillis();
+    for (Source source : sources) {
+      races.add(new Race(peers, frame, source, winner -> finished(source, winner)));
+    }
+  }
+
+  void start() {
+    if (races.isEmpty()) {
+      whenDone.accept(merge());
+    }
+    races.forEach(Race::start);
+  }
+
+  boolean isDone() {
+    return finished == races.size();
+  }
+
+  void check(HedgeBudget budget) {
+    long elapsedMillis = peers.watchedMillis() - startMillis;
+    if (elapsedMillis < PATIENCE_MILLIS) {
+      return;
+    }
+    boolean late = medianMillis >= 0 && elapsedMillis >= LATE_FACTOR * medianMillis;
+    for (Race race : races) {
+      race.chase();
+      if (late) {
+        race.hedgeWithin(budget);
+      }
+    }
+  }
+
+  private void finished(Source source, Attempt winner) {
+    replies.addAll(winner.replies());
+    if (winner.unanswered() > 0) {
+      missing.addAll(source.owners());
+    }
+    if (++finished == Math.ceilDiv(races.size(), 2)) {
+      medianMillis = peers.watchedMillis() - startMillis;
+    }
+    if (isDone()) {
+      whenDone.accept(merge());
+    }
+  }
+
+  private List<Answer> merge() {
+    List<Answer> merged = new ArrayList<>(plans.size());
+    for (int i = 0; i < plans.size(); i++) {
+      List<Answer> parts = new ArrayList<>(replies.size());
+      for (Reply reply : replies) {
+        parts.add(reply.answers().get(i));
+      }
+      merged.add(Answer.merge(plans.get(i), parts, missing));
+    }
+    return merged;
+  }
+}

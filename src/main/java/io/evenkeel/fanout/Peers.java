@@ -1,0 +1,122 @@
+package io.evenkeel.fanout;
+
+import io.evenkeel.fanout.Protocol.Probe;
+import io.evenkeel.fanout.Protocol.Reply;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.CallException;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Futures;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Request;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Asks servers, and keeps track of which have fallen silent.
+ *
+ * <p>Time here is <em>watched</em> time, which advances only as this node ticks. So a pause of this
+ * node makes no other look late.
+ */
+final class Peers {
+  /** How long a server may ignore a probe before its work goes to others. */
+  private static final int SILENT_MILLIS = 80;
+
+  /** How long it may do so before its work is given up, if nobody else can take it. */
+  private static final int LOST_MILLIS = 1500;
+
+  private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration PROBE_PAUSE = Duration.ofMillis(100);
+
+  private final Loop loop;
+  private final Calls calls;
+  private final MapSource maps;
+  private final Map<Integer, Long> doubtedSinceMillis = new HashMap<>();
+  private long watchedMillis;
+
+  Peers(Loop loop, Calls calls, MapSource maps) {
+    this.loop = loop;
+    this.calls = calls;
+    this.maps = maps;
+  }
+
+  ClusterMap map() {
+    return maps.current();
+  }
+
+  long watchedMillis() {
+    return watchedMillis;
+  }
+
+  void advance(long millis) {
+    watchedMillis += millis;
+  }
+
+  /** Calls exactly one of the two back on the loop. The second learns whether time ran out. */
+  void ask(int server, Request<Reply> request, Consumer<Reply> replied, Consumer<Boolean> failed) {
+    Address address = map().server(server).address();
+    calls
+        .call(address, request, ANSWER_TIMEOUT)
+        .whenComplete(
+            (reply, failure) -> {
+              if (reply != null) {
+                maps.heard(address, reply.newestMap());
+                loop.execute(() -> replied.accept(reply));
+              } else {
+                loop.execute(() -> failed.accept(noteFailure(server, Futures.cause(failure))));
+              }
+            });
+  }
+
+  private boolean noteFailure(int server, Throwable failure) {
+    CallException.Kind kind =
+        failure instanceof CallException call ? call.kind() : CallException.Kind.FAILED;
+    if (kind == CallException.Kind.UNREACHABLE) {
+      doubt(server);
+      doubtedSinceMillis.merge(server, watchedMillis - SILENT_MILLIS, Math::min);
+    }
+    return kind == CallException.Kind.TIMED_OUT;
+  }
+
+  /** Probes the server until it answers. */
+  void doubt(int server) {
+    if (doubtedSinceMillis.putIfAbsent(server, watchedMillis) == null) {
+      probe(server);
+    }
+  }
+
+  boolean isSilent(int server) {
+    return isDoubtedFor(server, SILENT_MILLIS);
+  }
+
+  boolean isLost(int server) {
+    return isDoubtedFor(server, LOST_MILLIS);
+  }
+
+  private boolean isDoubtedFor(int server, int millis) {
+    Long since = doubtedSinceMillis.get(server);
+    return since != null && watchedMillis - since >= millis;
+  }
+
+  private void probe(int server) {
+    ServerInfo info = map().server(server);
+    if (info.state() == ServerInfo.State.GONE) {
+      return;
+    }
+    calls
+        .call(info.address(), new Probe(), PROBE_TIMEOUT)
+        .whenComplete(
+            (reply, _) -> {
+              if (reply != null) {
+                loop.execute(() -> doubtedSinceMillis.remove(server));
+              } else {
+                loop.schedule(PROBE_PAUSE, () -> probe(server));
+              }
+            });
+  }
+}

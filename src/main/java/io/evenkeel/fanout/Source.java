@@ -1,0 +1,90 @@
+package io.evenkeel.fanout;
+
+import io.evenkeel.fanout.Protocol.AskRange;
+import io.evenkeel.fanout.Protocol.AskShares;
+import io.evenkeel.fanout.Protocol.Reply;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
+import io.evenkeel.runtime.Request;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** A part of a frame's work. It is made of units, each of which any one candidate can answer. */
+sealed interface Source {
+  /** The servers to name if any unit goes unanswered. */
+  List<Integer> owners();
+
+  List<Integer> units();
+
+  /** Who might answer the unit, best first. */
+  List<Integer> candidates(int unit, ClusterMap current);
+
+  /** Whether the map expects the candidate to be able to answer. */
+  boolean expects(int candidate, int unit, ClusterMap current);
+
+  Request<Reply> request(Frame frame, List<Integer> units);
+
+  /** One owner's shares. The units are its groups. */
+  record Owner(int owner, List<Integer> units) implements Source {
+    @Override
+    public List<Integer> owners() {
+      return List.of(owner);
+    }
+
+    @Override
+    public List<Integer> candidates(int unit, ClusterMap current) {
+      Group group = current.group(unit);
+      var servers = new ArrayList<>(group.inSyncServers());
+      // The choice of cover is spread over the group, and steady so that its standby stays warm.
+      Collections.rotate(servers, unit + owner);
+      if (servers.remove(Integer.valueOf(owner))) {
+        servers.addFirst(owner);
+      }
+      // This node's map may be behind a rejoin.
+      group.members().stream().filter(member -> !servers.contains(member)).forEach(servers::add);
+      return servers;
+    }
+
+    @Override
+    public boolean expects(int candidate, int unit, ClusterMap current) {
+      return current.serves(candidate, current.group(unit));
+    }
+
+    @Override
+    public Request<Reply> request(Frame frame, List<Integer> groups) {
+      return new AskShares(frame, owner, groups);
+    }
+  }
+
+  /**
+   * A run of owners, answered whole by one of them as relay. Its first few share that duty, each
+   * for some of the routers.
+   */
+  record Range(List<Integer> owners, int asker) implements Source {
+    static final List<Integer> WHOLE = List.of(0);
+    private static final int RELAYS = 4;
+
+    @Override
+    public List<Integer> units() {
+      return WHOLE;
+    }
+
+    @Override
+    public List<Integer> candidates(int unit, ClusterMap current) {
+      var servers = new ArrayList<>(owners);
+      Collections.rotate(servers.subList(0, Math.min(RELAYS, servers.size())), asker);
+      return servers;
+    }
+
+    @Override
+    public boolean expects(int candidate, int unit, ClusterMap current) {
+      return current.server(candidate).live();
+    }
+
+    @Override
+    public Request<Reply> request(Frame frame, List<Integer> units) {
+      return new AskRange(frame, owners.getFirst(), owners.getLast());
+    }
+  }
+}
