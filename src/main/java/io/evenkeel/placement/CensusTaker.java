@@ -1,0 +1,110 @@
+package io.evenkeel.placement;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.placement.Questions.Census;
+import io.evenkeel.placement.Questions.CensusAnswer;
+import io.evenkeel.placement.Questions.Steer;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.tree.Tree;
+import io.evenkeel.wire.Hashes;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The root's duty: takes a census, revises the list, and spreads it with its means. */
+final class CensusTaker {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration HURRIED = Duration.ofMillis(250);
+  private static final Duration USUAL = Duration.ofSeconds(1);
+  private static final Duration IDLE = Duration.ofSeconds(2);
+
+  /** Unchanged means are spread again this often, for whoever missed them. */
+  private static final long REPEAT_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** The census hurries while one listing in this many changes from one to the next. */
+  private static final int BULK_ONE_IN = 50;
+
+  private final Loop loop;
+  private final Tree tree;
+  private final MapSource maps;
+  private final Loads loads;
+  private @Nullable WordList list;
+  private @Nullable Steer spread;
+  private long spreadAtNanos;
+  private boolean hurriedForWords;
+
+  CensusTaker(Loop loop, Tree tree, MapSource maps, Loads loads) {
+    this.loop = loop;
+    this.tree = tree;
+    this.maps = maps;
+    this.loads = loads;
+  }
+
+  static Set<Long> pinnedIn(ClusterMap map) {
+    return map.pinnedWords().stream().map(Hashes::of).collect(Collectors.toSet());
+  }
+
+  void start() {
+    loop.schedule(USUAL, this::take);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A gather never fails.
+  private void take() {
+    if (!tree.isRoot()) {
+      list = null;
+      loop.schedule(IDLE, this::take);
+      return;
+    }
+    WordList current = list != null ? list : new WordList(loads.words());
+    list = current;
+    Set<Long> pinned = pinnedIn(maps.current());
+    WordList.Question asked = current.question(pinned);
+    tree.gather(new Census(asked), TIMEOUT)
+        .thenAccept(
+            gathered ->
+                loop.execute(
+                    () ->
+                        loop.schedule(
+                            finish(current, asked, pinned, gathered.answer()), this::take)));
+  }
+
+  /** Uses a census, and returns the time until the next. */
+  private Duration finish(
+      WordList current, WordList.Question asked, Set<Long> pinned, @Nullable CensusAnswer answer) {
+    if (answer == null || answer.counted().tally().servers() == 0) {
+      return USUAL;
+    }
+    Tally tally = answer.counted().tally();
+    Means means = current.update(asked, tally, answer.news(), pinned, loop.nowNanos());
+    float worst = (float) tally.worstRatio(tally.tracked(asked.words(), pinned));
+    spread(new Steer(means.words().hashes(), means.mean, worst, answer.counted().moved()));
+
+    long changes = answer.news().changes();
+    if (changes > 0 && changes * BULK_ONE_IN >= tally.sums()[SteeredWords.TOTAL]) {
+      hurriedForWords = false;
+      return HURRIED;
+    }
+    hurriedForWords = current.hasWordsWaiting() && !hurriedForWords;
+    if (hurriedForWords) {
+      return HURRIED;
+    }
+    return changes > 0 ? USUAL : IDLE;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Whoever misses it gets the next.
+  private void spread(Steer next) {
+    boolean same =
+        spread != null
+            && Arrays.equals(spread.words(), next.words())
+            && Arrays.equals(spread.means(), next.means())
+            && spread.moved() == next.moved();
+    if (!same || loop.nowNanos() - spreadAtNanos >= REPEAT_NANOS) {
+      spread = next;
+      spreadAtNanos = loop.nowNanos();
+      tree.gather(next, TIMEOUT);
+    }
+  }
+}

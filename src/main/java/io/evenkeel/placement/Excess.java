@@ -1,0 +1,124 @@
+package io.evenkeel.placement;
+
+import static io.evenkeel.placement.SteeredWords.TOTAL;
+
+import java.util.Arrays;
+
+/**
+ * Judges which of a group's servers hold too much, and which moves would help. Every method runs
+ * under the lock of the {@link Loads}.
+ */
+final class Excess {
+  /** The load from which a word is moved. */
+  static final float HOT = 0.15f;
+
+  /** The load from which moves are not held to the gentle pace. */
+  static final float URGENT = 0.24f;
+
+  /**
+   * A move must cut the listing's part of the smooth worst load to this, so it never comes back.
+   */
+  private static final double MARGIN = 0.7;
+
+  /** Totals this far apart are levelled, whatever the words. That is how a new server fills. */
+  private static final float UNEVEN = 0.06f;
+
+  private static final int UNEVEN_LISTINGS = 100;
+
+  /**
+   * Past this load in total, all of a server's words are over for the same reason. Levelling the
+   * totals cures that, so only a word's excess on top of it counts.
+   */
+  private static final float CROWDED = 0.10f;
+
+  /** A word far below the floor has time to level by itself before it carries a promise. */
+  private static final float LEAST_MEAN = Means.FLOOR / 2f;
+
+  private final Loads loads;
+  private final int[] servers;
+
+  Excess(Loads loads, int[] candidates) {
+    this.loads = loads;
+    this.servers = Arrays.stream(candidates).filter(server -> loads.view(server).known).toArray();
+  }
+
+  /** The server's worst load in a word that another member could relieve, or 0 if none is hot. */
+  float worstOn(int server) {
+    View source = loads.view(server);
+    float worst = 0;
+    float crowding = crowding(source);
+    for (int slot = 1; source.known && slot < source.estimate.length; slot++) {
+      worst = Math.max(worst, heat(source, slot, crowding));
+    }
+    return worst;
+  }
+
+  /** The same over one listing's words. */
+  float worstOf(int server, int[] slots) {
+    View source = loads.view(server);
+    float worst = 0;
+    float crowding = crowding(source);
+    for (int slot : slots) {
+      worst = Math.max(worst, heat(source, slot, crowding));
+    }
+    return worst;
+  }
+
+  /** Whether another member serves clearly fewer listings in all. */
+  boolean isFuller(int server) {
+    View source = loads.view(server);
+    int gap = source.atLeast(TOTAL) - leastCount(TOTAL);
+    return source.known && gap > Math.max(UNEVEN_LISTINGS, UNEVEN * loads.mean(TOTAL));
+  }
+
+  /** Chooses where a listing should go and counts the move, or returns its present server. */
+  int relocate(int server, int[] slots) {
+    View source = loads.view(server);
+    double least = 0;
+    for (int slot : slots) {
+      least += MARGIN * loads.cost(source.atLeast(slot), slot);
+    }
+    int best = server;
+    for (int other : servers) {
+      double cost = other == server ? least : costOfAdding(loads.view(other), slots);
+      if (cost < least) {
+        least = cost;
+        best = other;
+      }
+    }
+    if (best != server) {
+      loads.moved(source, loads.view(best), slots);
+    }
+    return best;
+  }
+
+  private double costOfAdding(View target, int[] slots) {
+    double cost = 0;
+    for (int slot : slots) {
+      cost += loads.cost(target.atMost(slot) + 1, slot);
+    }
+    return cost;
+  }
+
+  private float heat(View source, int slot, float crowding) {
+    int count = source.atLeast(slot);
+    float load = loads.load(count, slot) - crowding;
+    boolean relievable =
+        load > HOT
+            && loads.mean(slot) >= LEAST_MEAN
+            && loads.load(leastCount(slot) + 1, slot) < loads.load(count, slot) - UNEVEN;
+    return relievable ? load : 0;
+  }
+
+  private float crowding(View source) {
+    return Math.max(0, loads.load(source.atLeast(TOTAL), TOTAL) - CROWDED);
+  }
+
+  private int leastCount(int slot) {
+    int least = Integer.MAX_VALUE - 1;
+    for (int server : servers) {
+      least = Math.min(least, loads.view(server).atMost(slot));
+    }
+    return least;
+  }
+}

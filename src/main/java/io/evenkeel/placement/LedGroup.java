@@ -1,0 +1,108 @@
+package io.evenkeel.placement;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.placement.GroupMover.Planned;
+import io.evenkeel.replication.Move;
+import io.evenkeel.replication.Mover;
+import io.evenkeel.replication.Placer;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.RecordReader;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Feeds one led group's planner from the record store, and hands its batches to replication. */
+final class LedGroup {
+  /**
+   * What all the groups of one server share.
+   *
+   * @param levels false under hash placement, where only a leaving server's listings move
+   */
+  record Tools(Loop loop, RecordReader records, Mover mover, Placer placer, boolean levels) {}
+
+  final RecentWrites recent = new RecentWrites();
+  private final int id;
+  private final Tools tools;
+  private final GroupMover planner;
+  private CompletableFuture<Integer> batch = CompletableFuture.completedFuture(0);
+
+  /** Where the next read starts. A scan is open only while a batch is planned. */
+  private long nextHash;
+
+  private RecordReader.@Nullable Scan scan;
+
+  LedGroup(int id, Tools tools, Loads loads) {
+    this.id = id;
+    this.tools = tools;
+    this.planner = new GroupMover(loads, tools.loop().nowNanos());
+  }
+
+  /** Plans and starts a batch, unless the last is still under way. */
+  void step(ClusterMap map, IndexInfo index) {
+    int[] candidates = tools.mover().candidates(id);
+    if (!batch.isDone() || candidates.length == 0) {
+      return;
+    }
+    try {
+      List<Move> moves =
+          plan(map, index, candidates).stream()
+              .map(move -> new Move(move.listing().listing().id(), move.target()))
+              .toList();
+      if (!moves.isEmpty()) {
+        batch = tools.mover().move(id, moves);
+      }
+    } finally {
+      if (scan != null) {
+        scan.close();
+        scan = null;
+      }
+    }
+  }
+
+  private List<Planned<StoredListing>> plan(ClusterMap map, IndexInfo index, int[] candidates) {
+    Group group = map.group(id);
+    Schema schema = Schema.parse(index.definition());
+    long settled = tools.mover().settledGeneration(id);
+    long now = tools.loop().nowNanos();
+    List<Integer> leaving = group.leavingOwners();
+    boolean lost = leaving.stream().anyMatch(server -> !map.serves(server, group));
+    // A running server's listings wait for its successor, or they would have to move twice.
+    if (lost || (!leaving.isEmpty() && candidates.length >= group.members().size())) {
+      return planner.evacuate(
+          leaving,
+          lost,
+          listing -> tools.placer().place(id, listing.idHash(), candidates, wordsToPlace(listing)),
+          () -> next(index, schema, settled),
+          now);
+    }
+    if (!tools.levels()) {
+      return List.of();
+    }
+    return planner.level(
+        candidates,
+        () -> recent.newestFirst(index.id(), schema, settled),
+        () -> next(index, schema, settled),
+        now);
+  }
+
+  private long[] wordsToPlace(Movable listing) {
+    return tools.levels() ? listing.words() : new long[0];
+  }
+
+  private @Nullable StoredListing next(IndexInfo index, Schema schema, long settled) {
+    if (scan == null) {
+      scan = tools.records().scanFrom(id, index.id(), nextHash);
+    }
+    Listing listing = scan.next();
+    if (listing == null) {
+      nextHash = 0;
+      return null;
+    }
+    nextHash = listing.hash() + 1;
+    return new StoredListing(listing, settled, () -> StoredListing.wordsOf(listing, schema));
+  }
+}

@@ -1,0 +1,137 @@
+package io.evenkeel.placement;
+
+import com.carrotsearch.hppc.IntObjectHashMap;
+import java.util.Arrays;
+
+/**
+ * One leader's picture of its neighbours' loads, and the rule that chooses among them: take the
+ * candidate whose largest load over the listing's steered words is smallest.
+ *
+ * <p>The methods are synchronized. A caller that turns words into slots holds the lock from {@link
+ * #words} to the use of those slots, because the list can change.
+ */
+public final class Loads {
+  /** How sharply the smooth form of the worst load favours the worst word. */
+  private static final double SHARPNESS = 15;
+
+  private final Rule rule;
+  private final IntObjectHashMap<View> views = new IntObjectHashMap<>();
+  private Means means = Means.NONE;
+
+  // The means are a census old, which in a bulk load is far too low: every common word would look
+  // overloaded and hide the rare ones. They are scaled by how the neighbours have grown since.
+  private float growth = 1;
+
+  public Loads(Rule rule) {
+    this.rule = rule;
+  }
+
+  public synchronized SteeredWords words() {
+    return means.words();
+  }
+
+  /** Notes that the census whose means come next is being taken now. */
+  public synchronized void censusTaken() {
+    for (var view : views.values()) {
+      view.value.totalAtCensus = view.value.total();
+    }
+  }
+
+  /** Takes new means, and the list that goes with them. */
+  public synchronized void steer(Means next) {
+    if (next.words().id() != words().id()) {
+      int[] oldSlots = Arrays.stream(next.words().hashes()).mapToInt(words()::slotOf).toArray();
+      for (int server : views.keys().toArray()) {
+        views.put(server, views.get(server).relisted(next, oldSlots));
+      }
+    }
+    means = next;
+    for (var view : views.values()) {
+      view.value.totalAtMeans = view.value.totalAtCensus;
+    }
+    measureGrowth();
+  }
+
+  /** Takes a server's counts, by slot of the current list. The array must not change later. */
+  public synchronized void report(int server, int[] counts) {
+    view(server).report(counts);
+    measureGrowth();
+  }
+
+  /** Forgets a server. Until it reports it is taken to be at the mean, and is left out of moves. */
+  public synchronized void forget(int server) {
+    views.remove(server);
+    measureGrowth();
+  }
+
+  /** Chooses the server for a listing, and counts the choice. */
+  public synchronized int place(int[] candidates, int[] slots) {
+    int best = candidates[0];
+    float least = Float.POSITIVE_INFINITY;
+    for (int candidate : candidates) {
+      float load = worstLoad(view(candidate).estimate, slots);
+      if (load < least) {
+        least = load;
+        best = candidate;
+      }
+    }
+    int others = rule.othersWeight(candidates.length);
+    for (int candidate : candidates) {
+      view(candidate).add(slots, candidate == best ? rule.herdingWeight() - others : -others);
+    }
+    return best;
+  }
+
+  private float worstLoad(int[] counts, int[] slots) {
+    float worst = Float.NEGATIVE_INFINITY;
+    for (int slot : slots) {
+      worst = Math.max(worst, load(counts[slot], slot));
+    }
+    return worst;
+  }
+
+  float load(int count, int slot) {
+    return (count - growth * means.mean[slot]) * means.step[slot];
+  }
+
+  /** What a listing adds to the smooth worst load by being the word's {@code count}-th. */
+  double cost(int count, int slot) {
+    return Math.exp(SHARPNESS * load(count, slot)) * means.step[slot];
+  }
+
+  /** Counts a planned move, weighted because every leader that sees the excess is acting on it. */
+  void moved(View source, View target, int[] slots) {
+    source.add(slots, -rule.herdingWeight());
+    target.add(slots, rule.herdingWeight());
+  }
+
+  float mean(int slot) {
+    return growth * means.mean[slot];
+  }
+
+  /** The neighbours' total now over their total at the census. */
+  float growth() {
+    return growth;
+  }
+
+  View view(int server) {
+    View view = views.get(server);
+    if (view == null) {
+      view = new View(means);
+      views.put(server, view);
+    }
+    return view;
+  }
+
+  private void measureGrowth() {
+    long now = Means.FLOOR;
+    long then = Means.FLOOR;
+    for (var view : views.values()) {
+      if (view.value.known) {
+        now += view.value.total();
+        then += view.value.totalAtMeans;
+      }
+    }
+    growth = (float) now / then;
+  }
+}

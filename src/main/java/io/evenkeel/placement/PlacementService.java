@@ -1,0 +1,146 @@
+package io.evenkeel.placement;
+
+import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.replication.Mover;
+import io.evenkeel.replication.Placer;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Network;
+import io.evenkeel.runtime.ThreadLoop;
+import io.evenkeel.store.Change;
+import io.evenkeel.store.ChangeListener;
+import io.evenkeel.store.RecordReader;
+import io.evenkeel.tree.Tree;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A server's part in placement. Replication takes it as its placer and as a listener, and is then
+ * handed to {@link #moveWith}. Thread-safe. Close it before the record store.
+ */
+public final class PlacementService implements Placer, ChangeListener, AutoCloseable {
+  /** The parts of a server that placement works with. */
+  public record Host(
+      int server, MapSource maps, Network network, Tree tree, RecordReader records) {}
+
+  private final Host host;
+  private final boolean levels;
+  private final Loop counting;
+  private final Loop planning;
+  private final List<ThreadLoop> threads = new ArrayList<>();
+  private final Loads loads = new Loads(Rule.DEFAULT);
+  private final ShareCounter counter;
+  private final Neighbours neighbours;
+  private volatile @Nullable MoveDriver driver;
+
+  private PlacementService(ClusterConfig cluster, Host host, Loop counting, Loop planning) {
+    this.host = host;
+    this.levels = cluster.placement() == ClusterConfig.Placement.TWO_CHOICE;
+    this.counting = counting;
+    this.planning = planning;
+    counter = new ShareCounter(host.server(), counting, host.maps(), host.records(), loads::words);
+    neighbours = new Neighbours(host.server(), counting, host.network(), loads, counter);
+  }
+
+  /** Starts on two threads of its own: one counts words, and one plans moves. */
+  public static PlacementService start(ClusterConfig cluster, Host host) {
+    var counting = new ThreadLoop("word-counts");
+    var planning = new ThreadLoop("move-plans");
+    PlacementService service = start(cluster, host, counting, planning);
+    service.threads.addAll(List.of(planning, counting));
+    return service;
+  }
+
+  /** Starts on the caller's loops, which may be one and the same. */
+  public static PlacementService start(
+      ClusterConfig cluster, Host host, Loop counting, Loop planning) {
+    var service = new PlacementService(cluster, host, counting, planning);
+    service.begin();
+    return service;
+  }
+
+  private void begin() {
+    new Answers(
+            host.server(),
+            counting,
+            host.maps(),
+            loads,
+            counter,
+            this::moved,
+            neighbours::listChanged)
+        .registerWith(host.tree());
+    new CensusTaker(counting, host.tree(), host.maps(), loads).start();
+    if (levels) {
+      neighbours.start();
+    }
+    host.maps().subscribe(counting, this::mapChanged);
+  }
+
+  /** Starts to plan moves for the groups that this server leads. */
+  public void moveWith(Mover mover) {
+    var tools = new LedGroup.Tools(planning, host.records(), mover, this, levels);
+    var started = new MoveDriver(host.maps(), loads, tools);
+    driver = started;
+    counting.execute(() -> mapChanged(host.maps().current()));
+    started.start();
+  }
+
+  @Override
+  public int place(int group, long idHash, int[] candidates, long[] words) {
+    if (!levels) {
+      return BY_HASH.place(group, idHash, candidates, words);
+    }
+    synchronized (loads) {
+      return loads.place(candidates, loads.words().slotsOf(words));
+    }
+  }
+
+  @Override
+  public void applied(int group, long position, List<Change> changes) {
+    MoveDriver moves = driver;
+    if (moves != null) {
+      moves.applied(group, changes);
+    }
+    List<Change> served = changes.stream().filter(counter::concerns).toList();
+    if (!served.isEmpty()) {
+      counting.execute(
+          () -> {
+            counter.apply(group, position, served);
+            neighbours.countsChanged();
+          });
+    }
+  }
+
+  @Override
+  public void reset(int group) {
+    MoveDriver moves = driver;
+    if (moves != null) {
+      moves.reset(group);
+    }
+    counting.execute(() -> counter.recount(group));
+  }
+
+  private void mapChanged(ClusterMap map) {
+    counter.followIndex();
+    List<Group> own = map.groupsOf(host.server());
+    neighbours.mapChanged(map, levels ? own : List.of());
+    MoveDriver moves = driver;
+    if (moves != null) {
+      moves.lead(own.stream().filter(g -> g.leader() == host.server()).map(Group::id).toList());
+    }
+  }
+
+  private long moved() {
+    MoveDriver moves = driver;
+    return moves == null ? 0 : moves.moved();
+  }
+
+  @Override
+  public void close() {
+    counting.execute(counter::close);
+    threads.forEach(ThreadLoop::close);
+  }
+}

@@ -1,0 +1,86 @@
+package io.evenkeel.placement;
+
+import io.evenkeel.runtime.Message;
+import io.evenkeel.tree.Question;
+import java.util.List;
+import java.util.Map;
+
+/** What placement sends between nodes. */
+final class Questions {
+  private Questions() {}
+
+  /** A server's counts, by slot of the list with that id, for the leaders of its groups. */
+  record Report(int server, long listId, int[] counts) implements Message {
+    @Override
+    public boolean bulky() {
+      return true;
+    }
+  }
+
+  /** The root's census. It takes the servers' news away with it. */
+  record Census(WordList.Question asked) implements Question<CensusAnswer> {
+    @Override
+    public boolean bulky() {
+      return true;
+    }
+  }
+
+  record CensusAnswer(Counted counted, News news) {
+    CensusAnswer merge(CensusAnswer other) {
+      return new CensusAnswer(counted.merge(other.counted), news.merge(other.news));
+    }
+  }
+
+  /** Spreads the list and its means. The answer is the number of servers that took them. */
+  record Steer(long[] words, float[] means, float worstRatio, long moved)
+      implements Question<Integer> {
+    @Override
+    public boolean bulky() {
+      return true;
+    }
+  }
+
+  /** Counts words for a report. It changes nothing. */
+  record Count(long[] words) implements Question<Counted> {
+    @Override
+    public boolean bulky() {
+      return true;
+    }
+  }
+
+  record Counted(Tally tally, long moved) {
+    Counted merge(Counted other) {
+      return new Counted(tally.merge(other.tally), moved + other.moved);
+    }
+  }
+
+  /** Asks for a few words' counts, server by server. */
+  record CountEach(long[] words) implements Question<ServerCounts> {}
+
+  record ServerCounts(Map<Integer, int[]> byServer) {}
+
+  /** Asks for the steered list and the history of the worst ratio. */
+  record Describe() implements Question<Description> {}
+
+  /**
+   * What one server was last told.
+   *
+   * @param ageMillis how long ago that was
+   */
+  record Description(long[] words, List<Balance.Sample> history, long ageMillis) {
+    private static final long SAME_ROUND_MILLIS = 500;
+
+    /** The newer list and, of two that are as new, the longer history. */
+    Description merge(Description other) {
+      if (Math.abs(ageMillis - other.ageMillis) > SAME_ROUND_MILLIS) {
+        return ageMillis < other.ageMillis ? this : other;
+      }
+      return history.size() >= other.history.size() ? this : other;
+    }
+  }
+
+  /** Asks for the text of tracked words. */
+  record Name(long[] words) implements Question<Names> {}
+
+  record Names(Map<Long, String> byHash) {}
+}

@@ -1,0 +1,233 @@
+package io.evenkeel.placement;
+
+import com.carrotsearch.hppc.LongHashSet;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.WordSink;
+import io.evenkeel.store.Change;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.RecordReader;
+import io.evenkeel.store.StoreException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.datasketches.frequencies.FrequentLongsSketch;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a server's counts equal to the listings that it serves, by applying the log. A listing
+ * counts for the target of a move from the move's commit.
+ */
+final class ShareCounter {
+  private static final Logger LOG = LoggerFactory.getLogger(ShareCounter.class);
+
+  /** How many records a recount reads before it lets other tasks run. */
+  private static final int SLICE = 200;
+
+  private static final Duration RETRY = Duration.ofSeconds(1);
+
+  private final int self;
+  private final Loop loop;
+  private final MapSource maps;
+  private final RecordReader records;
+  private final Supplier<SteeredWords> steered;
+  private final WordCounts counts = new WordCounts();
+  private @Nullable IndexInfo index;
+
+  // Invariant: a group's counts are its scan's listings plus the changes after that scan's
+  // position. Sums do not depend on order, so changes are applied while the scan is being read.
+  private final Map<Integer, Long> scannedAt = new HashMap<>();
+  private final SequencedSet<Integer> toRecount = new LinkedHashSet<>();
+  private RecordReader.@Nullable Scan scan;
+  private CompletableFuture<Void> exact = CompletableFuture.completedFuture(null);
+
+  private long changes;
+  private long changesAtNews;
+  private long writes;
+  private FrequentLongsSketch written = Sketch.open();
+
+  ShareCounter(
+      int self, Loop loop, MapSource maps, RecordReader records, Supplier<SteeredWords> steered) {
+    this.self = self;
+    this.loop = loop;
+    this.maps = maps;
+    this.records = records;
+    this.steered = steered;
+  }
+
+  WordCounts counts() {
+    return counts;
+  }
+
+  /** How many times the counts have changed. */
+  long changes() {
+    return changes;
+  }
+
+  /** Completes, on the loop, when no group is waiting to be recounted. */
+  CompletableFuture<Void> exact() {
+    return exact;
+  }
+
+  /** Whether the change can matter to this server's counts. Thread-safe. */
+  boolean concerns(Change change) {
+    return serves(change.before()) || serves(change.after());
+  }
+
+  void apply(int group, long position, List<Change> committed) {
+    followIndex();
+    IndexInfo current = index;
+    if (position <= scannedAt.computeIfAbsent(group, _ -> -1L) || current == null) {
+      return;
+    }
+    Schema schema = Schema.parse(current.definition());
+    for (Change change : committed) {
+      if (change.latest().indexId() == current.id()) {
+        apply(group, change, schema);
+      }
+    }
+  }
+
+  private void apply(int group, Change change, Schema schema) {
+    changes++;
+    var before = new LongHashSet();
+    read(
+        change.before(),
+        schema,
+        (word, _) -> {
+          counts.remove(group, word);
+          before.add(word);
+        });
+    boolean isWrite = serves(change.after()) && !change.isMove();
+    writes += isWrite ? 1 : 0;
+    SteeredWords list = steered.get();
+    read(
+        change.after(),
+        schema,
+        (word, name) -> {
+          counts.add(group, word, name);
+          if (isWrite && list.slotOf(word) < 0 && !before.contains(word)) {
+            written.update(word);
+          }
+        });
+  }
+
+  /** Takes what has happened since the last call. */
+  News takeNews(WordList.Question asked) {
+    Sketch nominees =
+        asked.nominateFrom() > 0
+            ? counts.nominees(asked.nominateFrom(), asked.words())
+            : Sketch.EMPTY;
+    var news = new News(changes - changesAtNews, writes, Sketch.of(written), nominees);
+    changesAtNews = changes;
+    writes = 0;
+    written = Sketch.open();
+    return news;
+  }
+
+  /** Starts again if the index is a different one. */
+  void followIndex() {
+    IndexInfo last = index;
+    IndexInfo next = maps.current().index();
+    index = next;
+    if ((last == null ? -1 : last.id()) != (next == null ? -1 : next.id())) {
+      List.copyOf(scannedAt.keySet()).forEach(this::recount);
+    }
+  }
+
+  /** Forgets the group's counts, and takes them again from the record store. */
+  void recount(int group) {
+    if (!toRecount.isEmpty() && toRecount.getFirst() == group) {
+      closeScan();
+    }
+    changes += 1 + counts.clear(group);
+    scannedAt.put(group, Long.MAX_VALUE);
+    toRecount.add(group);
+    if (exact.isDone()) {
+      exact = new CompletableFuture<>();
+      loop.execute(this::continueRecount);
+    }
+  }
+
+  private void continueRecount() {
+    followIndex();
+    if (toRecount.isEmpty()) {
+      exact.complete(null);
+      return;
+    }
+    int group = toRecount.getFirst();
+    try {
+      if (readSlice(group)) {
+        loop.execute(this::continueRecount);
+        return;
+      }
+    } catch (StoreException failure) {
+      LOG.warn("Could not count the words of group {}; trying again", group, failure);
+    }
+    recount(group);
+    loop.schedule(RETRY, this::continueRecount);
+  }
+
+  /** Counts the group's next records. Returns false if the map here is older than one of them. */
+  private boolean readSlice(int group) {
+    IndexInfo current = index;
+    if (current == null) {
+      scannedAt.put(toRecount.removeFirst(), -1L);
+      return true;
+    }
+    if (scan == null) {
+      scan = records.scan(group, current.id());
+      scannedAt.put(group, scan.position());
+    }
+    Schema schema = Schema.parse(current.definition());
+    for (int i = 0; i < SLICE; i++) {
+      Listing listing = scan.next();
+      if (listing == null) {
+        closeScan();
+        toRecount.removeFirst();
+        break;
+      }
+      if (listing.mappingVersion() > current.mappingVersion()) {
+        return false;
+      }
+      changes += serves(listing) ? 1 : 0;
+      read(listing, schema, (word, name) -> counts.add(group, word, name));
+    }
+    return true;
+  }
+
+  /** Gives the sink the listing's words, if this server serves it. */
+  private void read(@Nullable Listing listing, Schema schema, WordSink sink) {
+    byte[] source = listing == null ? null : listing.source();
+    if (listing != null && source != null && serves(listing)) {
+      sink.accept(SteeredWords.EVERY_LISTING, "");
+      schema.words(source, listing.mappingVersion(), sink);
+    }
+  }
+
+  private boolean serves(@Nullable Listing listing) {
+    return listing != null && !listing.deleted() && listing.owner().server() == self;
+  }
+
+  /** Stops recounting, and lets go of the record store. */
+  void close() {
+    closeScan();
+    toRecount.clear();
+  }
+
+  private void closeScan() {
+    if (scan != null) {
+      scan.close();
+      scan = null;
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package io.evenkeel.placement;
+
+import com.carrotsearch.hppc.LongIntHashMap;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.Arrays;
+
+/** The steered list: word hashes and their slots. Immutable. */
+public final class SteeredWords {
+  /** The pseudo-word that every listing holds, so that totals are levelled like any word. */
+  public static final long EVERY_LISTING = Long.MIN_VALUE;
+
+  /** The slot of {@link #EVERY_LISTING}, which sorts before every other hash. */
+  public static final int TOTAL = 0;
+
+  public static final SteeredWords NONE = new SteeredWords(new long[] {EVERY_LISTING});
+
+  private final long[] hashes;
+  private final LongIntHashMap slots;
+  private final long id;
+
+  /** Takes ascending hashes that start with {@link #EVERY_LISTING}. */
+  public SteeredWords(long[] hashes) {
+    if (hashes.length == 0 || hashes[TOTAL] != EVERY_LISTING) {
+      throw new IllegalArgumentException("the steered list must start with the total");
+    }
+    this.hashes = hashes;
+    this.slots = new LongIntHashMap(hashes.length, 0.5);
+    for (int slot = 0; slot < hashes.length; slot++) {
+      slots.put(hashes[slot], slot);
+    }
+    this.id = Hashing.komihash5_0().hashStream().putLongArray(hashes).getAsLong();
+  }
+
+  /** The same for equal lists, so that two servers can tell that their slots agree. */
+  public long id() {
+    return id;
+  }
+
+  public int size() {
+    return hashes.length;
+  }
+
+  /** The hashes by slot. The array must not be changed. */
+  public long[] hashes() {
+    return hashes;
+  }
+
+  /** The word's slot, or -1 if it is not steered. */
+  public int slotOf(long word) {
+    return slots.getOrDefault(word, -1);
+  }
+
+  /** The slots of a listing with these words: {@link #TOTAL}, and those of its steered words. */
+  public int[] slotsOf(long[] words) {
+    int[] found = new int[words.length + 1];
+    int size = 1;
+    for (long word : words) {
+      int slot = slotOf(word);
+      if (slot > TOTAL) {
+        found[size++] = slot;
+      }
+    }
+    return Arrays.copyOf(found, size);
+  }
+}

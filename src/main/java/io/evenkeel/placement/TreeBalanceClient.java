@@ -1,0 +1,173 @@
+package io.evenkeel.placement;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.placement.Questions.Count;
+import io.evenkeel.placement.Questions.CountEach;
+import io.evenkeel.placement.Questions.Counted;
+import io.evenkeel.placement.Questions.Describe;
+import io.evenkeel.placement.Questions.Description;
+import io.evenkeel.placement.Questions.Name;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.tree.Gathered;
+import io.evenkeel.tree.Tree;
+import io.evenkeel.wire.Hashes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Builds balance reports from counts gathered through the tree at the time of asking. */
+public final class TreeBalanceClient implements BalanceClient {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_HEAT_WORDS = 100;
+
+  /** The steered words as counted just now, and which of them are tracked, worst first. */
+  private record Survey(Description about, Counted counted, int[] tracked, List<Integer> missing) {
+    long[] worstWords(int limit) {
+      return Arrays.stream(tracked).limit(limit).mapToLong(i -> about.words()[i]).toArray();
+    }
+  }
+
+  private final Tree tree;
+  private final MapSource maps;
+
+  public TreeBalanceClient(Tree tree, MapSource maps) {
+    this.tree = tree;
+    this.maps = maps;
+  }
+
+  @Override
+  public CompletableFuture<Balance> balance(int size) {
+    return survey()
+        .thenCompose(
+            survey -> names(survey.worstWords(size)).thenApply(names -> balance(survey, names)));
+  }
+
+  private Balance balance(Survey survey, List<String> names) {
+    Tally tally = survey.counted().tally();
+    var words = new ArrayList<Balance.Word>();
+    for (int rank = 0; rank < names.size(); rank++) {
+      int i = survey.tracked()[rank];
+      words.add(
+          new Balance.Word(
+              names.get(rank), tally.mean(i), tally.max()[i], nameOf(tally.busiest()[i])));
+    }
+    return new Balance(
+        survey.tracked().length,
+        survey.about().words().length - 1,
+        survey.counted().moved(),
+        words,
+        survey.about().history(),
+        namesOf(survey.missing()));
+  }
+
+  @Override
+  public CompletableFuture<WordBalance> word(String word) {
+    long hash = Hashes.of(word);
+    return survey()
+        .thenCombine(
+            tree.gather(new CountEach(new long[] {hash}), TIMEOUT),
+            (survey, each) -> {
+              int position = Arrays.binarySearch(survey.about().words(), hash);
+              var counts = new LinkedHashMap<String, Integer>();
+              new TreeMap<>(answerOf(each).byServer())
+                  .forEach((server, count) -> counts.put(nameOf(server), count[0]));
+              boolean tracked = Arrays.stream(survey.tracked()).anyMatch(i -> i == position);
+              return new WordBalance(tracked, position >= 0, counts, namesOf(each.missing()));
+            });
+  }
+
+  @Override
+  public CompletableFuture<HeatMap> heatMap(int words, int maxRows) {
+    return survey()
+        .thenCompose(
+            survey -> {
+              long[] worst = survey.worstWords(Math.clamp(words, 0, MAX_HEAT_WORDS));
+              return names(worst)
+                  .thenCombine(
+                      tree.gather(new CountEach(worst), TIMEOUT),
+                      (names, each) ->
+                          new HeatMap(names, rows(survey, answerOf(each).byServer(), maxRows)));
+            });
+  }
+
+  private List<HeatMap.Row> rows(Survey survey, Map<Integer, int[]> byServer, int maxRows) {
+    List<Map.Entry<Integer, int[]>> all = List.copyOf(new TreeMap<>(byServer).entrySet());
+    int perRow = Math.ceilDiv(all.size(), Math.max(1, maxRows));
+    var rows = new ArrayList<HeatMap.Row>();
+    for (int from = 0; from < all.size(); from += perRow) {
+      var run = all.subList(from, Math.min(all.size(), from + perRow));
+      String first = nameOf(run.getFirst().getKey());
+      List<Double> ratios =
+          IntStream.range(0, run.getFirst().getValue().length)
+              .mapToObj(
+                  column ->
+                      run.stream().mapToInt(server -> server.getValue()[column]).max().orElse(0)
+                          / survey.counted().tally().mean(survey.tracked()[column]))
+              .toList();
+      String label = run.size() == 1 ? first : first + " to " + nameOf(run.getLast().getKey());
+      rows.add(new HeatMap.Row(label, ratios));
+    }
+    return rows;
+  }
+
+  private CompletableFuture<Survey> survey() {
+    return tree.gather(new Describe(), TIMEOUT)
+        .thenApply(TreeBalanceClient::answerOf)
+        .thenCompose(
+            about ->
+                tree.gather(new Count(about.words()), TIMEOUT)
+                    .thenApply(counted -> survey(about, counted)));
+  }
+
+  private Survey survey(Description about, Gathered<Counted> gathered) {
+    Counted counted = answerOf(gathered);
+    Tally tally = counted.tally();
+    int[] tracked =
+        Arrays.stream(tally.tracked(about.words(), CensusTaker.pinnedIn(maps.current())))
+            .boxed()
+            .sorted(Comparator.comparingDouble(i -> -tally.ratio(i)))
+            .mapToInt(Integer::intValue)
+            .toArray();
+    return new Survey(about, counted, tracked, gathered.missing());
+  }
+
+  /** The words' text. One that has just become too rare for any server to know it is in hex. */
+  private CompletableFuture<List<String>> names(long[] words) {
+    return tree.gather(new Name(words), TIMEOUT)
+        .thenApply(
+            gathered -> {
+              Map<Long, String> names = answerOf(gathered).byHash();
+              return Arrays.stream(words)
+                  .mapToObj(word -> names.getOrDefault(word, "#" + Long.toHexString(word)))
+                  .toList();
+            });
+  }
+
+  private List<String> namesOf(List<Integer> servers) {
+    return servers.stream().sorted().map(this::nameOf).toList();
+  }
+
+  /** A server that has only just joined may not be in the map here yet. */
+  private String nameOf(int server) {
+    ClusterMap map = maps.current();
+    List<ServerInfo> servers = map.servers();
+    return server < servers.size() ? servers.get(server).name() : "#" + server;
+  }
+
+  private static <A> A answerOf(Gathered<A> gathered) {
+    A answer = gathered.answer();
+    if (answer == null) {
+      throw new ApiException(503, "no_shard_available_action_exception", "no server answered");
+    }
+    return answer;
+  }
+}

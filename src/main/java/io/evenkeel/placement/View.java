@@ -1,0 +1,87 @@
+package io.evenkeel.placement;
+
+import java.util.Arrays;
+
+/**
+ * What a leader knows of one server's counts: its last report, and the leader's own choices that
+ * the report may not include yet.
+ *
+ * <p>A report covers everything that the server had applied when it sent the one before. So a
+ * choice is kept through the first report that follows it, and forgotten at the second.
+ */
+final class View {
+  /** The last report. It may be shared, and is never changed. */
+  int[] reported;
+
+  /** The report plus the weighted choices of the last two periods. */
+  final int[] estimate;
+
+  /** The weighted choices since the last report. */
+  private final int[] sinceReport;
+
+  /** False while the counts are only assumed to be the means. */
+  boolean known;
+
+  /** The total when the last census passed, and when the census behind the means passed. */
+  int totalAtCensus;
+
+  int totalAtMeans;
+
+  /** A server of which nothing is known, taken to be at the mean. */
+  View(Means means) {
+    reported = new int[means.mean.length];
+    Arrays.setAll(reported, slot -> Math.round(means.mean[slot]));
+    estimate = reported.clone();
+    sinceReport = new int[reported.length];
+  }
+
+  /** The same view for another list, given each new slot's old one, or -1. */
+  View relisted(Means means, int[] oldSlots) {
+    var next = new View(means);
+    for (int slot = 0; slot < oldSlots.length; slot++) {
+      int old = oldSlots[slot];
+      if (old >= 0) {
+        next.reported[slot] = reported[old];
+        next.estimate[slot] = estimate[old];
+        next.sinceReport[slot] = sinceReport[old];
+      }
+    }
+    next.known = known;
+    next.totalAtCensus = totalAtCensus;
+    return next;
+  }
+
+  void report(int[] counts) {
+    for (int slot = 0; slot < estimate.length; slot++) {
+      estimate[slot] = counts[slot] + sinceReport[slot];
+    }
+    Arrays.fill(sinceReport, 0);
+    reported = counts;
+    if (!known) {
+      totalAtCensus = total();
+      totalAtMeans = total();
+      known = true;
+    }
+  }
+
+  void add(int[] slots, int weight) {
+    for (int slot : slots) {
+      estimate[slot] += weight;
+      sinceReport[slot] += weight;
+    }
+  }
+
+  int total() {
+    return reported[SteeredWords.TOTAL];
+  }
+
+  /** The count to assume of a move's source: weighted guesses must never start a move. */
+  int atLeast(int slot) {
+    return Math.min(reported[slot], estimate[slot]);
+  }
+
+  /** The count to assume of a move's target. */
+  int atMost(int slot) {
+    return Math.max(reported[slot], estimate[slot]);
+  }
+}
