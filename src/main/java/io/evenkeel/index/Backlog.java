@@ -1,0 +1,100 @@
+package io.evenkeel.index;
+
+import io.evenkeel.store.Change;
+import io.evenkeel.store.Listing;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the record store has reported and the indexer has yet to do. Its size is bounded: a group
+ * whose changes do not fit is reset instead, and so read back from the store. Thread-safe.
+ */
+final class Backlog {
+  private static final int BYTES_PER_CHANGE = 200;
+
+  /** One log entry's changes, with the number of resets that came before it. */
+  record Entry(
+      int group, int resets, long position, List<Change> changes, long bytes, long arrivedNanos) {}
+
+  /**
+   * What has been reported of a group: its number of resets, and its newest move since the last.
+   */
+  record Heard(int resets, long generation) {
+    static final Heard NOTHING = new Heard(0, 0);
+  }
+
+  private final long limitBytes;
+  private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
+  private final Map<Integer, Heard> groups = new ConcurrentHashMap<>();
+  private final AtomicLong bytes = new AtomicLong();
+  private final AtomicLong revision = new AtomicLong();
+
+  Backlog(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  synchronized void add(int group, long position, List<Change> changes, long nowNanos) {
+    long size = BYTES_PER_CHANGE;
+    long generation = 0;
+    for (Change change : changes) {
+      size += BYTES_PER_CHANGE + sourceBytes(change.before()) + sourceBytes(change.after());
+      generation = Math.max(generation, change.latest().owner().generation());
+    }
+    Heard heard = heard(group);
+    if (heard.resets() == 0 || (bytes.get() > 0 && bytes.get() + size > limitBytes)) {
+      reset(group);
+      return;
+    }
+    if (generation > heard.generation()) {
+      note(group, new Heard(heard.resets(), generation));
+    }
+    bytes.addAndGet(size);
+    entries.add(new Entry(group, heard.resets(), position, changes, size, nowNanos));
+  }
+
+  synchronized void reset(int group) {
+    note(group, new Heard(heard(group).resets() + 1, 0));
+  }
+
+  /** The oldest entry, which stays until it is {@linkplain #done done}. */
+  @Nullable Entry peek() {
+    return entries.peek();
+  }
+
+  void done() {
+    bytes.addAndGet(-entries.remove().bytes());
+  }
+
+  long bytes() {
+    return bytes.get();
+  }
+
+  Heard heard(int group) {
+    return groups.getOrDefault(group, Heard.NOTHING);
+  }
+
+  Set<Integer> groups() {
+    return groups.keySet();
+  }
+
+  /** Rises after every change to what {@link #heard} returns. */
+  long revision() {
+    return revision.get();
+  }
+
+  private void note(int group, Heard heard) {
+    groups.put(group, heard);
+    revision.incrementAndGet();
+  }
+
+  private static int sourceBytes(@Nullable Listing listing) {
+    byte[] source = listing == null ? null : listing.source();
+    return source == null ? 0 : source.length;
+  }
+}

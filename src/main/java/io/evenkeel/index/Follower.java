@@ -1,0 +1,184 @@
+package io.evenkeel.index;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.runtime.Clock;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.store.Change;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.RecordReader;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings a pair of indexes up to date with the record store, group by group. A group is first
+ * waiting, then being reconciled, then followed change by change; a reset makes it wait again.
+ * Confined to the indexer's thread.
+ */
+final class Follower implements AutoCloseable {
+  private final int self;
+  private final IndexPair indexes;
+  private final RecordReader records;
+  private final Backlog backlog;
+  private final Map<Integer, Mark> marks = new HashMap<>();
+  private @Nullable Reconciliation reconciling;
+
+  /** Takes over the indexes. */
+  Follower(int self, IndexPair indexes, RecordReader records, Backlog backlog) {
+    this.self = self;
+    this.indexes = indexes;
+    this.records = records;
+    this.backlog = backlog;
+  }
+
+  IndexPair indexes() {
+    return indexes;
+  }
+
+  /** Indexes an entry, unless a scan has covered it or will. The map must be no older than it. */
+  void apply(Backlog.Entry entry, ClusterMap map) throws IOException {
+    Mark mark = marks.get(entry.group());
+    if (mark == null || mark.resets() != entry.resets() || entry.position() <= mark.position()) {
+      return;
+    }
+    IndexInfo index = map.index();
+    if (index != null && !entry.changes().isEmpty()) {
+      Schema schema = Schema.parse(index.definition());
+      for (Change change : entry.changes()) {
+        if (change.latest().indexId() == indexes.indexId()) {
+          mark = mark.after(change);
+          write(entry.group(), change, schema, mark.floor());
+        }
+      }
+    }
+    marks.put(entry.group(), mark.at(entry.position()));
+  }
+
+  private void write(int group, Change change, Schema schema, long floor) throws IOException {
+    Listing before = change.before();
+    Listing after = change.after();
+    String id = change.latest().id();
+    boolean unchecked = reconciling != null && reconciling.group() == group;
+    if (reconciling != null && unchecked) {
+      reconciling.skip(id);
+    }
+    for (IndexPair.Side side : indexes.sides()) {
+      if (after != null && !after.deleted() && side.holds(after.owner(), floor)) {
+        side.put(schema, group, after);
+      } else if (unchecked || (before != null && mayHold(side, before, after))) {
+        side.folder().remove(id);
+      }
+    }
+  }
+
+  /** After a move, a document from any earlier role may still be waiting to expire. */
+  private static boolean mayHold(IndexPair.Side side, Listing before, @Nullable Listing after) {
+    return side.holds(before.owner(), 0) || after == null || !before.owner().equals(after.owner());
+  }
+
+  /** What a slice of reconciling came to. */
+  enum Outcome {
+    NOTHING_TO_DO,
+    MORE_TO_DO,
+    GROUPS_READY
+  }
+
+  /** Reconciles waiting groups until the deadline. */
+  Outcome reconcile(ClusterMap map, Clock clock, long deadlineNanos) throws IOException {
+    Outcome outcome = Outcome.NOTHING_TO_DO;
+    for (Reconciliation work = current(map); work != null; work = current(map)) {
+      int group = work.group();
+      IndexInfo index = map.index();
+      if (index != null) {
+        Schema schema = Schema.parse(index.definition());
+        long floor = mark(group).floor();
+        while (work.step(index, schema, floor)) {
+          if (clock.nowNanos() - deadlineNanos >= 0) {
+            return outcome == Outcome.NOTHING_TO_DO ? Outcome.MORE_TO_DO : outcome;
+          }
+        }
+      }
+      if (!work.scanned()) {
+        break;
+      }
+      work.finish();
+      // Only the last batch of moves is sure to be remembered by every listing that it moved.
+      long generation = work.generation();
+      marks.put(group, mark(group).withGeneration(generation).withFloor(generation - 1));
+      stopReconciling();
+      outcome = Outcome.GROUPS_READY;
+    }
+    return outcome;
+  }
+
+  private @Nullable Reconciliation current(ClusterMap map) throws IOException {
+    if (reconciling != null && isWaiting(reconciling.group())) {
+      marks.remove(reconciling.group());
+      stopReconciling();
+    }
+    for (int group : backlog.groups()) {
+      if (reconciling == null && isWaiting(group) && group < map.groups().size()) {
+        int resets = backlog.heard(group).resets();
+        RecordReader.Scan scan = records.scan(group, indexes.indexId());
+        reconciling = new Reconciliation(group, scan);
+        marks.put(group, new Mark(resets, scan.position(), map.group(group).generation(), 0));
+        reconciling.start(indexes);
+      }
+    }
+    return reconciling;
+  }
+
+  private boolean isWaiting(int group) {
+    Mark mark = marks.get(group);
+    return mark == null || mark.resets() != backlog.heard(group).resets();
+  }
+
+  private Mark mark(int group) {
+    return Objects.requireNonNull(marks.get(group));
+  }
+
+  /**
+   * Stops answering for maps older than {@code settled}, and drops the listings kept for them, as
+   * well as those of groups that left while the server was down. Returns whether there were any.
+   */
+  boolean settle(ClusterMap settled) throws IOException {
+    int groups = settled.groups().size();
+    marks.replaceAll(
+        (group, mark) -> group < groups ? mark.withFloor(settled.group(group).generation()) : mark);
+    return indexes.expire(
+        role -> {
+          Mark mark = marks.get(role.group());
+          if (mark != null) {
+            return mark.floor();
+          }
+          boolean left = role.group() < groups && !settled.group(role.group()).involves(self);
+          return left ? IndexPair.NOT_HELD : 0;
+        });
+  }
+
+  /** Everything indexed so far. */
+  Snapshot snapshot() throws IOException {
+    Map<Integer, Mark> ready = new HashMap<>(marks);
+    if (reconciling != null) {
+      ready.remove(reconciling.group());
+    }
+    return new Snapshot(
+        indexes.indexId(), indexes.serving().refresh(), indexes.standby().refresh(), ready);
+  }
+
+  private void stopReconciling() {
+    if (reconciling != null) {
+      reconciling.close();
+      reconciling = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    stopReconciling();
+    indexes.close();
+  }
+}

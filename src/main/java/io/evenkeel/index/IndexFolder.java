@@ -1,0 +1,139 @@
+package io.evenkeel.index;
+
+import io.evenkeel.index.lucene.ListingFields;
+import io.evenkeel.index.lucene.Role;
+import io.evenkeel.schema.LuceneLayout;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.apache.lucene.index.ConcurrentMergeScheduler;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.SegmentInfos;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.FSDirectory;
+import org.apache.lucene.store.NRTCachingDirectory;
+import org.apache.lucene.util.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One Lucene index on disk. Any thread may commit; the rest is the indexer's. */
+final class IndexFolder implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(IndexFolder.class);
+  private static final double BUFFER_MIB = 24;
+  private static final double SMALL_SEGMENT_MIB = 2;
+  private static final double SMALL_SEGMENTS_IN_MEMORY_MIB = 8;
+
+  private final Directory directory;
+  private final IndexWriter writer;
+  private Segments segments = Segments.none();
+
+  private IndexFolder(Directory directory, IndexWriter writer) {
+    this.directory = directory;
+    this.writer = writer;
+  }
+
+  /** Opens what the folder holds if it is intact and of that index, and otherwise empties it. */
+  static IndexFolder open(Path path, long indexId) throws IOException {
+    var label = Map.of("format", "" + ListingFields.FORMAT, "index", "" + indexId);
+    if (!holds(path, label)) {
+      IOUtils.rm(path);
+    }
+    var directory =
+        new NRTCachingDirectory(
+            FSDirectory.open(path), SMALL_SEGMENT_MIB, SMALL_SEGMENTS_IN_MEMORY_MIB);
+    var writer = new IndexWriter(directory, config());
+    writer.setLiveCommitData(label.entrySet());
+    return new IndexFolder(directory, writer);
+  }
+
+  private static boolean holds(Path path, Map<String, String> label) {
+    try (Directory directory = FSDirectory.open(path)) {
+      if (!DirectoryReader.indexExists(directory)
+          || !SegmentInfos.readLatestCommit(directory).getUserData().equals(label)) {
+        return false;
+      }
+      try (DirectoryReader reader = DirectoryReader.open(directory)) {
+        verify(reader);
+      }
+      return true;
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("{} is damaged and will be rebuilt from the record store: {}", path, e.toString());
+      return false;
+    }
+  }
+
+  private static IndexWriterConfig config() {
+    var merges = new ConcurrentMergeScheduler();
+    merges.setMaxMergesAndThreads(8, 2);
+    return new IndexWriterConfig(LuceneLayout.ANALYZER)
+        .setRAMBufferSizeMB(BUFFER_MIB)
+        .setMergeScheduler(merges)
+        .setMaxFullFlushMergeWaitMillis(0)
+        .setCommitOnClose(false);
+  }
+
+  /** Reads every byte, and throws if a checksum is wrong. */
+  static void verify(IndexReader reader) throws IOException {
+    for (LeafReaderContext leaf : reader.leaves()) {
+      leaf.reader().checkIntegrity();
+    }
+  }
+
+  void put(String id, List<IndexableField> fields) throws IOException {
+    writer.updateDocument(ListingFields.idTerm(id), fields);
+  }
+
+  void remove(String id) throws IOException {
+    writer.deleteDocuments(ListingFields.idTerm(id));
+  }
+
+  /** Removes the listings of such roles, among the roles that the last refresh saw. */
+  boolean removeRoles(Predicate<Role> unwanted) throws IOException {
+    List<Role> roles = segments.distinctRoles().filter(unwanted).toList();
+    for (Role role : roles) {
+      writer.deleteDocuments(role.term());
+    }
+    return !roles.isEmpty();
+  }
+
+  /**
+   * All that has been written. It stays open until the next refresh, unless a reference is added.
+   */
+  Segments refresh() throws IOException {
+    Segments old = segments;
+    DirectoryReader newer =
+        old.reader() instanceof DirectoryReader reader
+            ? DirectoryReader.openIfChanged(reader, writer)
+            : DirectoryReader.open(writer);
+    if (newer != null) {
+      segments = old.next(newer);
+      old.reader().decRef();
+    }
+    return segments;
+  }
+
+  /** Whether a refresh would see something new, such as a finished merge. */
+  boolean changed() throws IOException {
+    return !(segments.reader() instanceof DirectoryReader reader && reader.isCurrent());
+  }
+
+  void commit() throws IOException {
+    if (writer.hasUncommittedChanges()) {
+      writer.commit();
+    }
+  }
+
+  /** Drops what was not committed. Readers that searches still hold stay usable. */
+  @Override
+  public void close() {
+    IOUtils.closeWhileHandlingException(writer::rollback, segments.reader()::decRef, directory);
+  }
+}

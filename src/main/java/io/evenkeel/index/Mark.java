@@ -1,0 +1,37 @@
+package io.evenkeel.index;
+
+import io.evenkeel.store.Change;
+import io.evenkeel.store.Listing;
+
+/**
+ * How far the indexes have followed one group.
+ *
+ * @param resets how many resets of the group there had been when it was reconciled
+ * @param floor the oldest placement generation that can be answered
+ * @param generation the newest placement generation that a listing has had
+ */
+record Mark(int resets, long position, long floor, long generation) {
+  Mark at(long newPosition) {
+    return new Mark(resets, newPosition, floor, generation);
+  }
+
+  Mark withFloor(long atLeast) {
+    return atLeast <= floor ? this : new Mark(resets, position, atLeast, generation);
+  }
+
+  Mark withGeneration(long atLeast) {
+    return atLeast <= generation ? this : new Mark(resets, position, floor, atLeast);
+  }
+
+  /** A listing remembers one move, so a second move makes searches from before the first wrong. */
+  Mark after(Change change) {
+    Listing before = change.before();
+    Listing after = change.after();
+    if (after == null) {
+      return this;
+    }
+    boolean moved = before != null && !before.owner().equals(after.owner());
+    Mark mark = before != null && moved ? withFloor(before.owner().generation()) : this;
+    return mark.withGeneration(after.owner().generation());
+  }
+}

@@ -1,0 +1,157 @@
+package io.evenkeel.index;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.runtime.Clock;
+import io.evenkeel.store.Change;
+import io.evenkeel.store.ChangeListener;
+import io.evenkeel.store.IndexProgress;
+import io.evenkeel.store.RecordReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+
+/** One server's search index. It knows a group from the first time that the group is reset. */
+public final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable {
+  private static final long BACKLOG_LIMIT_BYTES = 96L << 20;
+  private static final Duration NEW_INDEX_WAIT = Duration.ofSeconds(1);
+
+  private final int self;
+  private final Clock clock;
+  private final Backlog backlog;
+  private final Pace pace;
+  private final Indexer indexer;
+  private final List<Runnable> progressTasks = new CopyOnWriteArrayList<>();
+  private volatile Snapshot snapshot = Snapshot.nothing(Long.MAX_VALUE);
+
+  private ServerIndex(Indexer.Parts parts) {
+    self = parts.self();
+    clock = parts.clock();
+    backlog = parts.backlog();
+    pace = new Pace(clock.nowNanos());
+    indexer = new Indexer(parts, pace, this::publish, this::progressed);
+  }
+
+  /**
+   * Starts indexing into the folder, which it may empty at any time, for the server {@code self}.
+   */
+  public static ServerIndex start(Path folder, int self, RecordReader records, MapSource maps) {
+    var backlog = new Backlog(BACKLOG_LIMIT_BYTES);
+    return start(new Indexer.Parts(folder, self, records, maps, backlog, System::nanoTime));
+  }
+
+  static ServerIndex start(Indexer.Parts parts) {
+    var index = new ServerIndex(parts);
+    index.indexer.start();
+    parts.maps().subscribe(Runnable::run, _ -> index.indexer.wake());
+    return index;
+  }
+
+  /**
+   * The wanted shares as of that map, with everything that is searchable now. Whether this server
+   * is in sync is not checked here. Opening the same shares again is cheap.
+   */
+  public View open(ClusterMap asOf, Shares wanted) {
+    awaitIndex(Snapshot.indexIdOf(asOf));
+    Snapshot acquired = acquire();
+    try {
+      return new View(acquired, acquired.scope(asOf, wanted, self, backlog), indexer::suspect);
+    } catch (IOException | RuntimeException e) {
+      acquired.release();
+      throw unreadable(e);
+    }
+  }
+
+  /** The serving index's counts, for the terms that at least {@code minDocFreq} listings have. */
+  public List<FieldCounts> termCounts(int minDocFreq) {
+    Snapshot acquired = acquire();
+    try {
+      return FieldCounts.of(acquired.serving().reader(), minDocFreq);
+    } catch (IOException e) {
+      throw unreadable(e);
+    } finally {
+      acquired.release();
+    }
+  }
+
+  @Override
+  public void applied(int group, long position, List<Change> changes) {
+    backlog.add(group, position, changes, clock.nowNanos());
+    indexer.wake();
+  }
+
+  @Override
+  public void reset(int group) {
+    backlog.reset(group);
+    indexer.wake();
+  }
+
+  @Override
+  public long searchablePosition(int group) {
+    Mark mark = snapshot.mark(group, backlog);
+    return mark == null ? NOT_READY : mark.position();
+  }
+
+  @Override
+  public boolean keepsUp() {
+    return pace.keepsUp(backlog, clock.nowNanos());
+  }
+
+  @Override
+  public void hurry() {
+    pace.hurry();
+    indexer.wake();
+  }
+
+  @Override
+  public void onProgress(Runnable task) {
+    progressTasks.add(task);
+  }
+
+  /** Commits, so that the next start has less to do. Close it before the record store. */
+  @Override
+  public void close() {
+    indexer.close();
+    replace(Snapshot.nothing(Long.MAX_VALUE));
+  }
+
+  /** A search right after an index is created should not find its empty shares refused. */
+  private void awaitIndex(long indexId) {
+    long started = System.nanoTime();
+    while (snapshot.indexId() < indexId && System.nanoTime() - started < NEW_INDEX_WAIT.toNanos()) {
+      LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
+    }
+  }
+
+  private Snapshot acquire() {
+    Snapshot current = snapshot;
+    while (!current.tryAcquire()) {
+      current = snapshot;
+    }
+    return current;
+  }
+
+  private void publish(Snapshot newer) {
+    replace(newer);
+    progressed();
+  }
+
+  private void replace(Snapshot newer) {
+    Snapshot old = snapshot;
+    snapshot = newer;
+    old.release();
+  }
+
+  private void progressed() {
+    progressTasks.forEach(Runnable::run);
+  }
+
+  private UncheckedIOException unreadable(Exception cause) {
+    indexer.suspect();
+    return new UncheckedIOException(new IOException("the index cannot be read", cause));
+  }
+}

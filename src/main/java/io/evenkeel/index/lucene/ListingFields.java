@@ -1,0 +1,71 @@
+package io.evenkeel.index.lucene;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.evenkeel.schema.LuceneLayout;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.store.Listing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.NumericDocValuesField;
+import org.apache.lucene.document.SortedDocValuesField;
+import org.apache.lucene.document.StringField;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.util.BytesRef;
+
+/** The Lucene document of a listing: its mapping's fields, and those that the index keeps. */
+public final class ListingFields {
+  /** Changes whenever documents written before could be misread. Such an index is rebuilt. */
+  public static final int FORMAT = 1;
+
+  /** A term and a sorted doc value. */
+  public static final String ID = LuceneLayout.ID;
+
+  /** A term and a sorted doc value: see {@link Role}. */
+  public static final String ROLE = "_ek_role";
+
+  public static final String HASH = "_ek_hash";
+  public static final String SEQ_NO = "_ek_seq_no";
+  public static final String STAMP = "_ek_stamp";
+
+  private ListingFields() {}
+
+  /** The document of a listing that is not a tombstone. */
+  public static List<IndexableField> of(Schema schema, int group, Listing listing) {
+    byte[] source = Objects.requireNonNull(listing.source());
+    var fields = new ArrayList<IndexableField>(schema.fields(source, listing.mappingVersion()));
+    addSorted(fields, ID, new BytesRef(listing.id()));
+    addSorted(fields, ROLE, new Role(group, listing.owner()).bytes());
+    fields.add(new NumericDocValuesField(HASH, listing.hash()));
+    fields.add(new NumericDocValuesField(SEQ_NO, listing.seqNo()));
+    fields.add(new NumericDocValuesField(STAMP, stamp(listing)));
+    return fields;
+  }
+
+  public static Term idTerm(String id) {
+    return new Term(ID, id);
+  }
+
+  /**
+   * Tells whether a document is up to date. It covers the source as well as the sequence number,
+   * which a group uses again after its operator has declared the newest copies lost.
+   */
+  public static long stamp(Listing listing) {
+    return Hashing.komihash5_0()
+        .hashStream()
+        .putByteArray(Objects.requireNonNull(listing.source()))
+        .putLong(listing.seqNo())
+        .putInt(listing.mappingVersion())
+        .putInt(listing.owner().server())
+        .putInt(listing.owner().previous())
+        .putLong(listing.owner().generation())
+        .getAsLong();
+  }
+
+  private static void addSorted(List<IndexableField> fields, String name, BytesRef value) {
+    fields.add(new StringField(name, value, Field.Store.NO));
+    fields.add(new SortedDocValuesField(name, value));
+  }
+}
