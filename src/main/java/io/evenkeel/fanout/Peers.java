@@ -23,6 +23,9 @@ import java.util.function.Consumer;
  * node makes no other look late.
  */
 final class Peers {
+  /** How long a server that owes an answer may say nothing before it is probed. */
+  private static final int QUIET_MILLIS = 25;
+
   /** How long a server may ignore a probe before its work goes to others. */
   private static final int SILENT_MILLIS = 80;
 
@@ -37,6 +40,7 @@ final class Peers {
   private final Calls calls;
   private final MapSource maps;
   private final Map<Integer, Long> doubtedSinceMillis = new HashMap<>();
+  private final Map<Integer, Long> heardAtMillis = new HashMap<>();
   private long watchedMillis;
 
   Peers(Loop loop, Calls calls, MapSource maps) {
@@ -66,7 +70,11 @@ final class Peers {
             (reply, failure) -> {
               if (reply != null) {
                 maps.heard(address, reply.newestMap());
-                loop.execute(() -> replied.accept(reply));
+                loop.execute(
+                    () -> {
+                      heardAtMillis.put(server, watchedMillis);
+                      replied.accept(reply);
+                    });
               } else {
                 loop.execute(() -> failed.accept(noteFailure(server, Futures.cause(failure))));
               }
@@ -77,15 +85,18 @@ final class Peers {
     CallException.Kind kind =
         failure instanceof CallException call ? call.kind() : CallException.Kind.FAILED;
     if (kind == CallException.Kind.UNREACHABLE) {
+      heardAtMillis.remove(server);
       doubt(server);
       doubtedSinceMillis.merge(server, watchedMillis - SILENT_MILLIS, Math::min);
     }
     return kind == CallException.Kind.TIMED_OUT;
   }
 
-  /** Probes the server until it answers. */
+  /** Probes the server until it answers, unless it was heard from a moment ago. */
   void doubt(int server) {
-    if (doubtedSinceMillis.putIfAbsent(server, watchedMillis) == null) {
+    Long heard = heardAtMillis.get(server);
+    boolean quiet = heard == null || watchedMillis - heard >= QUIET_MILLIS;
+    if (quiet && doubtedSinceMillis.putIfAbsent(server, watchedMillis) == null) {
       probe(server);
     }
   }
@@ -113,7 +124,11 @@ final class Peers {
         .whenComplete(
             (reply, _) -> {
               if (reply != null) {
-                loop.execute(() -> doubtedSinceMillis.remove(server));
+                loop.execute(
+                    () -> {
+                      doubtedSinceMillis.remove(server);
+                      heardAtMillis.put(server, watchedMillis);
+                    });
               } else {
                 loop.schedule(PROBE_PAUSE, () -> probe(server));
               }

@@ -1,0 +1,11 @@
+/**
+ * Cluster-wide term counts, so that a score depends on neither placement nor router.
+ *
+ * <p>The tree's root <em>recounts</em> when the index has changed enough, and <em>publishes</em>
+ * the result under a version. Routers fetch it and put the weights into each plan; servers never
+ * need it. The public types are thread-safe.
+ */
+@NullMarked
+package io.evenkeel.statistics;
+
+import org.jspecify.annotations.NullMarked;
