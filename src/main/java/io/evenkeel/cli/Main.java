@@ -1,5 +1,7 @@
 package io.evenkeel.cli;
 
+import io.evenkeel.load.ExportCommand;
+import io.evenkeel.load.LoadCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -26,6 +28,8 @@ public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
           UpCommand.class,
+          LoadCommand.class,
+          ExportCommand.class,
           DownCommand.class,
           InitCommand.class,
           StartCommand.class,

@@ -1,20 +1,18 @@
 package io.evenkeel.local;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.evenkeel.certs.Authority;
 import io.evenkeel.certs.Secrets;
 import io.evenkeel.client.CommandException;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.TlsFiles;
+import io.evenkeel.http.Credentials;
+import io.evenkeel.http.HttpSecurity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
 import java.util.Collection;
-import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * authority's key and the passwords.
  */
 public record SettingsFolder(Path dir) {
-  private static final List<String> ROLES = List.of("read", "write", "admin");
-
   public static String newClusterId() {
     return Secrets.randomHex(8);
   }
@@ -80,8 +76,9 @@ public record SettingsFolder(Path dir) {
     return isSecure() ? tlsFiles("node") : null;
   }
 
-  public @Nullable TlsFiles httpsTls() {
-    return isSecure() ? tlsFiles("https") : null;
+  public @Nullable HttpSecurity httpSecurity() {
+    TlsFiles https = tlsFiles("https");
+    return isSecure() ? new HttpSecurity(https.certificate(), https.key(), users()) : null;
   }
 
   /** The certificate that clients trust. */
@@ -90,7 +87,7 @@ public record SettingsFolder(Path dir) {
   }
 
   /** The routers' list of users, with their passwords' hashes. */
-  public Path users() {
+  private Path users() {
     return dir.resolve("users");
   }
 
@@ -106,15 +103,11 @@ public record SettingsFolder(Path dir) {
     Files.createDirectories(dir);
   }
 
-  private void createCredentials() throws IOException, GeneralSecurityException {
-    var users = new StringBuilder();
-    for (String role : ROLES) {
-      String password = Secrets.randomHex(24);
-      Secrets.write(credentials(role), role + ":" + password + "\n");
-      byte[] hash = MessageDigest.getInstance("SHA-256").digest(password.getBytes(UTF_8));
-      users.append(role + ":" + role + ":" + HexFormat.of().formatHex(hash) + "\n");
+  private void createCredentials() throws IOException {
+    Files.deleteIfExists(users()); // Left by an attempt that failed.
+    for (Credentials.Login login : Credentials.create(users())) {
+      Secrets.write(credentials(login.user()), login.user() + ":" + login.password() + "\n");
     }
-    Secrets.write(users(), users.toString());
   }
 
   private TlsFiles tlsFiles(String name) {

@@ -1,0 +1,32 @@
+package io.evenkeel.load;
+
+import java.math.BigDecimal;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A way to spell numbers. The other mark, or a space, may stand between thousands. */
+enum DecimalMark {
+  POINT('.', ','),
+  COMMA(',', '.');
+
+  private final char mark;
+  private final Pattern grouping;
+  private final Pattern number;
+
+  DecimalMark(char mark, char thousands) {
+    this.mark = mark;
+    String between = "[" + thousands + " \u00A0\u202F]";
+    grouping = Pattern.compile(between);
+    String whole = "(\\d+|[1-9]\\d{0,2}(" + between + "\\d{3})+)";
+    String fraction = "[" + mark + "]\\d+";
+    number =
+        Pattern.compile(
+            "-?(" + whole + "(" + fraction + ")?|" + fraction + ")([eE][-+]?\\d{1,2})?");
+  }
+
+  @Nullable BigDecimal parse(String text) {
+    return number.matcher(text).matches()
+        ? new BigDecimal(grouping.matcher(text).replaceAll("").replace(mark, '.'))
+        : null;
+  }
+}

@@ -1,0 +1,175 @@
+package io.evenkeel.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.client.CommandException;
+import io.evenkeel.client.Terminal;
+import java.io.PrintStream;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Each field's type: the index's own, or else the one asked for, or else the survey's. */
+final class FieldPlan {
+  /** What the user said about the file's values. */
+  record Choices(
+      Map<String, String> types, @Nullable DateOrder dateOrder, @Nullable DecimalMark mark) {}
+
+  private final Map<String, FieldSurvey> surveyed;
+  private final Choices choices;
+  private final Map<String, String> types = new LinkedHashMap<>();
+  private final Map<String, String> additions = new LinkedHashMap<>();
+
+  /** Takes the mappings that the index has, or is going to be created with. */
+  FieldPlan(Survey survey, JsonNode mappings, Choices choices) {
+    this.surveyed = survey.fields();
+    this.choices = choices;
+    choices.types().keySet().forEach(path -> requireInFile("--type", path));
+    Map<String, JsonNode> mapped = Mappings.fieldsOf(mappings);
+    boolean open = mappings.path("dynamic").asText("true").equals("true");
+    for (String path : surveyed.keySet()) {
+      JsonNode mapping = mapped.get(path);
+      if (mapping != null) {
+        keep(path, mapping);
+      } else if (open && canAdd(path, mapped)) {
+        add(path);
+      }
+    }
+  }
+
+  /** The fields that the index lacks, with their types. */
+  Map<String, String> additions() {
+    return additions;
+  }
+
+  Converter converter() {
+    var fields = new LinkedHashMap<String, Converter.Field>();
+    surveyed.forEach(
+        (path, field) ->
+            fields.put(
+                path,
+                new Converter.Field(types.getOrDefault(path, ""), field.mark(choices.mark()))));
+    return new Converter(fields, dateOrder());
+  }
+
+  /** Finds a field by its name, or by its heading in a table. */
+  String requireInFile(String option, String name) {
+    String path = surveyed.containsKey(name) ? name : CsvRows.fieldName(name);
+    if (!surveyed.containsKey(path)) {
+      throw new CommandException(
+          "%s names %s, but the file's fields are: %s."
+              .formatted(
+                  option,
+                  Quote.of(name),
+                  Terminal.plain(String.join(", ", surveyed.keySet()), 500)));
+    }
+    return path;
+  }
+
+  void show(PrintStream out) {
+    if (!additions.isEmpty()) {
+      out.println("Inferred mapping (change it with --type FIELD=TYPE):");
+      int width = additions.keySet().stream().mapToInt(String::length).max().orElse(1);
+      String line = "  %-" + Math.min(width, 60) + "s  %s%n";
+      additions.forEach((path, type) -> out.printf(line, Terminal.plain(path, 60), type));
+    }
+    types.forEach(
+        (path, type) ->
+            notes(path, type).forEach(note -> out.println("Note: " + Quote.of(path) + note)));
+  }
+
+  private void keep(String path, JsonNode mapping) {
+    String type = mapping.path("type").asText("object");
+    Optional<String> asked = asked(path).filter(other -> !other.equals(type));
+    if (asked.isPresent()) {
+      throw new CommandException(
+          "The index has %s as %s, so it cannot be %s."
+              .formatted(Quote.of(path), type, asked.get()));
+    }
+    // Dates in a format of the index's own are for the cluster to read.
+    types.put(path, mapping.has("format") ? "" : type);
+  }
+
+  private void add(String path) {
+    String type = asked(path).orElse(field(path).type(choices.mark()));
+    if (type != null) {
+      types.put(path, type);
+      if (!type.equals("object")) {
+        additions.put(path, type);
+      }
+    }
+  }
+
+  private Optional<String> asked(String path) {
+    return choices.types().entrySet().stream()
+        .filter(choice -> requireInFile("--type", choice.getKey()).equals(path))
+        .map(Map.Entry::getValue)
+        .findFirst();
+  }
+
+  /** A field left out here is judged by the cluster, row by row. */
+  private boolean canAdd(String path, Map<String, JsonNode> mapped) {
+    for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
+      String parent = path.substring(0, dot);
+      JsonNode mapping = mapped.get(parent);
+      boolean closed = mapping != null && (mapping.has("dynamic") || !mapping.has("properties"));
+      if (closed || additions.containsKey(parent)) {
+        return false;
+      }
+    }
+    return !path.startsWith("_")
+        && List.of(path.split("\\.", -1)).stream().noneMatch(String::isBlank);
+  }
+
+  /** The order given, or else the one that the file's other dates prove. */
+  private DateOrder dateOrder() {
+    if (choices.dateOrder() != null) {
+      return choices.dateOrder();
+    }
+    List<FieldSurvey> dates =
+        types.keySet().stream()
+            .filter(path -> "date".equals(types.get(path)))
+            .map(this::field)
+            .toList();
+    Set<DateOrder> proven = EnumSet.noneOf(DateOrder.class);
+    dates.forEach(field -> proven.addAll(field.onlyInOrder()));
+    var ambiguous = dates.stream().flatMap(field -> field.ambiguousDate().stream()).findFirst();
+    if (proven.size() != 1 && ambiguous.isPresent()) {
+      throw new CommandException(
+          ambiguous.get()
+              + " could have the day or the month first; pass --date-order dmy or mdy.");
+    }
+    return proven.stream().findFirst().orElse(DateOrder.DMY);
+  }
+
+  private List<String> notes(String path, String type) {
+    FieldSurvey field = field(path);
+    var notes = new ArrayList<String>();
+    if (Converter.converts(type)) {
+      field.placeholder().ifPresent(value -> notes.add(" has " + value + ", read as no value."));
+      field
+          .ambiguousNumber()
+          .filter(_ -> choices.mark() == null)
+          .ifPresent(
+              value ->
+                  notes.add(
+                      " has %s, read as %s. If that is wrong, pass --decimal-mark comma."
+                          .formatted(value, DecimalMark.POINT.parse(value.text()))));
+    } else if (additions.containsKey(path) && asked(path).isEmpty()) {
+      field
+          .notNumber()
+          .ifPresent(value -> notes.add(" is not a number, because of " + value + "."));
+      field.notDate().ifPresent(value -> notes.add(" is not a date, because of " + value + "."));
+    }
+    return notes;
+  }
+
+  private FieldSurvey field(String path) {
+    return Objects.requireNonNull(surveyed.get(path));
+  }
+}

@@ -1,0 +1,204 @@
+package io.evenkeel.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigDecimal;
+import java.util.EnumSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one field's values look like. A type is chosen only if every value fits it, so a guess never
+ * costs a row.
+ */
+final class FieldSurvey {
+  /** Text that is short enough to facet and sort on, through a {@code keyword} sub-field. */
+  static final String SHORT_TEXT = "text+keyword";
+
+  static final int KEYWORD_LIMIT = 256;
+
+  private static final Pattern CODE_NAME =
+      Pattern.compile(
+          "(.*[._ -])?(?i:id|uuid|code|no|zip|zipcode|postcode|phone|sku|url)|.*[a-z](Id|ID|Code)");
+  private static final Pattern LEADING_ZERO = Pattern.compile("0\\d+");
+  private static final Pattern ONE_TOKEN = Pattern.compile("\\S+");
+
+  /** A value, and where it stands. */
+  record Example(long line, String text) {
+    @Override
+    public String toString() {
+      return Quote.of(text) + " on line " + line;
+    }
+  }
+
+  /** How many values fit a type, and the first that does not. */
+  private static final class Fit {
+    private long count;
+    private @Nullable Example misfit;
+
+    void add(boolean fits, Example value) {
+      if (fits) {
+        count++;
+      } else if (misfit == null) {
+        misfit = value;
+      }
+    }
+
+    boolean all() {
+      return count > 0 && misfit == null;
+    }
+  }
+
+  private final boolean namedLikeCode;
+  private final Fit booleans = new Fit();
+  private final Fit points = new Fit();
+  private final Fit dates = new Fit();
+  private final Fit pointNumbers = new Fit();
+  private final Fit commaNumbers = new Fit();
+  private final Set<DateOrder> onlyInOrder = EnumSet.noneOf(DateOrder.class);
+  private @Nullable Example ambiguousDate;
+  private @Nullable Example ambiguousNumber;
+  private @Nullable Example placeholder;
+  private long values;
+  private long longValues;
+  private long objects;
+  private boolean digitsAreCodes;
+  private boolean spaces;
+  private boolean pointFractions;
+  private boolean commaFractions;
+
+  FieldSurvey(String path) {
+    namedLikeCode = CODE_NAME.matcher(path).matches();
+  }
+
+  void addObject() {
+    objects++;
+  }
+
+  /** Takes a scalar or a point. */
+  void add(long line, JsonNode value) {
+    String text = value.isObject() ? "{...}" : value.asText().strip();
+    var example = new Example(line, text);
+    if (text.length() <= Values.SHORT && Values.isPlaceholder(text)) {
+      placeholder = placeholder == null && !text.isEmpty() ? example : placeholder;
+      return;
+    }
+    values++;
+    longValues += text.length() > KEYWORD_LIMIT ? 1 : 0;
+    spaces = spaces || !ONE_TOKEN.matcher(text).matches();
+    boolean isShort = text.length() <= Values.SHORT;
+    booleans.add(isShort && Values.asBoolean(text) != null, example);
+    points.add(isShort && Values.isPoint(value), example);
+    dates.add(isShort && stillLikely(dates) && addDate(example), example);
+    if (value.isNumber()) {
+      addNumber(value.decimalValue(), value.decimalValue(), example);
+    } else if (isShort) {
+      digitsAreCodes = digitsAreCodes || namedLikeCode || LEADING_ZERO.matcher(text).matches();
+      addNumber(DecimalMark.POINT.parse(text), DecimalMark.COMMA.parse(text), example);
+    } else {
+      addNumber(null, null, example);
+    }
+  }
+
+  /** The field's type, {@code object} if it holds fields, or null if it never has a value. */
+  @Nullable String type(@Nullable DecimalMark given) {
+    if (objects > 0 && (objects >= values || points.count > 0)) {
+      return "object";
+    }
+    if (values == 0) {
+      return placeholder == null ? null : SHORT_TEXT;
+    }
+    boolean point = mark(given) == DecimalMark.POINT;
+    if (!digitsAreCodes && (point ? pointNumbers : commaNumbers).all()) {
+      return (point ? pointFractions : commaFractions) ? "double" : "long";
+    }
+    if (booleans.all() || dates.all() || points.all()) {
+      return booleans.all() ? "boolean" : dates.all() ? "date" : "geo_point";
+    }
+    if (digitsAreCodes && (!spaces || namedLikeCode) && longValues == 0) {
+      return "keyword";
+    }
+    return 10 * longValues > values ? "text" : SHORT_TEXT;
+  }
+
+  /** The decimal mark given, or else the one that fits the most values. */
+  DecimalMark mark(@Nullable DecimalMark given) {
+    if (given != null) {
+      return given;
+    }
+    return commaNumbers.count > pointNumbers.count ? DecimalMark.COMMA : DecimalMark.POINT;
+  }
+
+  /** A value that the two decimal marks read differently, if no other value settles it. */
+  Optional<Example> ambiguousNumber() {
+    return Optional.ofNullable(pointNumbers.count == commaNumbers.count ? ambiguousNumber : null);
+  }
+
+  Optional<Example> ambiguousDate() {
+    return Optional.ofNullable(ambiguousDate);
+  }
+
+  /** The orders that some value can only be read in. */
+  Set<DateOrder> onlyInOrder() {
+    return onlyInOrder;
+  }
+
+  Optional<Example> placeholder() {
+    return Optional.ofNullable(placeholder);
+  }
+
+  /** The value that kept a field of mostly numbers from being typed so. */
+  Optional<Example> notNumber() {
+    return digitsAreCodes ? Optional.empty() : nearMiss(pointNumbers);
+  }
+
+  Optional<Example> notDate() {
+    return nearMiss(dates);
+  }
+
+  private Optional<Example> nearMiss(Fit fit) {
+    return Optional.ofNullable(2 * fit.count > values ? fit.misfit : null);
+  }
+
+  /** Trying every spelling is slow, so a field that is plainly something else is left alone. */
+  private boolean stillLikely(Fit fit) {
+    return values < 100 || 2 * fit.count > values;
+  }
+
+  private boolean addDate(Example value) {
+    String dayFirst = DateOrder.DMY.toIso(value.text());
+    String monthFirst =
+        value.text().equals(dayFirst) ? dayFirst : DateOrder.MDY.toIso(value.text());
+    if (dayFirst == null && monthFirst == null) {
+      return false;
+    }
+    if (dayFirst == null || monthFirst == null) {
+      onlyInOrder.add(dayFirst == null ? DateOrder.MDY : DateOrder.DMY);
+    } else if (ambiguousDate == null && !dayFirst.equals(monthFirst)) {
+      ambiguousDate = value;
+    }
+    return true;
+  }
+
+  private void addNumber(
+      @Nullable BigDecimal byPoint, @Nullable BigDecimal byComma, Example value) {
+    pointNumbers.add(byPoint != null, value);
+    commaNumbers.add(byComma != null, value);
+    pointFractions = pointFractions || (byPoint != null && !fitsLong(byPoint));
+    commaFractions = commaFractions || (byComma != null && !fitsLong(byComma));
+    // A double would round such a number to another one.
+    digitsAreCodes =
+        digitsAreCodes || (byPoint != null && byPoint.scale() == 0 && !fitsLong(byPoint));
+    if (ambiguousNumber == null
+        && byPoint != null
+        && byComma != null
+        && byPoint.compareTo(byComma) != 0) {
+      ambiguousNumber = value;
+    }
+  }
+
+  private static boolean fitsLong(BigDecimal number) {
+    return number.scale() == 0 && number.unscaledValue().bitLength() < Long.SIZE;
+  }
+}

@@ -1,0 +1,98 @@
+package io.evenkeel.load;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.client.CommandException;
+import io.evenkeel.client.Json;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.Reader;
+import java.util.function.Consumer;
+
+/** Reads JSON Lines and JSON arrays. */
+final class JsonRows {
+  /** Keeps every digit of a decimal, and refuses a repeated key rather than drop one value. */
+  static final ObjectReader EXACT =
+      Json.MAPPER
+          .reader()
+          .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .with(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
+          .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
+
+  private static final ObjectReader ONE_VALUE =
+      EXACT.with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+  private JsonRows() {}
+
+  /** One object a line. A broken line spoils only itself. */
+  static void readLines(BufferedReader text, long skipped, Consumer<Row> sink) throws IOException {
+    long line = skipped;
+    for (String json = text.readLine(); json != null; json = text.readLine()) {
+      line++;
+      if (!json.isBlank()) {
+        sink.accept(parseLine(line, json));
+      }
+    }
+  }
+
+  /** An array of objects, or objects one after another, laid out in any way. */
+  static void readDocument(Reader text, long skipped, Consumer<Row> sink) throws IOException {
+    JsonParser parser = EXACT.createParser(text);
+    try (parser) {
+      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+        boolean outerArray =
+            token.isStructStart()
+                && parser.getParsingContext().inArray()
+                && parser.getParsingContext().getParent().inRoot();
+        if (!outerArray && token != JsonToken.END_ARRAY) {
+          long line = skipped + parser.currentTokenLocation().getLineNr();
+          sink.accept(row(line, EXACT.readTree(parser)));
+        }
+      }
+    } catch (JacksonException e) {
+      JsonLocation where = e.getLocation() == null ? parser.currentLocation() : e.getLocation();
+      throw new CommandException(
+          "Line %d, column %d is not JSON: %s."
+              .formatted(skipped + where.getLineNr(), where.getColumnNr(), cause(e)),
+          e);
+    }
+  }
+
+  private static Row parseLine(long line, String json) {
+    try {
+      return row(line, ONE_VALUE.readTree(json));
+    } catch (JacksonException e) {
+      return new Row.Unreadable(line, "not JSON: " + cause(e));
+    } catch (NumberFormatException e) {
+      return new Row.Unreadable(line, "a number is out of range");
+    }
+  }
+
+  private static Row row(long line, JsonNode json) {
+    if (!(json instanceof ObjectNode fields)) {
+      return new Row.Unreadable(line, "not a JSON object");
+    }
+    JsonNode action = fields.size() == 1 ? fields.elements().next() : fields.missingNode();
+    if ((fields.has("index") || fields.has("create") || fields.has("delete"))
+        && action.isObject()
+        && (action.isEmpty() || action.has("_id") || action.has("_index"))) {
+      throw new CommandException(
+          "Line " + line + " is a _bulk action; send this file to /INDEX/_bulk instead.");
+    }
+    Row exported = ExportFormat.read(line, fields);
+    return exported != null ? exported : new Row.Listing(line, fields, fields.remove("_id"), null);
+  }
+
+  /** Jackson's message, without the advice for programmers that follows it. */
+  private static String cause(JacksonException failure) {
+    return failure.getOriginalMessage()
+        .split(": enable|: not allowed| \\(?(for|start|bound|not rec)|\n", 2)[0];
+  }
+}

@@ -1,0 +1,34 @@
+package io.evenkeel.load;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import me.tongfei.progressbar.DelegatingProgressBarConsumer;
+import me.tongfei.progressbar.ProgressBar;
+import me.tongfei.progressbar.ProgressBarBuilder;
+import me.tongfei.progressbar.ProgressBarStyle;
+
+/** Progress bars on standard error: redrawn in a terminal, and a line now and then in a log. */
+final class Progress {
+  private static final int WIDTH = 79;
+
+  private Progress() {}
+
+  static InputStream reading(String task, Path file) throws IOException {
+    ProgressBarBuilder bar = bar(task, Files.size(file)).setUnit(" KiB", 1024);
+    return ProgressBar.wrap(Files.newInputStream(file), bar);
+  }
+
+  static ProgressBarBuilder bar(String task, long total) {
+    var bar =
+        new ProgressBarBuilder()
+            .setTaskName(task)
+            .setInitialMax(total)
+            .setStyle(ProgressBarStyle.ASCII);
+    return System.console() != null && System.console().isTerminal()
+        ? bar.setUpdateIntervalMillis(200)
+        : bar.setUpdateIntervalMillis(10_000)
+            .setConsumer(new DelegatingProgressBarConsumer(System.err::println, WIDTH));
+  }
+}

@@ -1,0 +1,52 @@
+package io.evenkeel.load;
+
+import io.evenkeel.client.ClusterClient;
+import io.evenkeel.client.CommandException;
+import io.evenkeel.client.Request;
+import io.evenkeel.client.Response;
+import io.evenkeel.local.Wait;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Patience with a busy or recovering cluster, for one request that is safe to repeat. */
+final class Retry {
+  private static final Set<Integer> PASSING = Set.of(429, 502, 503, 504);
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final long LONGEST_PAUSE_MILLIS = 1000;
+
+  private final long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+  private long pauseMillis = 25;
+
+  static boolean mayPass(int status) {
+    return PASSING.contains(status);
+  }
+
+  /** Returns the first reply that waiting would not change. */
+  Response send(ClusterClient client, Request request) {
+    while (true) {
+      String trouble;
+      try {
+        Response response = client.send(request);
+        if (!mayPass(response.status())) {
+          return response;
+        }
+        trouble = response.reason();
+      } catch (CommandException noReply) {
+        trouble = String.valueOf(noReply.getMessage());
+      }
+      pause(trouble);
+    }
+  }
+
+  /** Waits longer each time, and throws once it has waited enough. */
+  void pause(String trouble) {
+    if (System.nanoTime() - deadlineNanos > 0) {
+      throw new CommandException(
+          "Gave up after %d s of trying: %s".formatted(PATIENCE.toSeconds(), trouble));
+    }
+    Wait.sleep(
+        Duration.ofMillis(ThreadLocalRandom.current().nextLong(pauseMillis, 2 * pauseMillis)));
+    pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
+  }
+}

@@ -1,0 +1,50 @@
+package io.evenkeel.load;
+
+import io.evenkeel.client.Terminal;
+import java.io.PrintStream;
+
+/** What became of the rows. A refused row is reported as soon as it is known. Thread-safe. */
+final class Tally {
+  private final PrintStream errors;
+  private long created;
+  private long replaced;
+  private long notNewer;
+  private long refused;
+
+  Tally(PrintStream errors) {
+    this.errors = errors;
+  }
+
+  synchronized void add(long line, int status, String reason) {
+    switch (status) {
+      case 201 -> created++;
+      case 200 -> replaced++;
+      case 409 -> notNewer++;
+      default -> refuse(line, reason);
+    }
+  }
+
+  synchronized void refuse(long line, String reason) {
+    refused++;
+    errors.println("Line " + line + " was not loaded: " + Terminal.plain(reason, 400));
+  }
+
+  synchronized long loaded() {
+    return created + replaced;
+  }
+
+  synchronized long refused() {
+    return refused;
+  }
+
+  synchronized String describe() {
+    String text = "%,d new".formatted(created);
+    if (replaced > 0) {
+      text += ", %,d replaced a listing with the same id".formatted(replaced);
+    }
+    if (notNewer > 0) {
+      text += ", %,d skipped because the index has that version or a later one".formatted(notNewer);
+    }
+    return text;
+  }
+}

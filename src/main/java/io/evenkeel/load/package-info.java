@@ -1,0 +1,14 @@
+/**
+ * Files in and out of a cluster, through its REST API.
+ *
+ * <p>A file is read twice. The <em>survey</em> looks at every <em>row</em> and chooses each field's
+ * type, so a damaged or ambiguous file is refused before anything is written. The second pass
+ * converts the rows and sends them down <em>lanes</em>, each a thread with one bulk request in
+ * flight. A row is either loaded or reported with its line.
+ *
+ * <p>Only {@code Tally} is shared between threads.
+ */
+@NullMarked
+package io.evenkeel.load;
+
+import org.jspecify.annotations.NullMarked;
