@@ -28,6 +28,11 @@ public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
           UpCommand.class,
+          StatusCommand.class,
+          SearchCommand.class,
+          DrainCommand.class,
+          DeclareLostCommand.class,
+          PinCommand.class,
           LoadCommand.class,
           ExportCommand.class,
           DownCommand.class,

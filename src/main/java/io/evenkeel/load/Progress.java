@@ -1,9 +1,11 @@
 package io.evenkeel.load;
 
+import java.io.Console;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import me.tongfei.progressbar.DelegatingProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
@@ -26,7 +28,7 @@ final class Progress {
             .setTaskName(task)
             .setInitialMax(total)
             .setStyle(ProgressBarStyle.ASCII);
-    return System.console() != null && System.console().isTerminal()
+    return Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent()
         ? bar.setUpdateIntervalMillis(200)
         : bar.setUpdateIntervalMillis(10_000)
             .setConsumer(new DelegatingProgressBarConsumer(System.err::println, WIDTH));
