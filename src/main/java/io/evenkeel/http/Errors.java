@@ -2,8 +2,8 @@ package io.evenkeel.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Futures;
 import java.io.IOException;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,10 +19,7 @@ public final class Errors {
 
   /** What to tell the client about a failure. An unexpected one is logged and becomes a 500. */
   public static ApiException explain(Throwable failure) {
-    Throwable cause = failure;
-    while (cause instanceof CompletionException && cause.getCause() != null) {
-      cause = cause.getCause();
-    }
+    Throwable cause = Futures.cause(failure);
     if (cause instanceof ApiException api) {
       return api;
     }

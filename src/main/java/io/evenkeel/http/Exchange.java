@@ -113,14 +113,14 @@ final class Exchange {
     phase = Phase.RUNNING;
     Accepted request = Objects.requireNonNull(accepted);
     boolean offload =
-        request.route().isHeavy()
+        request.route().isBlocking()
             || request.body().isCompressed()
             || request.body().size() > INLINE_BODY_BYTES;
     CompletableFuture<RestResponse> answer =
         offload
             ? CompletableFuture.completedFuture(request).thenComposeAsync(this::handle, workers)
             : CompletableFuture.completedFuture(request).thenCompose(this::handle);
-    return answer.handleAsync(this::render, request.route().isHeavy() ? workers : ioThread);
+    return answer.handleAsync(this::render, request.route().isBlocking() ? workers : ioThread);
   }
 
   private CompletableFuture<RestResponse> handle(Accepted request) {

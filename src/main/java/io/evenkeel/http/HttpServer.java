@@ -1,23 +1,17 @@
 package io.evenkeel.http;
 
+import io.evenkeel.net.Sockets;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -99,16 +93,11 @@ public final class HttpServer implements AutoCloseable {
 
   private static HttpServer bind(InetSocketAddress address, ChannelInitializer<Channel> pipeline)
       throws IOException {
-    boolean epoll = Epoll.isAvailable();
-    var ioThreads =
-        new MultiThreadIoEventLoopGroup(
-            Runtime.getRuntime().availableProcessors(),
-            new DefaultThreadFactory("http"),
-            epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    EventLoopGroup ioThreads = Sockets.threads("http", Runtime.getRuntime().availableProcessors());
     ChannelFuture bound =
         new ServerBootstrap()
             .group(ioThreads)
-            .channel(epoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .channel(Sockets.serverChannel())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(pipeline)

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.ApiException;
 import java.io.IOException;
+import java.util.HashMap;
 
 /** Reads request JSON strictly, and keeps decimals digit for digit. */
 public final class Json {
@@ -34,6 +35,18 @@ public final class Json {
   /** A new empty object. */
   public static ObjectNode object() {
     return MAPPER.createObjectNode();
+  }
+
+  /** An object's strings, numbers and booleans, as text. */
+  public static Params scalars(JsonNode object) {
+    var values = new HashMap<String, String>();
+    object.forEachEntry(
+        (name, value) -> {
+          if (value.isValueNode() && !value.isNull()) {
+            values.put(name, value.asText());
+          }
+        });
+    return new Params(values);
   }
 
   /** Parses one object, or throws a 400. Blank input is an empty object. */

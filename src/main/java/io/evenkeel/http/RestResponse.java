@@ -22,6 +22,17 @@ public sealed interface RestResponse {
     return new OfJson(status, json -> Json.MAPPER.writeTree(json, tree));
   }
 
+  /** An object, of which the body writes the fields. */
+  static RestResponse object(int status, JsonBody fields) {
+    return new OfJson(
+        status,
+        json -> {
+          json.writeStartObject();
+          fields.writeTo(json);
+          json.writeEndObject();
+        });
+  }
+
   static RestResponse ok(JsonNode tree) {
     return json(200, tree);
   }

@@ -29,7 +29,7 @@ public final class Route {
   private final List<Path> paths = new ArrayList<>();
   private final Set<String> params = new HashSet<>(COMMON_PARAMS);
   private int maxBodyBytes;
-  private boolean heavy;
+  private boolean blocking;
 
   private Route(String name, Role role, Handler handler) {
     this.name = name;
@@ -46,6 +46,14 @@ public final class Route {
   public static Route immediate(
       String name, Role role, Function<RestRequest, RestResponse> handler) {
     return of(name, role, request -> CompletableFuture.completedFuture(handler.apply(request)));
+  }
+
+  /** A route whose handler may block, or compute for long. It runs and renders on a worker. */
+  public static Route blocking(
+      String name, Role role, Function<RestRequest, RestResponse> handler) {
+    Route route = immediate(name, role, handler);
+    route.blocking = true;
+    return route;
   }
 
   /** Serves space-separated methods on paths such as {@code /{index}/_doc/{id}}. GET adds HEAD. */
@@ -75,12 +83,6 @@ public final class Route {
     return this;
   }
 
-  /** Runs the handler, and renders its response, on the worker pool. */
-  public Route heavy() {
-    heavy = true;
-    return this;
-  }
-
   String name() {
     return name;
   }
@@ -101,8 +103,8 @@ public final class Route {
     return maxBodyBytes;
   }
 
-  boolean isHeavy() {
-    return heavy;
+  boolean isBlocking() {
+    return blocking;
   }
 
   void refuseUnknown(String path, Set<String> given) {

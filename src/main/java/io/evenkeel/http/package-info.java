@@ -7,8 +7,8 @@
  * budget</b> bounds the bytes of all request bodies that are being read or handled.
  *
  * <p>A connection and its exchanges are confined to one I/O thread. Handlers run there too and must
- * not block, unless the body is large or compressed or the route is heavy: then they run on the
- * worker pool. They may complete on any thread.
+ * not block, unless the body is large or compressed or the route is a blocking one: then they run
+ * on the worker pool. They may complete on any thread.
  */
 @NullMarked
 package io.evenkeel.http;

@@ -1,0 +1,120 @@
+package io.evenkeel.rest;
+
+import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.CoordinatorClient;
+import io.evenkeel.map.Health;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.map.Outcome;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.runtime.ApiException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/** The router's map, and changes to it that this router has seen by the time they return. */
+public final class Coordination {
+  /** How long OpenSearch waits for its coordinator. Here that time is fixed. */
+  public static final List<String> TIMEOUT_PARAMETERS =
+      List.of("cluster_manager_timeout", "master_timeout");
+
+  private static final Duration MAP_WAIT = Duration.ofSeconds(10);
+  private static final Duration CATCH_UP_WAIT = Duration.ofSeconds(1);
+
+  private final ClusterConfig cluster;
+  private final MapSource maps;
+  private final CoordinatorClient coordinators;
+
+  public Coordination(ClusterConfig cluster, MapSource maps, CoordinatorClient coordinators) {
+    this.cluster = cluster;
+    this.maps = maps;
+    this.coordinators = coordinators;
+  }
+
+  public ClusterConfig cluster() {
+    return cluster;
+  }
+
+  public Health health(ClusterMap map) {
+    return Health.of(map, cluster.initialServers());
+  }
+
+  /** The servers that are part of the cluster, running or not. */
+  public static List<ServerInfo> members(ClusterMap map) {
+    return map.servers().stream()
+        .filter(server -> server.state() != ServerInfo.State.GONE)
+        .toList();
+  }
+
+  /** The newest map here, which may trail the coordinators'. */
+  public ClusterMap map() {
+    return maps.current();
+  }
+
+  /**
+   * The coordinators' newest map, or the one here if they are slow to answer. Another router may
+   * just have changed the map, so this is asked before saying that something does not exist.
+   */
+  public CompletableFuture<ClusterMap> latest() {
+    return coordinators
+        .submit(new Command.PinWords(List.of(), List.of()))
+        .thenCompose(
+            outcome -> maps.atLeast(outcome instanceof Outcome.Applied(long version) ? version : 0))
+        .orTimeout(CATCH_UP_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+        .handle((_, _) -> maps.current());
+  }
+
+  /** Blocks until the command is applied or rejected. Throws a 504 if neither is known. */
+  public Optional<Outcome.Rejected> submit(Command command) {
+    return switch (coordinators.submit(command).join()) {
+      case Outcome.Applied(long version) -> {
+        awaitVersion(version);
+        yield Optional.empty();
+      }
+      case Outcome.Rejected rejected -> {
+        awaitVersion(rejected.version());
+        yield Optional.of(rejected);
+      }
+      case Outcome.Unknown _ ->
+          throw new ApiException(
+              504,
+              "cluster_manager_not_discovered_exception",
+              "no majority of the coordinators answered; the change may yet be applied");
+    };
+  }
+
+  /** As {@link #submit}, but a rejection is a 400 in the coordinators' words. */
+  public void apply(Command command) {
+    submit(command)
+        .ifPresent(
+            rejected -> {
+              throw ApiException.badRequest(rejected.detail());
+            });
+  }
+
+  /** Blocks until the map meets the condition or the time is up, and returns the map then. */
+  public ClusterMap await(Predicate<ClusterMap> condition, Duration timeout) {
+    long startNanos = System.nanoTime();
+    ClusterMap map = maps.current();
+    while (!condition.test(map)) {
+      Duration left = timeout.minusNanos(System.nanoTime() - startNanos);
+      if (!left.isPositive()) {
+        break;
+      }
+      maps.atLeast(map.version() + 1)
+          .copy()
+          .completeOnTimeout(map, left.toMillis() + 1, TimeUnit.MILLISECONDS)
+          .join();
+      map = maps.current();
+    }
+    return map;
+  }
+
+  private void awaitVersion(long version) {
+    maps.atLeast(version).copy().orTimeout(MAP_WAIT.toMillis(), TimeUnit.MILLISECONDS).join();
+  }
+}

@@ -1,0 +1,40 @@
+package io.evenkeel.rest;
+
+import io.evenkeel.runtime.ApiException;
+
+/** Walks the lines of a newline-delimited body. For one thread. */
+public final class Lines {
+  private final byte[] body;
+  private int position;
+  private int number;
+
+  /** The last newline is required: without it the body may have been cut short. */
+  public Lines(byte[] body, String endpoint) {
+    if (body.length > 0 && body[body.length - 1] != '\n') {
+      throw ApiException.badRequest(
+          "The " + endpoint + " request must be terminated by a newline [\\n]");
+    }
+    this.body = body;
+  }
+
+  public boolean hasNext() {
+    return position < body.length;
+  }
+
+  /** The next line, trimmed. */
+  public Bytes next() {
+    int start = position;
+    int end = start;
+    while (body[end] != '\n') {
+      end++;
+    }
+    position = end + 1;
+    number++;
+    return new Bytes(body, start, end).trimmed();
+  }
+
+  /** The number of the line returned last, from 1. */
+  public int number() {
+    return number;
+  }
+}

@@ -1,0 +1,52 @@
+package io.evenkeel.rest;
+
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.metrics.Counter;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/** How many searches or writes this router has answered, and how long the recent ones took. */
+public final class Traffic {
+  private static final Counter OPERATIONS =
+      Counter.builder()
+          .name("evenkeel_router_operations_total")
+          .help("Searches and written listings. A partial answer or a refusal counts as failed")
+          .labelNames("kind", "outcome")
+          .withoutExemplars()
+          .register();
+
+  private final CounterDataPoint succeeded;
+  private final CounterDataPoint failed;
+  private final Recorder micros = new Recorder(2);
+  private volatile Histogram recent = new Histogram(2);
+
+  public Traffic(String kind) {
+    succeeded = OPERATIONS.labelValues(kind, "ok");
+    failed = OPERATIONS.labelValues(kind, "failed");
+  }
+
+  /** Notes one request, which began at that {@link System#nanoTime}. */
+  public void record(int successes, int failures, long startNanos) {
+    succeeded.inc(successes);
+    failed.inc(failures);
+    micros.recordValue((System.nanoTime() - startNanos) / 1000);
+  }
+
+  /** Ends the window that {@link #recentMillis} reports on, and starts the next. */
+  public void closeWindow() {
+    recent = micros.getIntervalHistogram();
+  }
+
+  public long total() {
+    return succeeded.getLongValue() + failed.getLongValue();
+  }
+
+  public long failures() {
+    return failed.getLongValue();
+  }
+
+  /** A percentile of the last closed window; 0 if it was empty. */
+  public double recentMillis(double percentile) {
+    return recent.getValueAtPercentile(percentile) / 1000.0;
+  }
+}

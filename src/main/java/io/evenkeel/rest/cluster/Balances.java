@@ -1,0 +1,81 @@
+package io.evenkeel.rest.cluster;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Json;
+import io.evenkeel.http.Params;
+import io.evenkeel.http.RestRequest;
+import io.evenkeel.http.RestResponse;
+import io.evenkeel.http.Role;
+import io.evenkeel.http.Route;
+import io.evenkeel.placement.Balance;
+import io.evenkeel.placement.BalanceClient;
+import java.util.List;
+
+/** The endpoints that show how level the words are. */
+public final class Balances {
+  private static final int MAX_WORDS = 10_000;
+  private static final int MAX_HEAT_MAP_SIDE = 200;
+
+  private final BalanceClient client;
+
+  public Balances(BalanceClient client) {
+    this.client = client;
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        Route.blocking("balance", Role.READ, this::balance)
+            .on("GET", "/_evenkeel/balance")
+            .params("size", "word"),
+        Route.blocking("heat_map", Role.READ, this::heatMap)
+            .on("GET", "/_evenkeel/balance/heatmap")
+            .params("words", "rows"));
+  }
+
+  private RestResponse balance(RestRequest request) {
+    Params params = request.params();
+    if (params.has("word")) {
+      return RestResponse.ok(Json.MAPPER.valueToTree(client.word(params.require("word")).join()));
+    }
+    int size = params.count("size", 10, MAX_WORDS);
+    return RestResponse.ok(describe(client.balance(Math.max(1, size)).join(), size));
+  }
+
+  private static ObjectNode describe(Balance balance, int size) {
+    ObjectNode body =
+        Json.object()
+            .put("tracked", balance.tracked())
+            .put("steered", balance.steered())
+            .put("moved", balance.moved());
+    body.set(
+        "worst",
+        balance.words().isEmpty() ? body.nullNode() : describe(balance.words().getFirst()));
+    body.putArray("words")
+        .addAll(balance.words().stream().limit(size).map(Balances::describe).toList());
+    ArrayNode history = body.putArray("history");
+    for (Balance.Sample sample : balance.history()) {
+      history
+          .addObject()
+          .put("seconds_ago", sample.secondsAgo())
+          .put("ratio", sample.ratio())
+          .put("moved", sample.moved());
+    }
+    return body.putPOJO("missing", balance.missing());
+  }
+
+  private static ObjectNode describe(Balance.Word word) {
+    return Json.object()
+        .put("word", word.word())
+        .put("server", word.server())
+        .put("mean", word.mean())
+        .put("max", word.max())
+        .put("ratio", word.ratio());
+  }
+
+  private RestResponse heatMap(RestRequest request) {
+    int words = request.params().count("words", 24, MAX_HEAT_MAP_SIDE);
+    int rows = Math.max(1, request.params().count("rows", 48, MAX_HEAT_MAP_SIDE));
+    return RestResponse.ok(Json.MAPPER.valueToTree(client.heatMap(words, rows).join()));
+  }
+}

@@ -1,0 +1,132 @@
+package io.evenkeel.rest.cluster;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Json;
+import io.evenkeel.http.Params;
+import io.evenkeel.http.RestRequest;
+import io.evenkeel.http.RestResponse;
+import io.evenkeel.http.Role;
+import io.evenkeel.http.Route;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Health;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.rest.Coordination;
+import io.evenkeel.runtime.ApiException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * {@code GET /_cluster/health}. A node is a server, and a shard is one member's copy of a group.
+ */
+public final class ClusterHealth {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+  private static final Pattern NODES = Pattern.compile("(>=|<=|>|<|)(\\d{1,9})");
+
+  private final Coordination coordination;
+
+  public ClusterHealth(Coordination coordination) {
+    this.coordination = coordination;
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        Route.blocking("health", Role.READ, this::health)
+            .on("GET", "/_cluster/health", "/_cluster/health/{index}")
+            .params(
+                "wait_for_status",
+                "wait_for_nodes",
+                "wait_for_no_relocating_shards",
+                "wait_for_no_initializing_shards",
+                "timeout",
+                "local",
+                "level")
+            .params(Coordination.TIMEOUT_PARAMETERS));
+  }
+
+  private RestResponse health(RestRequest request) {
+    Params params = request.params();
+    params.choice("level", "cluster");
+    Predicate<ClusterMap> awaited = awaited(params);
+    ClusterMap map = coordination.await(awaited, params.duration("timeout", DEFAULT_TIMEOUT));
+    boolean met = awaited.test(map);
+    ObjectNode body = describe(map, !met);
+    if (!hasIndex(map, params)) {
+      body.put("status", Health.Status.RED.toString());
+    }
+    return RestResponse.json(met ? 200 : 408, body);
+  }
+
+  private Predicate<ClusterMap> awaited(Params params) {
+    var status =
+        Health.Status.valueOf(
+            params.choice("wait_for_status", "red", "yellow", "green").toUpperCase(Locale.ROOT));
+    boolean noneRelocating = params.flag("wait_for_no_relocating_shards", false);
+    boolean noneInitializing = params.flag("wait_for_no_initializing_shards", false);
+    return nodesCondition(params.get("wait_for_nodes", ">=0"))
+        .and(map -> hasIndex(map, params))
+        .and(map -> coordination.health(map).status().atLeast(status))
+        .and(map -> !noneRelocating || Copies.of(map).relocating() == 0)
+        .and(map -> !noneInitializing || Copies.of(map).initializing() == 0);
+  }
+
+  private static boolean hasIndex(ClusterMap map, Params params) {
+    IndexInfo index = map.index();
+    return params.list("index").stream()
+        .allMatch(
+            name ->
+                name.contains("*")
+                    || name.equals("_all")
+                    || (index != null && index.name().equals(name)));
+  }
+
+  private static Predicate<ClusterMap> nodesCondition(String expression) {
+    Matcher parts = NODES.matcher(expression);
+    if (!parts.matches()) {
+      throw ApiException.badRequest(
+          "[wait_for_nodes] must be like [3] or [>=3] but was [" + expression + "]");
+    }
+    int wanted = Integer.parseInt(parts.group(2));
+    return switch (parts.group(1)) {
+      case ">=" -> map -> liveServers(map) >= wanted;
+      case "<=" -> map -> liveServers(map) <= wanted;
+      case ">" -> map -> liveServers(map) > wanted;
+      case "<" -> map -> liveServers(map) < wanted;
+      default -> map -> liveServers(map) == wanted;
+    };
+  }
+
+  private static long liveServers(ClusterMap map) {
+    return map.servers().stream().filter(ServerInfo::live).count();
+  }
+
+  private ObjectNode describe(ClusterMap map, boolean timedOut) {
+    Health health = coordination.health(map);
+    Copies copies = Copies.of(map);
+
+    ObjectNode body =
+        Json.object()
+            .put("cluster_name", Identity.CLUSTER_NAME)
+            .put("status", health.status().toString())
+            .put("timed_out", timedOut)
+            .put("number_of_nodes", liveServers(map))
+            .put("number_of_data_nodes", liveServers(map))
+            .put("discovered_cluster_manager", map.version() > 0)
+            .put("active_primary_shards", health.groups() - health.unreadableGroups())
+            .put("active_shards", copies.active())
+            .put("relocating_shards", copies.relocating())
+            .put("initializing_shards", copies.initializing())
+            .put("unassigned_shards", copies.unassigned())
+            .put("delayed_unassigned_shards", 0)
+            .put("number_of_pending_tasks", 0)
+            .put("number_of_in_flight_fetch", 0)
+            .put("task_max_waiting_in_queue_millis", 0)
+            .put("active_shards_percent_as_number", copies.activePercent());
+    health.problems().forEach(body.putArray("problems")::add);
+    return body;
+  }
+}

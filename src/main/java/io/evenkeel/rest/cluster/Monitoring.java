@@ -1,0 +1,67 @@
+package io.evenkeel.rest.cluster;
+
+import io.evenkeel.http.RestResponse;
+import io.evenkeel.http.Role;
+import io.evenkeel.http.Route;
+import io.evenkeel.runtime.ApiException;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The Prometheus metrics, and the files of the status page. */
+public final class Monitoring {
+  private static final Pattern FILE = Pattern.compile("[a-z0-9-]+\\.([a-z]+)");
+  private static final Map<String, String> TYPES =
+      Map.of(
+          "html", "text/html", "js", "text/javascript", "css", "text/css", "svg", "image/svg+xml");
+
+  private Monitoring() {}
+
+  public static List<Route> routes() {
+    return List.of(
+        metricsRoute(),
+        Route.blocking(
+                "status_page",
+                Role.READ,
+                request -> file(request.params().get("file", "index.html")))
+            .on("GET", "/_evenkeel", "/_evenkeel/{file}"));
+  }
+
+  /** {@code GET /metrics}, which servers and coordinators can serve too. */
+  public static Route metricsRoute() {
+    return Route.blocking("metrics", Role.READ, _ -> metrics()).on("GET", "/metrics");
+  }
+
+  private static RestResponse metrics() {
+    var text = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(text, PrometheusRegistry.defaultRegistry.scrape());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new RestResponse.OfBytes(
+        200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+  }
+
+  private static RestResponse file(String name) {
+    Matcher parts = FILE.matcher(name);
+    String type = parts.matches() ? TYPES.get(parts.group(1)) : null;
+    try (InputStream content =
+        type == null ? null : Monitoring.class.getResourceAsStream("/console/" + name)) {
+      if (content == null) {
+        throw new ApiException(
+            404, "resource_not_found_exception", "the status page has no file [" + name + "]");
+      }
+      return new RestResponse.OfBytes(200, type + "; charset=UTF-8", content.readAllBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.evenkeel.rest.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Json;
+import io.evenkeel.http.RestRequest;
+import io.evenkeel.http.RestResponse;
+import io.evenkeel.http.Role;
+import io.evenkeel.http.Route;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.CoordinatorCalls.Standing;
+import io.evenkeel.map.RemoteCoordinators;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.rest.Coordination;
+import io.evenkeel.rest.Invalid;
+import io.evenkeel.rest.Limits;
+import io.evenkeel.runtime.ApiException;
+import java.util.List;
+import java.util.Set;
+
+/** What an operator can order: draining, giving up on a disk, and pinning words. */
+public final class Operations {
+  private static final String PINNED = "/_evenkeel/pinned";
+
+  private final Coordination coordination;
+  private final RemoteCoordinators coordinators;
+
+  public Operations(Coordination coordination, RemoteCoordinators coordinators) {
+    this.coordination = coordination;
+    this.coordinators = coordinators;
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        Route.blocking("drain", Role.ADMIN, this::drain).on("POST", "/_evenkeel/drain/{server}"),
+        Route.blocking("declare_lost", Role.ADMIN, this::declareLost)
+            .on("POST", "/_evenkeel/lost/{node}"),
+        Route.immediate("pinned", Role.READ, _ -> pinned()).on("GET", PINNED),
+        Route.blocking("pin", Role.ADMIN, request -> pin(words(request), List.of()))
+            .on("PUT POST", PINNED)
+            .body(Limits.JSON_BODY_BYTES),
+        Route.blocking("unpin", Role.ADMIN, request -> pin(List.of(), words(request)))
+            .on("DELETE", PINNED)
+            .body(Limits.JSON_BODY_BYTES));
+  }
+
+  private RestResponse drain(RestRequest request) {
+    coordination.apply(new Command.Drain(serverId(request.params().require("server"))));
+    return RestResponse.ok(Json.object().put("acknowledged", true));
+  }
+
+  private RestResponse declareLost(RestRequest request) {
+    String node = request.params().require("node");
+    ObjectNode body = Json.object().put("acknowledged", true);
+    for (int i = 0; i < coordination.cluster().coordinators().size(); i++) {
+      if (node.equals("coordinator-" + i)) {
+        List<Standing> standings = coordinators.declareLost(i).join();
+        return RestResponse.ok(body.putPOJO("coordinators", standings));
+      }
+    }
+    coordination.apply(new Command.DeclareLost(serverId(node)));
+    return RestResponse.ok(body);
+  }
+
+  private int serverId(String name) {
+    ServerInfo server = coordination.latest().join().serverNamed(name);
+    if (server == null) {
+      throw new ApiException(404, "resource_not_found_exception", "no such node [" + name + "]");
+    }
+    return server.id();
+  }
+
+  private RestResponse pin(List<String> added, List<String> removed) {
+    coordination.apply(new Command.PinWords(added, removed));
+    return pinned();
+  }
+
+  private RestResponse pinned() {
+    return RestResponse.ok(Json.object().putPOJO("words", coordination.map().pinnedWords()));
+  }
+
+  private static List<String> words(RestRequest request) {
+    ObjectNode body = Json.parseObject(request.requiredBody());
+    Invalid.refuseUnknownFields("the body", body, Set.of("words"));
+    JsonNode words = body.path("words");
+    if (!words.isArray() || !words.valueStream().allMatch(JsonNode::isTextual)) {
+      throw ApiException.badRequest("[words] must be an array of strings");
+    }
+    return words.valueStream().map(JsonNode::asText).toList();
+  }
+}

@@ -1,0 +1,34 @@
+package io.evenkeel.rest.cluster;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.rest.Coordination;
+import java.util.List;
+import java.util.Locale;
+
+/** A server, and how many groups it is a member of, is in sync in, and leads. */
+record ServerRow(ServerInfo server, int groups, int inSyncGroups, int leads) {
+  /** One for each server that is not gone. It reads the groups once. */
+  static List<ServerRow> all(ClusterMap map) {
+    int[] groups = new int[map.servers().size()];
+    int[] inSync = new int[groups.length];
+    int[] leads = new int[groups.length];
+    for (Group group : map.groups()) {
+      leads[group.leader()]++;
+      for (int member : group.members()) {
+        groups[member]++;
+        inSync[member] += map.serves(member, group) ? 1 : 0;
+      }
+    }
+    return Coordination.members(map).stream()
+        .map(
+            server ->
+                new ServerRow(server, groups[server.id()], inSync[server.id()], leads[server.id()]))
+        .toList();
+  }
+
+  String state() {
+    return server.state().name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,41 @@
+package io.evenkeel.rest.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.evenkeel.runtime.ApiException;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** OpenSearch's rules for the name of a new index. */
+final class IndexNames {
+  private static final String FORBIDDEN = "\\/*?\"<>| ,#:";
+  private static final int MAX_BYTES = 255;
+
+  private IndexNames() {}
+
+  static void check(String name) {
+    String problem = problem(name);
+    if (problem != null) {
+      throw new ApiException(
+          400, "invalid_index_name_exception", "Invalid index name [" + name + "], " + problem);
+    }
+  }
+
+  private static @Nullable String problem(String name) {
+    if (name.isEmpty() || name.equals(".") || name.equals("..")) {
+      return "must not be empty, '.' or '..'";
+    }
+    if (!name.toLowerCase(Locale.ROOT).equals(name)) {
+      return "must be lowercase";
+    }
+    if (name.chars().anyMatch(c -> FORBIDDEN.indexOf(c) >= 0 || Character.isISOControl(c))) {
+      return "must not contain control characters or any of [" + FORBIDDEN + "]";
+    }
+    if ("_-+".indexOf(name.charAt(0)) >= 0) {
+      return "must not start with '_', '-', or '+'";
+    }
+    return name.getBytes(UTF_8).length > MAX_BYTES
+        ? "must not be longer than " + MAX_BYTES + " bytes"
+        : null;
+  }
+}

@@ -1,0 +1,88 @@
+package io.evenkeel.rest.index;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Json;
+import io.evenkeel.http.Params;
+import io.evenkeel.http.RestRequest;
+import io.evenkeel.http.RestResponse;
+import io.evenkeel.http.Role;
+import io.evenkeel.http.Route;
+import io.evenkeel.rest.Coordination;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+
+/** The endpoints that show the index's mappings and settings. */
+public final class Inspection {
+  private final Indexes indexes;
+
+  public Inspection(Indexes indexes) {
+    this.indexes = indexes;
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        route("get_index", Inspection::whole).on("GET", "/{index}").params("flat_settings"),
+        common(Route.blocking("index_exists", Role.READ, this::exists)).on("HEAD", "/{index}"),
+        route("get_mapping", (index, _) -> mappings(index))
+            .on("GET", "/_mapping", "/_mappings", "/{index}/_mapping", "/{index}/_mappings"),
+        route("get_settings", Inspection::settings)
+            .on(
+                "GET",
+                "/_settings",
+                "/_settings/{name}",
+                "/{index}/_settings",
+                "/{index}/_settings/{name}")
+            .params("flat_settings"));
+  }
+
+  private Route route(String name, BiFunction<OpenIndex, Params, ObjectNode> describe) {
+    return common(
+        Route.blocking(
+            name,
+            Role.READ,
+            request -> {
+              ObjectNode byName = Json.object();
+              select(request)
+                  .ifPresent(
+                      index -> byName.set(index.name(), describe.apply(index, request.params())));
+              return RestResponse.ok(byName);
+            }));
+  }
+
+  private static Route common(Route route) {
+    return route
+        .params("local")
+        .params(IndexExpression.PARAMETERS)
+        .params(Coordination.TIMEOUT_PARAMETERS);
+  }
+
+  private Optional<OpenIndex> select(RestRequest request) {
+    if (!request.params().flag("local", false)) {
+      indexes.catchUp();
+    }
+    return indexes.select(IndexExpression.of(request.params())).join();
+  }
+
+  private RestResponse exists(RestRequest request) {
+    return RestResponse.text(select(request).isPresent() ? 200 : 404, "");
+  }
+
+  private static ObjectNode whole(OpenIndex index, Params params) {
+    ObjectNode whole = Json.object().set("aliases", Json.object());
+    whole.setAll(mappings(index));
+    whole.setAll(settings(index, params));
+    return whole;
+  }
+
+  private static ObjectNode mappings(OpenIndex index) {
+    return Json.object().set("mappings", index.schema().mappings());
+  }
+
+  private static ObjectNode settings(OpenIndex index, Params params) {
+    return Json.object()
+        .set(
+            "settings",
+            Settings.of(index, params.list("name"), params.flag("flat_settings", false)));
+  }
+}

@@ -1,0 +1,24 @@
+package io.evenkeel.rest.index;
+
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.schema.Schema;
+
+/** The index as of one version of the map, with its mapping parsed. */
+public record OpenIndex(IndexInfo info, Schema schema) {
+  static OpenIndex of(IndexInfo info) {
+    return new OpenIndex(info, Schema.parse(info.definition()));
+  }
+
+  public long id() {
+    return info.id();
+  }
+
+  public String name() {
+    return info.name();
+  }
+
+  /** Differs from that of every other index that the cluster has held. */
+  public String uuid() {
+    return Long.toString(info.createdMillis(), Character.MAX_RADIX) + "-" + info.id();
+  }
+}

@@ -1,0 +1,297 @@
+package io.evenkeel.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenkeel.http.RawClient.Reply;
+import io.evenkeel.rest.RawJson;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(60)
+class HttpServerTest {
+  private static final int LIMIT = 300_000;
+
+  private final BlockingQueue<CompletableFuture<RestResponse>> held = new LinkedBlockingQueue<>();
+  private final BodyBudget budget = new BodyBudget(400_000);
+  private final ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor();
+  private HttpServer server;
+  private RawClient client;
+
+  @BeforeEach
+  void start() throws IOException {
+    List<Route> routes =
+        List.of(
+            Route.immediate(
+                    "echo",
+                    Role.READ,
+                    request -> RestResponse.json(200, json -> RawJson.write(json, request.body())))
+                .on("POST", "/_echo")
+                .body(LIMIT),
+            Route.immediate(
+                    "id",
+                    Role.READ,
+                    request -> RestResponse.text(200, request.params().require("id")))
+                .on("GET", "/{index}/_doc/{id}"),
+            Route.of("slow_read", Role.READ, _ -> hold()).on("GET", "/_slow"),
+            Route.of("slow_write", Role.WRITE, _ -> hold()).on("POST", "/_slow").body(LIMIT),
+            Route.blocking(
+                    "broken",
+                    Role.READ,
+                    _ -> {
+                      throw new IllegalStateException("secret");
+                    })
+                .on("GET", "/_broken"));
+    server = HttpServer.start(new HttpSettings("127.0.0.1", 0, null), routes, workers, budget);
+    client = new RawClient(server.port());
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    client.close();
+    server.close();
+    workers.close();
+  }
+
+  @Test
+  void pipelinedReadsRunTogetherButAreAnsweredInOrder() throws Exception {
+    client.head("GET /_slow").head("GET /_slow");
+    var first = held.take();
+    held.take().complete(RestResponse.text(200, "second"));
+    first.complete(RestResponse.text(200, "first"));
+
+    assertThat(List.of(client.reply().body(), client.reply().body()))
+        .containsExactly("first", "second");
+  }
+
+  @Test
+  void aPipelinedRequestWaitsForTheWriteBeforeIt() throws Exception {
+    client.post("/_slow", "{}").head("GET /_slow");
+    var write = held.take();
+
+    assertThat(held.poll(200, TimeUnit.MILLISECONDS)).isNull();
+    write.complete(RestResponse.text(201, ""));
+    held.take().complete(RestResponse.text(200, ""));
+    assertThat(List.of(client.reply().status(), client.reply().status())).containsExactly(201, 200);
+  }
+
+  @Test
+  void aPipelineDeeperThanTheLimitIsAnsweredWhole() throws IOException {
+    for (int i = 0; i < 1000; i++) {
+      client.head("GET /jobs/_doc/" + i);
+    }
+    for (int i = 0; i < 1000; i++) {
+      assertThat(client.reply().body()).isEqualTo(Integer.toString(i));
+    }
+  }
+
+  @Test
+  void chunkedAndGzippedBodiesArriveWhole() throws IOException {
+    client.head(
+        "POST /_echo",
+        "Content-Type: application/x-ndjson; charset=UTF-8",
+        "Transfer-Encoding: chunked");
+    assertThat(client.send("3\r\n[1,\r\n2\r\n2]\r\n0\r\n\r\n").reply().body()).isEqualTo("[1,2]");
+
+    String large = "\"" + "é".repeat(100_000) + "\"";
+    assertThat(
+            client
+                .post("/_echo", gzip(large.getBytes(UTF_8)), "Content-Encoding: gzip")
+                .reply()
+                .body())
+        .isEqualTo(large);
+    assertThat(budget.usedBytes()).isZero();
+  }
+
+  @Test
+  void oversizedBodiesAreRefusedAndTheConnectionLivesOn() throws IOException {
+    assertThat(client.post("/_echo", " ".repeat(LIMIT + 1)).reply().status()).isEqualTo(413);
+    assertThat(
+            client
+                .post("/_echo", gzip(new byte[50_000_000]), "Content-Encoding: gzip")
+                .reply()
+                .status())
+        .isEqualTo(413);
+    client.head("POST /_echo", "Content-Type: application/json", "Transfer-Encoding: chunked");
+    client.send("80000\r\n").send(new byte[0x80000]).send("\r\n0\r\n\r\n");
+    assertThat(client.reply().status()).isEqualTo(413);
+
+    assertThat(client.post("/_echo", "1").reply().body()).isEqualTo("1");
+    assertThat(budget.usedBytes()).isZero();
+  }
+
+  @Test
+  void aFullBudgetRefusesLargeBodiesButNotSmallOnes() throws Exception {
+    try (var other = new RawClient(server.port())) {
+      other.post("/_slow", " ".repeat(LIMIT));
+      var holder = held.take();
+
+      assertThat(client.post("/_echo", "1".repeat(LIMIT)).reply().status()).isEqualTo(429);
+      assertThat(client.post("/_echo", "1").reply().status()).isEqualTo(200);
+      holder.complete(RestResponse.text(200, ""));
+      other.reply();
+    }
+    assertThat(client.post("/_echo", "1".repeat(LIMIT)).reply().status()).isEqualTo(200);
+  }
+
+  @Test
+  void aClientThatLeavesMidBodyGivesItsBytesBack() throws Exception {
+    client
+        .head("POST /_echo", "Content-Type: application/json", "Content-Length: 2000")
+        .send(new byte[1000]);
+    awaitUsed(1000);
+    client.close();
+    awaitUsed(0);
+    assertThat(budget.usedBytes()).isZero();
+  }
+
+  @Test
+  void continueIsSentOnlyForABodyThatWillBeRead() throws IOException {
+    client.head(
+        "POST /_echo",
+        "Content-Type: application/json",
+        "Content-Length: 1",
+        "Expect: 100-continue");
+    assertThat(client.reply().status()).isEqualTo(100);
+    assertThat(client.send("7").reply().body()).isEqualTo("7");
+
+    client.head(
+        "POST /_echo",
+        "Content-Type: application/json",
+        "Content-Length: 9999999999",
+        "Expect: 100-continue");
+    assertThat(client.reply().status()).isEqualTo(413);
+    assertThat(client.isClosedByServer()).isTrue();
+  }
+
+  @Test
+  void headHasTheLengthButNoBody() throws IOException {
+    assertThat(client.head("HEAD /jobs/_doc/abc").replyWithoutBody().headers())
+        .containsEntry("content-length", "3");
+    assertThat(client.head("GET /jobs/_doc/x", "Connection: close").reply().body()).isEqualTo("x");
+    assertThat(client.isClosedByServer()).isTrue();
+  }
+
+  @Test
+  void idsAreDecodedAfterThePathIsSplit() throws IOException {
+    assertThat(client.head("GET /jobs/_doc/a%2Fb+c%C3%A9%3F").reply().body()).isEqualTo("a/b+cé?");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      GET /jobs/_doc/1?routing=x  | Accept: */*                      | 400 | unrecognized parameter: [routing]
+      GET /jobs/_doc/1?id=2       | Accept: */*                      | 400 | unrecognized parameter: [id]
+      GET /jobs/_doc/%zz          | Accept: */*                      | 400 | malformed URL
+      GET /_snapshot/_doc/1       | Accept: */*                      | 400 | no handler found for uri [/_snapshot/_doc/1]
+      DELETE /_echo               | Accept: */*                      | 405 | allowed: [POST]
+      GET /jobs/_doc/1            | Content-Length: 5                | 400 | does not support having a body
+      POST /_echo                 | Content-Length: x                | 400 | malformed HTTP request
+      GET /jobs/_doc/1            | Host: rebound.example            | 403 | only to localhost
+      GET /jobs/_doc/1            | Host: 127.0.0.1.rebound.example  | 403 | only to localhost
+      POST /_slow                 | Origin: http://elsewhere.example | 403 | another origin
+      POST /_slow                 | Origin: null                     | 403 | another origin
+      GET /_broken?filter_path=a  | Accept: */*                      | 500 | see the router's log
+      """,
+      quoteCharacter = '~')
+  void refusalsNameTheirCause(String request, String header, int status, String cause)
+      throws IOException {
+    Reply reply = client.head(request, header).reply();
+
+    assertThat(reply.status()).isEqualTo(status);
+    var json = Json.MAPPER.readTree(reply.body());
+    assertThat(json.at("/status").asInt()).isEqualTo(status);
+    assertThat(json.at("/error/root_cause/0/reason").asText())
+        .contains(cause)
+        .doesNotContain("secret");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "text/plain",
+    "application/x-www-form-urlencoded",
+    "multipart/form-data",
+    "text/plain; x=application/json",
+    "application/json; charset=UTF-16"
+  })
+  void bodiesThatAFormCouldSendAreRefused(String type) throws IOException {
+    assertThat(
+            client
+                .head("POST /_echo", "Content-Type: " + type, "Content-Length: 2")
+                .send("{}")
+                .reply()
+                .status())
+        .isEqualTo(406);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      took                | {"took":1.50}
+      hits.list._id       | {"hits":{"list":[{"_id":"a"},{"_id":"b"}]}}
+      **.n                | {"hits":{"list":[{"doc":{"n":[1,2]}}]}}
+      h*.list.doc,-**.n   | {"hits":{"list":[{"doc":{"m":null}}]}}
+      -hits               | {"took":1.50}
+      nothing             | {}
+      """)
+  void filterPathKeepsWhatItNames(String filter, String expected) throws IOException {
+    String body =
+        """
+        {"took": 1.50, "hits": {"list": [{"_id": "a", "doc": {"n": [1, 2], "m": null}}, {"_id": "b"}]}}""";
+    assertThat(client.post("/_echo?filter_path=" + filter, body).reply().body())
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void prettyIndentsSplicedListingsToo() throws IOException {
+    assertThat(client.post("/_echo?pretty", "{\"a\":[1]}").reply().body())
+        .isEqualTo("{\n  \"a\" : [\n    1\n  ]\n}\n");
+  }
+
+  @Test
+  void refusesToListenBeyondLoopbackWithoutCredentials() {
+    // This is no address of this machine, so the test could not open a port even if it failed.
+    assertThatThrownBy(
+            () -> HttpServer.start(new HttpSettings("192.0.2.1", 0, null), List.of(), workers))
+        .hasMessageContaining("only with a certificate and credentials");
+  }
+
+  private CompletableFuture<RestResponse> hold() {
+    var future = new CompletableFuture<RestResponse>();
+    held.add(future);
+    return future;
+  }
+
+  private void awaitUsed(long bytes) throws InterruptedException {
+    while (budget.usedBytes() != bytes) {
+      Thread.sleep(5);
+    }
+  }
+
+  private static byte[] gzip(byte[] plain) throws IOException {
+    var packed = new ByteArrayOutputStream();
+    try (var out = new GZIPOutputStream(packed)) {
+      out.write(plain);
+    }
+    return packed.toByteArray();
+  }
+}
