@@ -9,7 +9,6 @@ import java.util.Arrays;
  * One revision of one listing. Texts are ranks in the {@link Vocabulary}, and {@link Keyword} names
  * the four keyword values. A salary of 0 stands for none stated.
  */
-@SuppressWarnings("ArrayRecordComponent") // Made by the million, and never compared.
 public record Job(
     long number,
     long revision,

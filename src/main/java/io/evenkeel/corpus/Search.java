@@ -25,7 +25,6 @@ public record Search(
   }
 
   /** The scored words. Over both fields, the better field gives the score. */
-  @SuppressWarnings("ArrayRecordComponent") // Read in the checker's inner loop; never compared.
   public record Text(int[] words, Match match, Fields fields) {}
 
   public enum Match {

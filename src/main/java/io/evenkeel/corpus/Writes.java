@@ -12,6 +12,9 @@ import java.util.List;
  * and so on. Edits go to listings that this order has not reached.
  */
 public final class Writes {
+  /** After any multiple of this many writes, the index is as large as when it was loaded. */
+  public static final int ROUND_SIZE = 10;
+
   private static final List<Kind> ROUND =
       List.of(
           Kind.ADD,
@@ -42,8 +45,8 @@ public final class Writes {
   }
 
   public Write write(long revision) {
-    int inRound = (int) ((revision - 1) % ROUND.size());
-    long earlier = (revision - 1) / ROUND.size() * EACH_PER_ROUND + inRound / EACH_PER_ROUND;
+    int inRound = (int) ((revision - 1) % ROUND_SIZE);
+    long earlier = (revision - 1) / ROUND_SIZE * EACH_PER_ROUND + inRound / EACH_PER_ROUND;
     Kind kind = ROUND.get(inRound);
     long number =
         switch (kind) {
@@ -56,7 +59,7 @@ public final class Writes {
 
   /** About how many listings the writes up to this one have added. */
   static long addedBy(long revision) {
-    return revision * EACH_PER_ROUND / ROUND.size();
+    return revision * EACH_PER_ROUND / ROUND_SIZE;
   }
 
   private long laterTurn(long turn, long revision) {

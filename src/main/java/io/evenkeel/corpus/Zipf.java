@@ -3,11 +3,11 @@ package io.evenkeel.corpus;
 import java.util.ArrayDeque;
 
 /** Draws rank r with weight 1 / (r + 1)^exponent, in constant time, by the alias method. */
-final class Zipf {
+public final class Zipf {
   /** Per column: the chance of keeping it, out of 2^31, above the rank to take otherwise. */
   private final long[] columns;
 
-  Zipf(int size, double exponent) {
+  public Zipf(int size, double exponent) {
     columns = new long[size];
     double[] heights = heights(size, exponent);
     var low = new ArrayDeque<Integer>();
@@ -39,7 +39,11 @@ final class Zipf {
   }
 
   int draw(Dice dice) {
-    long bits = dice.bits();
+    return draw(dice.bits());
+  }
+
+  /** The rank that 64 random bits select. */
+  public int draw(long bits) {
     int rank = (int) (((bits >>> 32) * columns.length) >>> 32);
     long column = columns[rank];
     return (bits & Integer.MAX_VALUE) < column >>> 32 ? rank : (int) column;

@@ -1,0 +1,74 @@
+package io.evenkeel.bench;
+
+import com.carrotsearch.hppc.LongHashSet;
+import io.evenkeel.bench.oracle.Answer;
+import io.evenkeel.bench.oracle.Ledger;
+import io.evenkeel.bench.oracle.Oracle;
+import io.evenkeel.bench.oracle.Verdict;
+import io.evenkeel.corpus.Corpus;
+import io.evenkeel.corpus.Searches;
+import java.util.List;
+
+/** Runs steps, one after another, against a loaded index. */
+public final class Driver implements AutoCloseable {
+  private final Corpus corpus;
+  private final Part part;
+  private final CpuMeter cpu;
+  private final int sampleSize;
+  private final SearchClient client;
+  private final Oracle oracle;
+  private final Feed feed;
+  private final long searchSeed;
+  private final LongHashSet sentBefore = new LongHashSet();
+  private long nextSearch;
+
+  /** A part knows only its own writes, so only a whole run checks a sample exactly. */
+  public Driver(Target target, Corpus corpus, Part part, CpuMeter cpu, int sampleSize) {
+    this.corpus = corpus;
+    this.part = part;
+    this.cpu = cpu;
+    this.sampleSize = part.whole() ? sampleSize : 0;
+    var ledger = new Ledger(corpus.size());
+    client = new SearchClient(target);
+    oracle = new Oracle(corpus, ledger);
+    feed = new Feed(target, corpus, part, client, ledger);
+    // A later run on the same index must not replay searches that the cluster has cached.
+    searchSeed = corpus.seed() + (feed.resume() << 20);
+    nextSearch = part.index();
+  }
+
+  public Step run(Workload workload, Pace pace) {
+    var searches = new Searches(corpus, workload.mix(), searchSeed);
+    CpuMeter.Reading before = cpu.read();
+    var tally = new Tally(System.nanoTime());
+    var sender = new SearchSender(client, oracle, tally);
+    var schedule = new Schedule(workload, pace, part, sampleSize, tally);
+    schedule.run(feed, sender, () -> searches.search(nextSearch += part.count()));
+    double seconds = Waits.secondsSince(tally.startNanos());
+    sender.drain();
+    CpuMeter.Reading used = cpu.read().since(before);
+    feed.drain();
+
+    long repeated = sender.fingerprints().filter(print -> !sentBefore.add(print)).count();
+    double offered = pace instanceof Pace.Open open ? open.perSecond() / part.count() : 0;
+    Step step = tally.step(offered, seconds, repeated, used);
+    if (pace instanceof Pace.Open open && (step.holds() || !open.givesUp())) {
+      checkExactly(tally);
+      return tally.step(offered, seconds, repeated, used);
+    }
+    return step;
+  }
+
+  private void checkExactly(Tally tally) {
+    List<Answer> sample = tally.sample();
+    List<Verdict> verdicts = oracle.checkExactly(sample);
+    for (int i = 0; i < sample.size(); i++) {
+      tally.checkedExactly(sample.get(i), verdicts.get(i));
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

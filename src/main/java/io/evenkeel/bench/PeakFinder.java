@@ -1,0 +1,45 @@
+package io.evenkeel.bench;
+
+import java.util.function.Predicate;
+
+/**
+ * Finds the highest rate that holds: short steps bracket it and halve the gap, and then a long step
+ * must hold too, at a lower rate each time that it does not.
+ */
+record PeakFinder(double shortSeconds, double longSeconds) {
+  private static final double STRIDE = 1.3;
+  private static final double CLOSE_ENOUGH = 1.08;
+  private static final double RETREAT = 0.9;
+  private static final int MAX_SHORT_STEPS = 12;
+  private static final int MAX_LONG_STEPS = 6;
+
+  /** Returns whether there is a peak. If so, it is the last step that {@code holds} ran. */
+  boolean find(double guess, Predicate<Pace.Open> holds) {
+    double rate = bracket(guess, holds);
+    for (int tries = 0; rate > 0 && tries < MAX_LONG_STEPS; tries++, rate *= RETREAT) {
+      if (holds.test(new Pace.Open(rate, longSeconds, true))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private double bracket(double guess, Predicate<Pace.Open> holds) {
+    double held = 0;
+    double broke = Double.POSITIVE_INFINITY;
+    double rate = guess;
+    for (int steps = 0; steps < MAX_SHORT_STEPS && broke > held * CLOSE_ENOUGH; steps++) {
+      if (holds.test(new Pace.Open(rate, shortSeconds, true))) {
+        held = rate;
+      } else {
+        broke = rate;
+      }
+      if (held == 0) {
+        rate /= STRIDE;
+      } else {
+        rate = Double.isInfinite(broke) ? rate * STRIDE : Math.sqrt(held * broke);
+      }
+    }
+    return held;
+  }
+}

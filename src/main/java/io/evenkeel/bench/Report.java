@@ -1,0 +1,143 @@
+package io.evenkeel.bench;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summarizingDouble;
+
+import io.evenkeel.bench.oracle.Verdict.Outcome;
+import java.io.PrintWriter;
+import java.util.DoubleSummaryStatistics;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Prints steps as they end, and a summary after them. */
+record Report(PrintWriter out) {
+  void step(Workload workload, Step step) {
+    String name = step.offered() == 0 ? "warm-up" : text("%,.0f/s", step.offered());
+    line(
+        "%s %s for %.0f s: %,.0f correct/s, p99 %.0f ms, write p99 %.0f ms, visible in %.0f ms%s",
+        workload.name(),
+        name,
+        step.seconds(),
+        step.correctPerSecond(),
+        step.latency().p99Millis(),
+        step.writing().latency().p99Millis(),
+        step.writing().visibility().maxMillis(),
+        step.offered() == 0 ? "" : ": " + verdict(step));
+    step.problems().forEach(problem -> line("  %s", problem));
+  }
+
+  void timeline(Step step) {
+    line("second  correct     429   other   p99 ms   max ms   write max ms");
+    for (int i = 0; i < step.timeline().size(); i++) {
+      Step.Second at = step.timeline().get(i);
+      line(
+          "%6d %8d %7d %7d %8.0f %8.0f %14.0f",
+          i,
+          at.correct(),
+          at.shed(),
+          at.bad(),
+          at.p99Millis(),
+          at.maxMillis(),
+          at.writeMaxMillis());
+    }
+  }
+
+  void summary(Result result) {
+    int parts = result.parts().getFirst().count();
+    line(
+        "== %s, %,d listings of %d words, seed %d%s%s",
+        result.engine(),
+        result.corpus().size(),
+        result.corpus().words(),
+        result.corpus().seed(),
+        result.cores() == 0 ? "" : ", " + result.cores() + " cores",
+        parts == 1 ? "" : text(", %d of %d parts", result.parts().size(), parts));
+    if (result.load() != null) {
+      line("load: %,.0f listings/s (%.0f s)", result.load().perSecond(), result.load().seconds());
+    }
+    for (Result.Measurement each : result.measurements()) {
+      if (each.result() == null) {
+        line("%s: no rate held", each.workload().name());
+      } else {
+        measurement(each.workload(), each.result(), result.cores());
+      }
+    }
+    if (!result.measurements().isEmpty()) {
+      line(
+          "all steps: %,d searches, %,d checked exactly; %d wrong, %d stale, %d partial",
+          result.steps().mapToLong(Step::searches).sum(),
+          result.steps().mapToLong(Step::checkedExactly).sum(),
+          total(result, Outcome.WRONG),
+          total(result, Outcome.STALE),
+          total(result, Outcome.PARTIAL));
+    }
+  }
+
+  private void measurement(Workload workload, Step step, int cores) {
+    Latency latency = step.latency();
+    Step.Writing writing = step.writing();
+    line(
+        "%s: %.0f correct searches/s%s (%s); p50 %.1f, p99 %.1f, max %.0f ms; %.0f%% repeated",
+        workload.name(),
+        step.correctPerSecond(),
+        cores == 0 ? "" : text(", %.1f per core", step.correctPerSecond() / cores),
+        verdict(step),
+        latency.p50Millis(),
+        latency.p99Millis(),
+        latency.maxMillis(),
+        100.0 * step.repeated() / Math.max(1, step.searches()));
+    line(
+        "  %.0f writes/s, p99 %.0f ms, %d resent; %d probes visible in %.0f ms; bench used %.1f cores",
+        writing.latency().count() / step.seconds(),
+        writing.latency().p99Millis(),
+        writing.resent(),
+        writing.visibility().count(),
+        writing.visibility().maxMillis(),
+        step.ownCpuSeconds() / step.seconds());
+    if (!step.cpuSeconds().isEmpty()) {
+      cpu(step);
+    }
+  }
+
+  private void cpu(Step step) {
+    double toMicros = 1e6 / Math.max(1, step.count(Outcome.CORRECT));
+    Map<String, DoubleSummaryStatistics> byRole =
+        step.cpuSeconds().entrySet().stream()
+            .collect(
+                groupingBy(Report::role, TreeMap::new, summarizingDouble(Map.Entry::getValue)));
+    var roles = new StringBuilder();
+    byRole.forEach(
+        (role, used) ->
+            roles.append(
+                text("; %d x %s %.0f", used.getCount(), role, used.getAverage() * toMicros)));
+    double total = step.cpuSeconds().values().stream().mapToDouble(Double::doubleValue).sum();
+    line(
+        "  CPU us per search: %.0f (%.1f cores busy)%s",
+        total * toMicros, total / step.seconds(), roles);
+  }
+
+  private static String role(Map.Entry<String, Double> process) {
+    String role = process.getKey().replaceFirst("-?\\d+$", "");
+    return role.isEmpty() ? "node" : role;
+  }
+
+  private static String verdict(Step step) {
+    return step.holds() ? "holds" : String.join(", ", step.breaches());
+  }
+
+  private static long total(Result result, Outcome outcome) {
+    return result.steps().mapToLong(step -> step.count(outcome)).sum();
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
+  void line(String format, Object... values) {
+    out.println(text(format, values));
+    out.flush();
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // As above.
+  private static String text(String format, Object... values) {
+    return String.format(Locale.ROOT, format, values);
+  }
+}

@@ -1,0 +1,129 @@
+package io.evenkeel.bench;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.evenkeel.client.CommandException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** What {@code bench} measures, and for how long. */
+final class RunOptions {
+  /** The share of the flat-out rate at which the search for the peak starts. */
+  private static final double FIRST_GUESS = 0.7;
+
+  @Option(
+      names = "--workload",
+      split = ",",
+      paramLabel = "NAME",
+      defaultValue = "job",
+      description =
+          "Any of job, unrepeated, write-heavy, simple and simple-write-heavy. Default: job.")
+  List<String> names = List.of();
+
+  @Option(names = "--load-only", description = "Stop after loading.")
+  boolean loadOnly;
+
+  @Option(
+      names = "--writes-per-second",
+      paramLabel = "N",
+      description = "Replaces the workload's writes.")
+  @Nullable Double writesPerSecond;
+
+  @Option(
+      names = "--writes-per-search",
+      paramLabel = "N",
+      description = "Replaces the workload's writes.")
+  @Nullable Double writesPerSearch;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Send this many searches a second, over all parts, and report each second.")
+  @Nullable Double rate;
+
+  @Option(
+      names = "--guess",
+      paramLabel = "N",
+      description = "The rate to try first. Default: 70%% of what the warm-up reached.")
+  @Nullable Double guess;
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "SECONDS",
+      description = "Later workloads get a quarter of it. Default: ${DEFAULT-VALUE}.")
+  double warmUpSeconds = 60;
+
+  @Option(
+      names = "--step",
+      paramLabel = "SECONDS",
+      description = "Each try at a rate. Default: ${DEFAULT-VALUE}.")
+  double stepSeconds = 10;
+
+  @Option(
+      names = "--seconds",
+      paramLabel = "SECONDS",
+      description = "The step that is reported. Default: ${DEFAULT-VALUE}.")
+  double seconds = 30;
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "UNIX_SECONDS",
+      description = "With --rate: when to start the reported step, after the warm-up.")
+  long startAt;
+
+  List<Workload> workloads(long listings, Part part) {
+    if (loadOnly) {
+      return List.of();
+    }
+    if (rate == null && !part.whole()) {
+      throw new CommandException("--part needs --rate or --load-only.");
+    }
+    double least = Math.min(requireNonNullElse(rate, 1.0), requireNonNullElse(guess, 1.0));
+    if (!(Math.min(least, Math.min(seconds, stepSeconds)) > 0)) {
+      throw new CommandException("--rate, --guess, --step and --seconds must be above 0.");
+    }
+    return names.stream().map(name -> withWrites(Workload.named(name, listings))).toList();
+  }
+
+  Result.Measurement measure(Driver driver, Workload workload, boolean first, Report report) {
+    var steps = new ArrayList<Step>();
+    double warmUp = first ? warmUpSeconds : warmUpSeconds / 4;
+    // In thirds, so that the last shows the rate once warm.
+    for (int third = 0; third < 3 && warmUp > 0; third++) {
+      Pace pace = rate == null ? new Pace.Flat(warmUp / 3) : new Pace.Open(rate, warmUp / 3, false);
+      steps.add(run(driver, workload, pace, report));
+    }
+    if (rate != null) {
+      Waits.pause(Duration.between(Instant.now(), Instant.ofEpochSecond(startAt)));
+      report.line("measuring from %s", Instant.now());
+      Step step = run(driver, workload, new Pace.Open(rate, seconds, false), report);
+      report.timeline(step);
+      return new Result.Measurement(workload, step, steps);
+    }
+    double flatOut = steps.isEmpty() ? 100 : Math.max(10, steps.getLast().correctPerSecond());
+    boolean found =
+        new PeakFinder(stepSeconds, seconds)
+            .find(
+                requireNonNullElse(guess, FIRST_GUESS * flatOut),
+                pace -> steps.add(run(driver, workload, pace, report)) && steps.getLast().holds());
+    Step peak = found ? steps.removeLast() : null;
+    return new Result.Measurement(workload, peak, steps);
+  }
+
+  private static Step run(Driver driver, Workload workload, Pace pace, Report report) {
+    Step step = driver.run(workload, pace);
+    report.step(workload, step);
+    return step;
+  }
+
+  private Workload withWrites(Workload usual) {
+    return writesPerSecond == null && writesPerSearch == null
+        ? usual
+        : usual.withWrites(
+            requireNonNullElse(writesPerSecond, 0.0), requireNonNullElse(writesPerSearch, 0.0));
+  }
+}

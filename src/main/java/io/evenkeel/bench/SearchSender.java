@@ -1,0 +1,83 @@
+package io.evenkeel.bench;
+
+import io.evenkeel.bench.oracle.Answer;
+import io.evenkeel.bench.oracle.Oracle;
+import io.evenkeel.bench.oracle.Verdict;
+import io.evenkeel.bench.oracle.Verdict.Outcome;
+import io.evenkeel.client.Response;
+import io.evenkeel.corpus.Search;
+import io.evenkeel.wire.Hashes;
+import java.util.concurrent.Semaphore;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one step's searches, and has each answer checked and tallied as it arrives. */
+final class SearchSender {
+  private final SearchClient client;
+  private final Oracle oracle;
+  private final Tally tally;
+  private final LongStream.Builder fingerprints = LongStream.builder();
+  private final Semaphore answered = new Semaphore(0);
+  private int user;
+  private int inFlight;
+
+  SearchSender(SearchClient client, Oracle oracle, Tally tally) {
+    this.client = client;
+    this.oracle = oracle;
+    this.tally = tally;
+  }
+
+  void send(Search search, long dueNanos, boolean inSample) {
+    String body = search.json();
+    fingerprints.add(Hashes.of(body));
+    user = (user + 1) % SearchClient.USERS;
+    inFlight++;
+    long sentNanos = System.nanoTime();
+    client
+        .send(user, body)
+        .whenComplete(
+            (reply, failure) -> {
+              long now = System.nanoTime();
+              Verdict verdict =
+                  reply == null ? failed(failure) : judge(search, sentNanos, now, reply, inSample);
+              tally.searched(search, dueNanos, now, verdict);
+              answered.release();
+            });
+  }
+
+  void awaitFewerThan(int limit) {
+    for (; inFlight >= limit; inFlight--) {
+      answered.acquireUninterruptibly();
+    }
+  }
+
+  void drain() {
+    awaitFewerThan(1);
+  }
+
+  /** A hash of each search that was sent. Ends this sender's use. */
+  LongStream fingerprints() {
+    return fingerprints.build();
+  }
+
+  private Verdict judge(Search search, long sentNanos, long now, Response reply, boolean inSample) {
+    if (!reply.ok()) {
+      Outcome outcome = reply.status() == 429 ? Outcome.SHED : Outcome.FAILED;
+      return new Verdict(outcome, reply.status() + " " + reply.reason());
+    }
+    try {
+      var answer = new Answer(search, sentNanos, now, reply.json());
+      Verdict verdict = oracle.checkQuickly(answer);
+      if (inSample && verdict.correct()) {
+        tally.sampled(answer);
+      }
+      return verdict;
+    } catch (RuntimeException unreadable) {
+      return failed(unreadable);
+    }
+  }
+
+  private static Verdict failed(@Nullable Throwable failure) {
+    return new Verdict(Outcome.FAILED, String.valueOf(failure));
+  }
+}

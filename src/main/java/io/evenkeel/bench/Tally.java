@@ -1,0 +1,133 @@
+package io.evenkeel.bench;
+
+import io.evenkeel.bench.oracle.Answer;
+import io.evenkeel.bench.oracle.Verdict;
+import io.evenkeel.bench.oracle.Verdict.Outcome;
+import io.evenkeel.corpus.Search;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+
+/** Gathers a running step's events. Thread-safe. */
+final class Tally {
+  static final int PROBLEMS = 10;
+
+  private final long startNanos;
+  private final Map<Outcome, Long> outcomes = new EnumMap<>(Outcome.class);
+  private final Histogram searchMicros = new Histogram(3);
+  private final Histogram writeMicros = new Histogram(3);
+  private final Histogram visibleMicros = new Histogram(3);
+  private final List<Slot> slots = new ArrayList<>();
+  private final List<Answer> sample = new ArrayList<>();
+  private final List<String> problems = new ArrayList<>();
+  private long resent;
+  private long late;
+  private long checkedExactly;
+  private volatile long misses;
+
+  private static final class Slot {
+    final Histogram searchMicros = new Histogram(2);
+    long correct;
+    long shed;
+    long bad;
+    long writeMaxMicros;
+
+    Step.Second second() {
+      Latency latency = Latency.of(searchMicros);
+      return new Step.Second(
+          correct, shed, bad, latency.p99Millis(), latency.maxMillis(), writeMaxMicros / 1e3);
+    }
+  }
+
+  Tally(long startNanos) {
+    this.startNanos = startNanos;
+  }
+
+  long startNanos() {
+    return startNanos;
+  }
+
+  /** How many searches so far were slow or not correct. */
+  long misses() {
+    return misses;
+  }
+
+  synchronized void searched(Search search, long dueNanos, long doneNanos, Verdict verdict) {
+    long micros = (doneNanos - dueNanos) / 1_000;
+    Slot slot = slot(dueNanos);
+    switch (verdict.outcome()) {
+      case CORRECT -> slot.correct++;
+      case SHED -> slot.shed++;
+      case FAILED, PARTIAL, STALE, WRONG -> slot.bad++;
+    }
+    if (verdict.outcome() != Outcome.SHED) {
+      searchMicros.recordValue(micros);
+      slot.searchMicros.recordValue(micros);
+    }
+    if (!verdict.correct() || micros >= Step.SEARCH_LIMIT_MILLIS * 1_000) {
+      misses = misses + 1;
+    }
+    count(search, verdict);
+  }
+
+  synchronized void sampled(Answer answer) {
+    sample.add(answer);
+  }
+
+  synchronized List<Answer> sample() {
+    return List.copyOf(sample);
+  }
+
+  /** Replaces the quick check's verdict on a sampled answer. */
+  synchronized void checkedExactly(Answer answer, Verdict verdict) {
+    checkedExactly++;
+    outcomes.merge(Outcome.CORRECT, -1L, Long::sum);
+    count(answer.search(), verdict);
+  }
+
+  synchronized void wrote(int writes, long resentWrites, long dueNanos, long doneNanos) {
+    long micros = (doneNanos - dueNanos) / 1_000;
+    writeMicros.recordValueWithCount(micros, writes);
+    resent += resentWrites;
+    Slot slot = slot(dueNanos);
+    slot.writeMaxMicros = Math.max(slot.writeMaxMicros, micros);
+  }
+
+  synchronized void probed(long visibleAfterNanos, boolean wasLate) {
+    visibleMicros.recordValue(visibleAfterNanos / 1_000);
+    late += wasLate ? 1 : 0;
+  }
+
+  synchronized Step step(double offered, double seconds, long repeated, CpuMeter.Reading cpu) {
+    return new Step(
+        offered,
+        seconds,
+        new EnumMap<>(outcomes),
+        repeated,
+        checkedExactly,
+        Latency.of(searchMicros),
+        new Step.Writing(Latency.of(writeMicros), resent, Latency.of(visibleMicros), late),
+        cpu.secondsByProcess(),
+        cpu.ownSeconds(),
+        slots.stream().map(Slot::second).toList(),
+        List.copyOf(problems));
+  }
+
+  private void count(Search search, Verdict verdict) {
+    long soFar = outcomes.merge(verdict.outcome(), 1L, Long::sum);
+    // A few of each outcome, so that many errors cannot crowd out one wrong answer.
+    if (!verdict.correct() && verdict.outcome() != Outcome.SHED && soFar <= PROBLEMS / 3) {
+      problems.add(verdict.outcome() + ": " + verdict.reason() + " for " + search.json());
+    }
+  }
+
+  private Slot slot(long dueNanos) {
+    int second = (int) ((dueNanos - startNanos) / Waits.SECOND_NANOS);
+    while (slots.size() <= second) {
+      slots.add(new Slot());
+    }
+    return slots.get(second);
+  }
+}

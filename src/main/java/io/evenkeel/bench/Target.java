@@ -1,0 +1,110 @@
+package io.evenkeel.bench;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.bench.oracle.Answer;
+import io.evenkeel.client.ClusterClient;
+import io.evenkeel.client.CommandException;
+import io.evenkeel.client.Endpoint;
+import io.evenkeel.client.Request;
+import io.evenkeel.client.Response;
+import io.evenkeel.corpus.Corpus;
+import java.time.Duration;
+
+/** The index under test, and all that differs between the engines. Thread-safe. */
+public final class Target implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+  private final Endpoint endpoint;
+  private final ClusterClient client;
+  private final String index;
+  private final boolean isOpenSearch;
+
+  public Target(Endpoint endpoint, String index) {
+    this.endpoint = endpoint;
+    this.index = index;
+    client = new ClusterClient(endpoint);
+    String tagline = client.send(Request.get("/")).orThrow().json().path("tagline").asText();
+    isOpenSearch = tagline.startsWith("The OpenSearch Project");
+  }
+
+  String engine() {
+    return isOpenSearch ? "OpenSearch" : "Evenkeel";
+  }
+
+  Endpoint endpoint() {
+    return endpoint;
+  }
+
+  ClusterClient client() {
+    return client;
+  }
+
+  String path(String rest) {
+    return "/" + Request.escape(index) + rest;
+  }
+
+  /** A user keeps to one preference, or OpenSearch's replicas would show old after new. */
+  String searchPath(int user) {
+    return path("/_search?preference=user-" + user)
+        + (isOpenSearch ? "&max_concurrent_shard_requests=32" : "");
+  }
+
+  boolean exists() {
+    return client.send(Request.head(path(""))).ok();
+  }
+
+  void delete() {
+    client.send(Request.delete(path(""))).orThrow();
+  }
+
+  /** Creates the index, unless another part has. Only OpenSearch is given the layout. */
+  public void create(int shards, int replicas) {
+    String settings = isOpenSearch ? openSearchSettings(shards, replicas) : "{}";
+    String body = "{\"settings\": " + settings + ", \"mappings\": " + Corpus.mapping() + "}";
+    Response reply = client.send(Request.put(path(""), body));
+    if (!reply.ok() && !exists()) {
+      reply.orThrow();
+    }
+  }
+
+  /** The best that we know for this job while writes still show within two seconds. */
+  private static String openSearchSettings(int shards, int replicas) {
+    return """
+        {"number_of_shards": %d, "number_of_replicas": %d, "refresh_interval": "500ms",
+         "merge_on_flush.enabled": false, "search.concurrent_segment_search.mode": "none",
+         "translog.flush_threshold_size": "1gb"}"""
+        .formatted(shards, replicas);
+  }
+
+  /** Waits until every copy is in place. */
+  void awaitGreen() {
+    String health = "/_cluster/health" + (isOpenSearch ? path("") : "");
+    var request = Request.get(health + "?wait_for_status=green&timeout=170s");
+    if (!client.send(request.withTimeout(PATIENCE)).ok()) {
+      throw new CommandException("The cluster did not turn green; has it a node for each replica?");
+    }
+  }
+
+  void refresh() {
+    client.send(Request.post(path("/_refresh")).withTimeout(PATIENCE)).orThrow();
+  }
+
+  long count() {
+    return Answer.total(search("{\"size\": 0, \"track_total_hits\": true}"));
+  }
+
+  /** The number of the last add or edit that an earlier run left in the index. */
+  long lastRevision() {
+    JsonNode newest = search("{\"size\": 1, \"sort\": [{\"revision\": \"desc\"}]}");
+    return newest.at("/hits/hits/0/_source/revision").asLong();
+  }
+
+  private JsonNode search(String body) {
+    return client.send(Request.post(searchPath(0), body)).orThrow().json();
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

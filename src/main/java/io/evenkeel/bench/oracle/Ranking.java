@@ -1,0 +1,118 @@
+package io.evenkeel.bench.oracle;
+
+import io.evenkeel.corpus.Corpus;
+import io.evenkeel.corpus.Job;
+import io.evenkeel.corpus.Search;
+import io.evenkeel.corpus.Search.Fields;
+import io.evenkeel.corpus.Search.Match;
+import io.evenkeel.corpus.Search.Text;
+import io.evenkeel.corpus.Vocabulary;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** The key that orders a search's hits. For relevance it is BM25 over the corpus as loaded. */
+final class Ranking {
+  private static final double K1 = 1.2;
+  private static final double B = 0.75;
+
+  // Engines round lengths, count deleted listings, and may count words per shard or on a delay.
+  // That moves the weight of a rare word most.
+  private static final double TOLERANCE = 0.10;
+  private static final double RARE_WORD_TOLERANCE = 0.35;
+  private static final int RARE_BELOW_LISTINGS = 1_000;
+
+  private final Field title = new Field();
+  private final Field description = new Field();
+
+  private Ranking() {}
+
+  static Ranking of(Corpus corpus) {
+    return LongStream.range(0, corpus.size())
+        .parallel()
+        .mapToObj(corpus::job)
+        .collect(Ranking::new, Ranking::add, Ranking::addAll);
+  }
+
+  /** Higher comes first. */
+  double key(Search search, Candidate candidate) {
+    return switch (search.order()) {
+      case NEWEST -> (double) candidate.job().postedMillis();
+      case SALARY -> candidate.job().salary();
+      case RELEVANCE -> search.text() == null ? 0 : score(search.text(), candidate);
+    };
+  }
+
+  /** The fraction by which a hit's key may differ from the key that belongs at its position. */
+  double tolerance(Search search) {
+    Text text = search.text();
+    if (search.order() != Search.Order.RELEVANCE || text == null) {
+      return 0;
+    }
+    boolean rare =
+        (text.fields() != Fields.DESCRIPTION && title.hasRare(text))
+            || (text.fields() != Fields.TITLE && description.hasRare(text));
+    return rare ? RARE_WORD_TOLERANCE : TOLERANCE;
+  }
+
+  private double score(Text text, Candidate candidate) {
+    double inTitle = candidate.titleMatches(text) ? title.score(text, candidate.title()) : 0;
+    double inDescription =
+        candidate.descriptionMatches(text) ? description.score(text, candidate.description()) : 0;
+    return Math.max(Search.TITLE_BOOST * inTitle, inDescription);
+  }
+
+  private void add(Job job) {
+    title.add(job.title());
+    description.add(job.description());
+  }
+
+  private void addAll(Ranking other) {
+    title.addAll(other.title);
+    description.addAll(other.description);
+  }
+
+  private static final class Field {
+    private final int[] listingsWith = new int[Vocabulary.SIZE];
+    private final int[] lastSeenIn = new int[Vocabulary.SIZE];
+    private int listings;
+    private long words;
+
+    void add(int[] text) {
+      listings++;
+      words += text.length;
+      for (int word : text) {
+        listingsWith[word] += lastSeenIn[word] == listings ? 0 : 1;
+        lastSeenIn[word] = listings;
+      }
+    }
+
+    void addAll(Field other) {
+      listings += other.listings;
+      words += other.words;
+      Arrays.setAll(listingsWith, word -> listingsWith[word] + other.listingsWith[word]);
+    }
+
+    boolean hasRare(Text text) {
+      return IntStream.of(text.words()).anyMatch(word -> listingsWith[word] < RARE_BELOW_LISTINGS);
+    }
+
+    double score(Text text, Words field) {
+      double damping = K1 * (1 - B + B * field.length() * listings / words);
+      double score = 0;
+      for (int word : text.words()) {
+        int count =
+            text.match() == Match.PHRASE
+                ? field.countPhrase(text.words())
+                : field.countPhrase(word);
+        score += rarity(word) * count / (count + damping);
+      }
+      return score;
+    }
+
+    private double rarity(int word) {
+      int with = Math.max(1, listingsWith[word]);
+      return Math.log(1 + (listings - with + 0.5) / (with + 0.5));
+    }
+  }
+}
