@@ -3,7 +3,6 @@ package io.evenkeel.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -11,7 +10,6 @@ import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
@@ -50,8 +48,8 @@ public final class ClusterClient implements AutoCloseable {
 
   /** Completes with the reply, whatever its status, or fails with an {@link IOException}. */
   public CompletableFuture<Response> sendAsync(Request request) {
-    return http.sendAsync(build(request), BodyHandlers.ofByteArray())
-        .thenApply(reply -> new Response(reply.statusCode(), reply.body()));
+    return http.sendAsync(build(request, turn.getAndIncrement()), BodyHandlers.ofByteArray())
+        .thenApply(ClusterClient::response);
   }
 
   /**
@@ -60,19 +58,20 @@ public final class ClusterClient implements AutoCloseable {
    * @throws CommandException if there is no reply; its cause is the {@link IOException}
    */
   public Response send(Request request) {
-    HttpResponse<byte[]> reply = exchange(request, BodyHandlers.ofByteArray());
-    return new Response(reply.statusCode(), reply.body());
-  }
-
-  /** Streams a successful reply's body, which the caller closes. */
-  public InputStream stream(Request request) throws IOException {
-    HttpResponse<InputStream> reply = exchange(request, BodyHandlers.ofInputStream());
-    if (reply.statusCode() / 100 != 2) {
-      try (InputStream error = reply.body()) {
-        new Response(reply.statusCode(), error.readAllBytes()).orThrow();
+    int first = turn.getAndIncrement();
+    for (int tried = 1; ; tried++) {
+      HttpRequest built = build(request, first + tried - 1);
+      try {
+        return response(http.send(built, BodyHandlers.ofByteArray()));
+      } catch (IOException e) {
+        if (!neverSent(e) || tried == bases.size()) {
+          throw new CommandException(explain(built.uri(), e), e);
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new CommandException("Interrupted while waiting for the cluster.", e);
       }
     }
-    return reply.body();
   }
 
   /** Whether a failure proves that the request reached nobody. */
@@ -87,25 +86,8 @@ public final class ClusterClient implements AutoCloseable {
     http.shutdownNow();
   }
 
-  private <T> HttpResponse<T> exchange(Request request, BodyHandler<T> handler) {
-    int first = turn.getAndIncrement();
-    for (int tried = 1; ; tried++) {
-      HttpRequest built = build(request, first + tried - 1);
-      try {
-        return http.send(built, handler);
-      } catch (IOException e) {
-        if (!neverSent(e) || tried == bases.size()) {
-          throw new CommandException(explain(built.uri(), e), e);
-        }
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new CommandException("Interrupted while waiting for the cluster.", e);
-      }
-    }
-  }
-
-  private HttpRequest build(Request request) {
-    return build(request, turn.getAndIncrement());
+  private static Response response(HttpResponse<byte[]> reply) {
+    return new Response(reply.statusCode(), reply.body());
   }
 
   private HttpRequest build(Request request, int urlTurn) {

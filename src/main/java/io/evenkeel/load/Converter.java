@@ -16,14 +16,19 @@ import java.util.Set;
  * cannot read is left alone, for the cluster to accept or refuse.
  */
 record Converter(Map<String, Field> fields, DateOrder dateOrder) {
-  private static final Set<String> NUMBERS =
-      Set.of("long", "integer", "short", "byte", "double", "float", "half_float", "scaled_float");
+  static final Set<String> WHOLE_NUMBERS = Set.of("long", "integer", "short", "byte");
+  private static final Set<String> FRACTIONS =
+      Set.of("double", "float", "half_float", "scaled_float");
   private static final Set<String> OTHERS = Set.of("date", "boolean", "geo_point", "object");
 
   record Field(String type, DecimalMark mark) {}
 
   static boolean converts(String type) {
-    return NUMBERS.contains(type) || OTHERS.contains(type);
+    return isNumber(type) || OTHERS.contains(type);
+  }
+
+  private static boolean isNumber(String type) {
+    return WHOLE_NUMBERS.contains(type) || FRACTIONS.contains(type);
   }
 
   void convert(ObjectNode listing) {
@@ -62,7 +67,7 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder) {
         switch (field.type()) {
           case "date" -> date(text);
           case "boolean" -> Values.asBoolean(text);
-          default -> NUMBERS.contains(field.type()) ? field.mark().parse(text) : null;
+          default -> isNumber(field.type()) ? field.mark().parse(text) : null;
         };
     return switch (value) {
       case BigDecimal number -> DecimalNode.valueOf(number);

@@ -150,6 +150,9 @@ final class FieldPlan {
   private List<String> notes(String path, String type) {
     FieldSurvey field = field(path);
     var notes = new ArrayList<String>();
+    if (Converter.WHOLE_NUMBERS.contains(type) && "double".equals(field.type(choices.mark()))) {
+      notes.add(" is of type " + type + ", so searches will ignore its fractions.");
+    }
     if (Converter.converts(type)) {
       field.placeholder().ifPresent(value -> notes.add(" has " + value + ", read as no value."));
       field

@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.function.Consumer;
 import me.tongfei.progressbar.DelegatingProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
@@ -31,6 +32,19 @@ final class Progress {
     return Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent()
         ? bar.setUpdateIntervalMillis(200)
         : bar.setUpdateIntervalMillis(10_000)
-            .setConsumer(new DelegatingProgressBarConsumer(System.err::println, WIDTH));
+            .setConsumer(new DelegatingProgressBarConsumer(new LogLines(), WIDTH));
+  }
+
+  /** Leaves out the opening line and repeats, so that a short task leaves one line. */
+  private static final class LogLines implements Consumer<String> {
+    private String last = "";
+
+    @Override
+    public synchronized void accept(String line) {
+      if (!last.isEmpty() && !line.equals(last)) {
+        System.err.println(line);
+      }
+      last = line;
+    }
   }
 }

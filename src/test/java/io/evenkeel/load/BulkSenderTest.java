@@ -1,0 +1,94 @@
+package io.evenkeel.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.client.ClusterClient;
+import io.evenkeel.client.Endpoint;
+import io.evenkeel.client.Json;
+import io.evenkeel.testing.StubServer;
+import io.evenkeel.testing.StubServer.Reply;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
+
+class BulkSenderTest {
+  private final Map<String, String> stored = new ConcurrentHashMap<>();
+  private final Set<String> seen = new HashSet<>();
+  private final ByteArrayOutputStream errors = new ByteArrayOutputStream();
+  private final Tally tally = new Tally(new PrintStream(errors, true, UTF_8));
+  private int requests;
+
+  @Test
+  void theLastRowOfAnIdWinsThroughRefusalsAndUnknownOutcomes() throws IOException {
+    var expected = new HashMap<String, String>();
+    try (var server = new StubServer((_, body) -> bulk(body));
+        var client = new ClusterClient(Endpoint.of(List.of(server.url())))) {
+      var lanes = new Lanes(new BulkSender(client, "jobs", tally), 3);
+      for (int line = 0; line < 7000; line++) {
+        String source = line % 7 == 0 ? "busy-" + line : "row-" + line;
+        lanes.add(item(line, "id-" + line % 101, source));
+        expected.put("id-" + line % 101, source);
+      }
+      lanes.finish();
+    }
+
+    assertThat(stored).isEqualTo(expected);
+    assertThat(tally.loaded()).isEqualTo(7000);
+    assertThat(tally.refused()).isZero();
+  }
+
+  @Test
+  void aRowThatSpoilsItsWholeRequestIsFoundAndTheOthersLoad() throws IOException {
+    try (var server = new StubServer((_, body) -> bulk(body));
+        var client = new ClusterClient(Endpoint.of(List.of(server.url())))) {
+      new BulkSender(client, "jobs", tally)
+          .send(
+              List.of(
+                  item(1, "a", "x"),
+                  item(2, "b", "poison"),
+                  item(3, "c", "bad"),
+                  item(4, "d", "y")));
+    }
+
+    assertThat(stored).containsOnlyKeys("a", "d");
+    assertThat(errors.toString(UTF_8).lines())
+        .containsExactly("Line 2 was not loaded: too large", "Line 3 was not loaded: bad value");
+  }
+
+  private static BulkSender.Item item(int line, String id, String source) {
+    return new BulkSender.Item(line, id, null, source.getBytes(UTF_8));
+  }
+
+  /** Refuses a busy row once, and loses every fourth reply after storing its rows. */
+  private Reply bulk(String body) {
+    if (body.contains("poison")) {
+      return Reply.json(413, "{\"error\":{\"reason\":\"too large\"}}");
+    }
+    ObjectNode reply = Json.object();
+    ArrayNode items = reply.putArray("items");
+    List<String> lines = body.lines().toList();
+    for (int i = 0; i < lines.size(); i += 2) {
+      String id = Json.parse(lines.get(i).getBytes(UTF_8)).at("/index/_id").asText();
+      String source = lines.get(i + 1);
+      ObjectNode result = items.addObject().putObject("index");
+      if (source.equals("bad")) {
+        result.put("status", 400).putObject("error").put("reason", "bad value");
+      } else if (source.startsWith("busy") && seen.add(source)) {
+        result.put("status", 429);
+      } else {
+        result.put("status", stored.put(id, source) == null ? 201 : 200);
+      }
+    }
+    return ++requests % 4 == 1 ? Reply.json(504, "{}") : Reply.json(200, reply);
+  }
+}

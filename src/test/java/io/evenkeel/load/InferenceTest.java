@@ -1,0 +1,106 @@
+package io.evenkeel.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.entry;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class InferenceTest {
+  @TempDir Path folder;
+
+  @Test
+  void eachFieldGetsTheTypeThatAllItsValuesFit() throws IOException {
+    var sample =
+        Sample.read(
+            folder,
+            """
+            {"job_id":"17","room":"007","pay":{"from":"10","to":"12.5"},"remote":"TRUE","tags":["a b"],\
+            "at":{"lat":40.7,"lon":-74},"on":{"type":"Point","coordinates":[-74,40.7]},\
+            "posted":"21-JUL-2026","text":"%s","big":"123456789012345678901","none":null}
+            {"job_id":"18","room":"12","pay":{"from":11,"to":13},"remote":false,"posted":""}
+            """
+                .formatted("word ".repeat(60)));
+
+    assertThat(sample.types())
+        .containsExactly(
+            entry("job_id", "keyword"),
+            entry("room", "keyword"),
+            entry("pay.from", "long"),
+            entry("pay.to", "double"),
+            entry("remote", "boolean"),
+            entry("tags", "text+keyword"),
+            entry("at", "geo_point"),
+            entry("on", "geo_point"),
+            entry("posted", "date"),
+            entry("text", "text"),
+            entry("big", "keyword"));
+    assertThat(sample.rows().getFirst())
+        .contains("'room':'007','pay':{'from':10,'to':12.5},'remote':true", "'2026-07-21'");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          2026-05-22T00:00:00.000         | 2026-05-22T00:00:00.000
+          2014-03-12T07:00:00Z            | 2014-03-12T07:00:00Z
+          2014-03-12 07:00:00+0530        | 2014-03-12T07:00:00+05:30
+          2014-03-12 07:00:00.25+02       | 2014-03-12T07:00:00.25+02:00
+          2014-03-12 07:00:00 UTC         | 2014-03-12T07:00:00Z
+          Wed, 12 Mar 2014 07:00:00 GMT   | 2014-03-12T07:00:00Z
+          21-JUL-2026                     | 2026-07-21
+          2024/01/31                      | 2024-01-31
+          31.01.2024 18:30                | 2024-01-31T18:30:00
+          1/31/2024 6:30:00 PM            | 2024-01-31T18:30:00
+          January 31, 2024                | 2024-01-31
+          31 Jan 2024                     | 2024-01-31
+          """)
+  void datesAreRespelledAsIso(String spelled, String iso) throws IOException {
+    var sample = Sample.read(folder, "{\"posted\":\"" + spelled + "\"}");
+
+    assertThat(sample.types()).containsExactly(entry("posted", "date"));
+    assertThat(sample.rows()).containsExactly("1: {'posted':'" + iso + "'}");
+  }
+
+  @Test
+  void theOrderOfDayAndMonthIsProvenOrAskedForButNeverGuessed() throws IOException {
+    String ambiguous = "posted\n01/02/2024\n";
+    var dayFirst = new FieldPlan.Choices(Map.of(), DateOrder.DMY, null);
+
+    assertThatThrownBy(() -> Sample.read(folder, ambiguous))
+        .hasMessageContainingAll("'01/02/2024' on line 2", "--date-order");
+    assertThat(Sample.read(folder, ambiguous + "01/31/2024\n").rows().getFirst())
+        .contains("2024-01-02");
+    assertThat(Sample.read(folder, ambiguous.getBytes(UTF_8), dayFirst).rows().getFirst())
+        .contains("2024-02-01");
+  }
+
+  @Test
+  void theDecimalMarkIsProvenByOtherValuesOrTheGuessIsShown() throws IOException {
+    assertThat(Sample.read(folder, "pay;x\n1.234;a\n12,5;b\n").rows().getFirst())
+        .contains(":1234,");
+
+    var guessed = Sample.read(folder, "pay;x\n55,000;a\n");
+    assertThat(guessed.rows().getFirst()).contains(":55000,");
+    assertThat(guessed.shown()).contains("'55,000' on line 2, read as 55000", "--decimal-mark");
+  }
+
+  @Test
+  void oneOddValueCostsNoRowAndIsPointedOut() throws IOException {
+    var sample = Sample.read(folder, "pay,hours\n1,1\n2,n/a\nabout 3,3\n");
+
+    assertThat(sample.types())
+        .containsExactly(entry("pay", "text+keyword"), entry("hours", "long"));
+    assertThat(sample.rows()).contains("3: {'pay':'2','hours':null}");
+    assertThat(sample.shown()).contains("'about 3' on line 4", "'n/a' on line 3");
+  }
+}

@@ -1,0 +1,106 @@
+package io.evenkeel.load;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ListingFileTest {
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Job Title,Pay\nCook,12\n",
+        "\uFEFFJob Title,Pay\r\nCook,12\r\n\r\n",
+        "Job Title,Pay\rCook,12",
+        "Job Title;Pay\nCook;12\n;\n",
+        "Job Title\tPay\nCook\t12\n",
+        "sep=|\nJob Title|Pay\nCook|12\n",
+        "\"JOB TITLE \", \"Pay\",\n \"Cook\", 12,\n",
+        "{\"job_title\": \"Cook\", \"pay\": \"12\"}\n",
+        "\uFEFF[{\"job_title\": \"Cook\", \"pay\": 12}]",
+        "{\n  \"job_title\": \"Cook\",\n  \"pay\": 12\n}\n"
+      })
+  void everySpellingOfAFileGivesTheSameListing(String text) throws IOException {
+    assertThat(Sample.read(folder, text).rows())
+        .singleElement()
+        .asString()
+        .endsWith(": {'job_title':'Cook','pay':12}");
+  }
+
+  @Test
+  void oddHeadingsBecomeDistinctFieldNames() throws IOException {
+    var sample = Sample.read(folder, "# Of Posts,Hours/Shift,,Name,name,Straße\na,b,c,d,e,f\n");
+
+    assertThat(sample.types().keySet())
+        .containsExactly("number_of_posts", "hours_shift", "column_3", "name", "name_2", "straße");
+  }
+
+  @Test
+  void aBadTableRowIsReportedByItsLineEvenAfterQuotedNewlines() throws IOException {
+    var sample = Sample.read(folder, "a,b\n\"x\ny\",\n\np,q,r\nz,w\n");
+
+    assertThat(sample.rows())
+        .containsExactly("2: {'a':'x\\ny'}", "5: 3 cells under 2 headings", "6: {'a':'z','b':'w'}");
+  }
+
+  @Test
+  void aBrokenJsonLineSpoilsOnlyItself() throws IOException {
+    var sample = Sample.read(folder, "{\"a\":1}\n{\"a\":\n\n{\"a\":1.10}\n7\n{\"a\":3}\n");
+
+    assertThat(sample.rows())
+        .hasSize(5)
+        .contains("1: {'a':1}", "4: {'a':1.10}", "5: not a JSON object");
+    assertThat(sample.rows().get(1)).startsWith("2: not JSON");
+  }
+
+  @Test
+  void aFileThatCannotBeReadWholeIsRefusedWithItsCause() {
+    assertRefused("a,b\nx,y\n\"open,z\nmore,rows\n", "line 3 has a stray or unclosed quote");
+    assertRefused("[{\"a\":1},\n{\"a\":2}", "Line 2");
+    assertRefused("Jobs,,,\na,b,c,d\n1,2,3,4\n", "--skip-lines 1");
+    assertRefused("Jobs\na,b\n1,2\n", "Most rows cannot be read");
+    assertRefused("{\"index\":{}}\n{\"a\":1}\n", "_bulk");
+    assertRefused("", "no listings");
+    assertRefused("{\"evenkeel_export\":2}\n", "format 1");
+    assertRefused("{\"evenkeel_export\":1}\n{\"_id\":\"a\",\"_source\":{}}\n", "incomplete");
+  }
+
+  @Test
+  void bytesInAnotherEncodingAreRefusedRatherThanGarbled() {
+    byte[] latin = "title\nCafé\n".getBytes(ISO_8859_1);
+
+    assertThatThrownBy(() -> Sample.read(folder, latin, Sample.NO_CHOICES))
+        .hasMessageContaining("--encoding");
+  }
+
+  @Test
+  void gzipIsReadAndACutOneIsRefused() throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var gzip = new GZIPOutputStream(bytes)) {
+      gzip.write("title\nCook\n".getBytes(UTF_8));
+    }
+    byte[] whole = bytes.toByteArray();
+    byte[] cut = Arrays.copyOf(whole, whole.length - 4);
+
+    assertThat(Sample.read(folder, whole, Sample.NO_CHOICES).rows())
+        .containsExactly("2: {'title':'Cook'}");
+    assertThatThrownBy(() -> Sample.read(folder, cut, Sample.NO_CHOICES))
+        .hasMessageContaining("incomplete gzip");
+  }
+
+  private void assertRefused(String text, String cause) {
+    assertThatThrownBy(() -> Sample.read(folder, text)).hasMessageContaining(cause);
+  }
+}
