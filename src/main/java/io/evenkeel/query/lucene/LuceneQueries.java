@@ -18,6 +18,7 @@ import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.FieldExistsQuery;
 import org.apache.lucene.search.IndexOrDocValuesQuery;
+import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.MultiPhraseQuery;
@@ -28,10 +29,17 @@ import org.apache.lucene.search.SynonymQuery;
 import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.TermRangeQuery;
+import org.apache.lucene.search.WildcardQuery;
 import org.apache.lucene.util.BytesRef;
 
 /** The Lucene form of a {@link Node}. It scores the same under any searcher's similarity. */
 public final class LuceneQueries {
+  static {
+    // The router enforces the limit on clauses. Lucene counts some of them twice, and must not
+    // refuse on a server what the router has accepted.
+    IndexSearcher.setMaxClauseCount(8192);
+  }
+
   private LuceneQueries() {}
 
   /** A query with the node's matches and scores. */
@@ -40,6 +48,8 @@ public final class LuceneQueries {
       case Node.Term n -> new WeightedQuery(matching(n), n.weight(), n.averageLength());
       case Node.Synonyms n -> new WeightedQuery(matching(n), n.weight(), n.averageLength());
       case Node.Phrase n -> new WeightedQuery(matching(n), n.weight(), n.averageLength());
+      case Node.PhrasePrefix n ->
+          new WeightedQuery(matching(n), n.phrase().weight(), n.phrase().averageLength());
       case Node.Fuzzy n -> new FuzzyTermsQuery(n);
       case Node.Constant n -> constant(n.filter(), n.score());
       case Node.Bool n -> bool(n, LuceneQueries::of);
@@ -47,7 +57,7 @@ public final class LuceneQueries {
           new DisjunctionMaxQuery(
               n.choices().stream().map(LuceneQueries::of).toList(), n.tieBreaker());
       case Node.FunctionScore n ->
-          new FunctionScoreQuery(of(n.query()), new RescoredValues(n.rescoring(), n.boost()));
+          new FunctionScoreQuery(of(n.query()), new RescoredValues(n.rescoring()));
       default -> constant(node, 0);
     };
   }
@@ -60,7 +70,9 @@ public final class LuceneQueries {
       case Node.Term n -> new TermQuery(new Term(n.field(), n.text()));
       case Node.Synonyms n -> synonyms(n);
       case Node.Phrase n -> phrase(n);
+      case Node.PhrasePrefix n -> new PhrasePrefixQuery(n.phrase());
       case Node.Fuzzy n -> FuzzyTermsQuery.matching(n);
+      case Node.Wildcard n -> new WildcardQuery(new Term(n.field(), n.pattern()));
       case Node.TermSet n ->
           n.texts().size() == 1
               ? new TermQuery(new Term(n.field(), n.texts().getFirst()))

@@ -24,16 +24,16 @@ import org.jspecify.annotations.Nullable;
 /** The scores of a {@code function_score} query. */
 final class RescoredValues extends DoubleValuesSource {
   private final Rescoring rescoring;
-  private final float boost;
+
   private final List<Weight> filters;
 
-  RescoredValues(Rescoring rescoring, float boost) {
-    this(rescoring, boost, List.of());
+  RescoredValues(Rescoring rescoring) {
+    this(rescoring, List.of());
   }
 
-  private RescoredValues(Rescoring rescoring, float boost, List<Weight> filters) {
+  private RescoredValues(Rescoring rescoring, List<Weight> filters) {
     this.rescoring = rescoring;
-    this.boost = boost;
+
     this.filters = filters;
   }
 
@@ -52,7 +52,7 @@ final class RescoredValues extends DoubleValuesSource {
       Query filter = searcher.rewrite(LuceneQueries.matching(part.filter()));
       weights.add(searcher.createWeight(filter, ScoreMode.COMPLETE_NO_SCORES, 1));
     }
-    return new RescoredValues(rescoring, boost, weights);
+    return new RescoredValues(rescoring, weights);
   }
 
   @Override
@@ -77,7 +77,7 @@ final class RescoredValues extends DoubleValuesSource {
 
       @Override
       public double doubleValue() throws IOException {
-        return Math.min(Float.MAX_VALUE, join(scores.doubleValue() * boost, factor));
+        return Math.min(Float.MAX_VALUE, join(scores.doubleValue(), factor));
       }
     };
   }
@@ -163,9 +163,7 @@ final class RescoredValues extends DoubleValuesSource {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof RescoredValues that
-        && rescoring.equals(that.rescoring)
-        && Float.compare(boost, that.boost) == 0;
+    return other instanceof RescoredValues that && rescoring.equals(that.rescoring);
   }
 
   @Override

@@ -34,7 +34,7 @@ final class WeightedQuery extends Query {
     var fixed = new IndexSearcher(searcher.getTopReaderContext());
     fixed.setQueryCache(null);
     fixed.setSimilarity(new FixedStatistics(averageLength));
-    return inner.rewrite(fixed).createWeight(fixed, mode, boost * weight);
+    return fixed.rewrite(inner).createWeight(fixed, mode, boost * weight);
   }
 
   @Override

@@ -6,9 +6,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A query: which listings match, and with what score.
  *
- * <p>Only {@link Term}, {@link Synonyms}, {@link Phrase}, {@link Fuzzy}, {@link Constant} and
- * {@link FunctionScore} produce a score. Every other leaf is a pure filter that scores 0. A {@code
- * weight} is boost times idf; {@link Bm25} turns it into a score.
+ * <p>Only {@link Term}, {@link Synonyms}, {@link Phrase}, {@link PhrasePrefix}, {@link Fuzzy},
+ * {@link Constant} and {@link FunctionScore} produce a score. Every other leaf is a pure filter
+ * that scores 0. A {@code weight} is boost times idf; {@link Bm25} turns it into a score.
  */
 public sealed interface Node {
   Node ALL = new All();
@@ -33,6 +33,9 @@ public sealed interface Node {
     /** Words that share a position are alternatives. */
     public record Word(String text, int position) {}
   }
+
+  /** A phrase whose words at the last position are prefixes. */
+  record PhrasePrefix(Phrase phrase) implements Node {}
 
   /** Terms within a few edits. Each adds its BM25 score, lowered by its distance. */
   record Fuzzy(
@@ -59,6 +62,9 @@ public sealed interface Node {
 
   /** Any term that starts with the prefix. */
   record Prefix(String field, String prefix) implements Node {}
+
+  /** Any term that fits a pattern with {@code *} and {@code ?}. */
+  record Wildcard(String field, String pattern) implements Node {}
 
   /** Any stored number from {@code min} to {@code max}, both included. */
   record NumberRange(String field, long min, long max) implements Node {}
@@ -97,5 +103,5 @@ public sealed interface Node {
   record DisMax(List<Node> choices, float tieBreaker) implements Node {}
 
   /** The query's listings, with scores changed by functions of their fields. */
-  record FunctionScore(Node query, Rescoring rescoring, float boost) implements Node {}
+  record FunctionScore(Node query, Rescoring rescoring) implements Node {}
 }

@@ -40,7 +40,12 @@ public sealed interface SortKey {
       implements SortKey {
     /** The distance to a point as {@code LatLonDocValuesField} encodes it. */
     public double meters(long point) {
-      return LuceneLayout.meters(latitude, longitude, point);
+      return round(LuceneLayout.meters(latitude, longitude, point));
+    }
+
+    /** Drops the last bits, so that a paging cursor survives conversion to miles and back. */
+    public static double round(double meters) {
+      return Double.longBitsToDouble((Double.doubleToLongBits(meters) + 8) & ~15L);
     }
   }
 

@@ -30,6 +30,11 @@ public enum NumberKind {
     return this == FLOAT || this == DOUBLE;
   }
 
+  /** The type to read a query's values as: one out of a small type's range just matches nothing. */
+  public NumberKind widened() {
+    return floating() ? this : LONG;
+  }
+
   /** Reads a JSON number, or a string that holds one. */
   public static BigDecimal decimal(JsonNode value) {
     try {

@@ -1,0 +1,203 @@
+package io.evenkeel.query;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.query.aggs.AggregationParser;
+import io.evenkeel.query.aggs.Aggregations;
+import io.evenkeel.query.parse.ParseContext;
+import io.evenkeel.query.parse.QueryParser;
+import io.evenkeel.query.parse.SortField;
+import io.evenkeel.query.parse.SortParser;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.SortKey;
+import io.evenkeel.query.plan.SortValue;
+import io.evenkeel.query.plan.TermStatistics;
+import io.evenkeel.query.render.Highlighter;
+import io.evenkeel.query.render.SourceFilter;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.json.StrictJson;
+import java.time.DateTimeException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads searches. Whatever it cannot honour is a 400 that names it.
+ *
+ * @param nowMillis the time that {@code now} stands for
+ */
+public record SearchParser(Schema schema, TermStatistics statistics, long nowMillis) {
+  /** The most that {@code from + size} may be. */
+  public static final int MAX_WINDOW = 10_000;
+
+  /** The longest body of a search. */
+  public static final int MAX_BODY_BYTES = 1 << 20;
+
+  /** The URL parameters that {@link #search} reads. It leaves others to its caller. */
+  public static final Set<String> PARAMETERS =
+      Set.of(
+          "from",
+          "size",
+          "sort",
+          "track_total_hits",
+          "track_scores",
+          "version",
+          "seq_no_primary_term",
+          "_source",
+          "_source_includes",
+          "_source_excludes");
+
+  private static final List<String> PLAIN_PARAMETERS =
+      List.of("from", "size", "track_total_hits", "track_scores", "version", "seq_no_primary_term");
+
+  /** Reads the body of {@code _search}, which may be empty. URL parameters override it. */
+  public SearchRequest search(byte[] body, Map<String, String> parameters) {
+    ObjectNode json = read(body);
+    for (String name : PLAIN_PARAMETERS) {
+      if (parameters.containsKey(name)) {
+        json.put(name, parameters.get(name));
+      }
+    }
+    if (parameters.containsKey("sort")) {
+      json.set("sort", sortParameter(parameters.get("sort")));
+    }
+    boolean sourceInUrl = !Collections.disjoint(parameters.keySet(), SourceFilter.PARAMETERS);
+    return search(
+        ParseContext.options(json, "search"),
+        sourceInUrl ? SourceFilter.fromParameters(parameters) : null);
+  }
+
+  /** Reads the body of {@code _count}, as a search for no hits. */
+  public SearchRequest count(byte[] body, Map<String, String> parameters) {
+    ObjectNode json = read(body);
+    Options options = ParseContext.options(json, "count");
+    options.get("query");
+    options.finish();
+    return search(ParseContext.options(json.put("size", 0), "count"), null);
+  }
+
+  /** Reads one query, for its matches alone. */
+  public Node query(JsonNode query) {
+    return new QueryParser(new ParseContext(schema, statistics, nowMillis)).filter(query);
+  }
+
+  private SearchRequest search(Options options, @Nullable SourceFilter sourceInUrl) {
+    try {
+      SearchRequest request = request(options, sourceInUrl);
+      options.finish();
+      return request;
+    } catch (IllegalArgumentException | DateTimeException e) {
+      throw ApiException.badRequest(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private SearchRequest request(Options options, @Nullable SourceFilter sourceInUrl) {
+    var context = new ParseContext(schema, statistics, nowMillis);
+    int from = options.integer("from", 0, 0, Integer.MAX_VALUE);
+    int size = options.integer("size", 10, 0, Integer.MAX_VALUE);
+    checkWindow((long) from + size);
+    List<SortField> sort = new SortParser(context).parse(options.list("sort"));
+    List<SortKey> keys = sort.stream().map(SortField::key).toList();
+    boolean wantsScores =
+        options.flag("track_scores", false)
+            || keys.isEmpty()
+            || keys.stream().anyMatch(SortKey.Score.class::isInstance);
+    boolean scored = wantsScores && size > 0;
+    JsonNode queryJson = options.get("query");
+    Node query =
+        queryJson == null
+            ? Nodes.constant(Node.ALL, 1)
+            : new QueryParser(context).parse(queryJson, 1);
+    JsonNode postFilter = options.get("post_filter");
+    Aggregations aggregations = new AggregationParser(context).parse(options);
+    var plan =
+        new Plan(
+            scored ? query : Nodes.unscored(query),
+            postFilter == null ? null : new QueryParser(context).filter(postFilter),
+            keys,
+            after(options, sort, from),
+            size == 0 ? 0 : from + size,
+            scored,
+            aggregations.plans());
+    JsonNode highlight = options.get("highlight");
+    SourceFilter source = SourceFilter.parse(options.get("_source"));
+    return new SearchRequest(
+        plan,
+        from,
+        size,
+        sourceInUrl == null ? source : sourceInUrl,
+        shown(options),
+        sort,
+        highlight == null ? null : new Highlighter(schema, highlight, query),
+        aggregations);
+  }
+
+  private static SearchRequest.Shown shown(Options options) {
+    options.allowOnly("explain", "false");
+    options.allowOnly("profile", "false");
+    // A number asks for a total that is exact at least that far, and totals are always exact.
+    boolean total =
+        options.text("track_total_hits", "true").matches("\\d+")
+            || options.flag("track_total_hits", true);
+    return new SearchRequest.Shown(
+        total, options.flag("version", false), options.flag("seq_no_primary_term", false));
+  }
+
+  private static List<SortValue> after(Options options, List<SortField> sort, int from) {
+    if (options.get("search_after") == null) {
+      return List.of();
+    }
+    List<JsonNode> values = options.list("search_after");
+    if (sort.isEmpty() || values.size() != sort.size()) {
+      throw ApiException.badRequest(
+          "[search_after] has "
+              + values.size()
+              + " value(s) but [sort] has "
+              + sort.size()
+              + " field(s) besides a lone [_score]");
+    }
+    if (from > 0 || values.stream().anyMatch(JsonNode::isContainerNode)) {
+      throw ApiException.badRequest(
+          "[search_after] takes only plain values, and [from] must be 0 with it");
+    }
+    return IntStream.range(0, sort.size())
+        .mapToObj(i -> sort.get(i).reader().apply(values.get(i)))
+        .toList();
+  }
+
+  private static void checkWindow(long window) {
+    if (window > MAX_WINDOW) {
+      throw ApiException.badRequest(
+          "Result window is too large, from + size must be less than or equal to: [%d] but was [%d]. Use [search_after] to page deeper."
+              .formatted(MAX_WINDOW, window));
+    }
+  }
+
+  private static JsonNode sortParameter(String text) {
+    ArrayNode sort = StrictJson.MAPPER.createArrayNode();
+    for (String entry : text.split(",", -1)) {
+      int colon = entry.lastIndexOf(':');
+      if (colon < 0) {
+        sort.add(entry);
+      } else {
+        sort.addObject().put(entry.substring(0, colon), entry.substring(colon + 1));
+      }
+    }
+    return sort;
+  }
+
+  private static ObjectNode read(byte[] body) {
+    if (body.length > MAX_BODY_BYTES) {
+      throw ApiException.badRequest("a search body is limited to " + MAX_BODY_BYTES + " bytes");
+    }
+    return StrictJson.body(body, "parsing_exception");
+  }
+}

@@ -1,0 +1,53 @@
+package io.evenkeel.query.aggs;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.query.plan.AggPlan;
+import io.evenkeel.query.result.AggPartial;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The named aggregations of a search, or of each bucket of another aggregation. */
+public final class Aggregations {
+  /** {@code meta} is echoed in the result. */
+  record Named(String name, Aggregation aggregation, @Nullable JsonNode meta) {}
+
+  private final List<Named> all;
+
+  Aggregations(List<Named> all) {
+    this.all = all;
+  }
+
+  public boolean isEmpty() {
+    return all.isEmpty();
+  }
+
+  public List<AggPlan> plans() {
+    return all.stream().map(named -> named.aggregation().plan()).toList();
+  }
+
+  /** Writes a field per aggregation. {@code results} is empty if no listing matched. */
+  public void write(List<AggPartial> results, boolean typedKeys, JsonGenerator json)
+      throws IOException {
+    for (int i = 0; i < all.size(); i++) {
+      Named named = all.get(i);
+      json.writeObjectFieldStart(
+          typedKeys ? named.aggregation().typeName() + "#" + named.name() : named.name());
+      if (named.meta() != null) {
+        json.writeFieldName("meta");
+        json.writeRawValue(named.meta().toString());
+      }
+      named.aggregation().write(results.isEmpty() ? null : results.get(i), typedKeys, json);
+      json.writeEndObject();
+    }
+  }
+
+  /** Writes a bucket's count and the results of these aggregations within it. */
+  void writeBucket(
+      long count, List<List<AggPartial>> subs, int bucket, boolean typedKeys, JsonGenerator json)
+      throws IOException {
+    json.writeNumberField("doc_count", count);
+    write(subs.isEmpty() ? List.of() : subs.get(bucket), typedKeys, json);
+  }
+}

@@ -1,0 +1,71 @@
+package io.evenkeel.query.aggs;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.query.plan.AggPlan;
+import io.evenkeel.query.result.AggPartial;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An aggregation whose buckets are known in advance: ranges or filters.
+ *
+ * @param labels one per bucket of the plan
+ */
+record FixedBuckets(
+    String typeName, AggPlan plan, Layout layout, List<Label> labels, Aggregations subs)
+    implements Aggregation {
+  /** One bucket on its own, an object of buckets by key, or an array of them. */
+  enum Layout {
+    SINGLE,
+    KEYED,
+    ARRAY
+  }
+
+  /** A bucket's key, and the fields that describe it. */
+  record Label(String key, ObjectNode fields) {}
+
+  @Override
+  public void write(@Nullable AggPartial result, boolean typedKeys, JsonGenerator json)
+      throws IOException {
+    var buckets =
+        result == null
+            ? new AggPartial.Buckets(new long[labels.size()], List.of())
+            : (AggPartial.Buckets) result;
+    switch (layout) {
+      case SINGLE -> subs.writeBucket(buckets.counts()[0], buckets.subs(), 0, typedKeys, json);
+      case KEYED -> {
+        json.writeObjectFieldStart("buckets");
+        writeEach(buckets, typedKeys, json);
+        json.writeEndObject();
+      }
+      case ARRAY -> {
+        json.writeArrayFieldStart("buckets");
+        writeEach(buckets, typedKeys, json);
+        json.writeEndArray();
+      }
+    }
+  }
+
+  private void writeEach(AggPartial.Buckets buckets, boolean typedKeys, JsonGenerator json)
+      throws IOException {
+    for (int i = 0; i < labels.size(); i++) {
+      if (layout == Layout.KEYED) {
+        json.writeFieldName(labels.get(i).key());
+      }
+      json.writeStartObject();
+      for (Map.Entry<String, JsonNode> field : labels.get(i).fields().properties()) {
+        if (field.getValue().isNumber()) {
+          json.writeNumberField(field.getKey(), field.getValue().doubleValue());
+        } else {
+          json.writeStringField(field.getKey(), field.getValue().textValue());
+        }
+      }
+      subs.writeBucket(buckets.counts()[i], buckets.subs(), i, typedKeys, json);
+      json.writeEndObject();
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package io.evenkeel.query.aggs;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.query.parse.ParseContext;
+import io.evenkeel.query.plan.AggPlan;
+import io.evenkeel.schema.FieldType;
+import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.schema.value.DateFormat;
+import io.evenkeel.schema.value.DateMath;
+import io.evenkeel.schema.value.NumberKind;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.util.NumericUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the {@code range} and {@code date_range} aggregations. A range excludes its end. */
+final class RangeBuckets {
+  private static final int MAX_RANGES = 1000;
+
+  private record Range(@Nullable String key, double from, double to) {}
+
+  private final NumberKind kind;
+  private final @Nullable DateMath dates;
+
+  private RangeBuckets(NumberKind kind, @Nullable DateMath dates) {
+    this.kind = kind;
+    this.dates = dates;
+  }
+
+  static Aggregation parse(ParseContext context, String type, Options options, Aggregations subs) {
+    String path = options.text("field");
+    FieldType fallback =
+        type.equals("range")
+            ? new FieldType.Numeric(NumberKind.LONG, true)
+            : new FieldType.Date(DateFormat.DEFAULT);
+    RangeBuckets reader =
+        switch (Objects.requireNonNullElse(context.sortable(path), fallback)) {
+          case FieldType.Numeric numeric -> new RangeBuckets(numeric.kind(), null);
+          case FieldType.Date date ->
+              new RangeBuckets(NumberKind.LONG, context.dates(date.format(), options));
+          case FieldType other -> throw AggregationParser.wrongType(path, other, type);
+        };
+    List<JsonNode> given = options.list("ranges");
+    if (given.isEmpty() || given.size() > MAX_RANGES) {
+      throw options.error("needs from 1 to " + MAX_RANGES + " [ranges]");
+    }
+    List<Range> ranges =
+        given.stream()
+            .map(reader::range)
+            .sorted(Comparator.comparingDouble(Range::from).thenComparingDouble(Range::to))
+            .toList();
+    boolean keyed = options.flag("keyed", false);
+    return new FixedBuckets(
+        type,
+        new AggPlan.Ranges(path, ranges.stream().map(reader::stored).toList(), subs.plans()),
+        keyed ? FixedBuckets.Layout.KEYED : FixedBuckets.Layout.ARRAY,
+        ranges.stream().map(range -> reader.label(range, keyed)).toList(),
+        subs);
+  }
+
+  private Range range(JsonNode json) {
+    Options options = ParseContext.options(json, "ranges");
+    var range =
+        new Range(
+            options.optionalText("key"),
+            bound(options, "from", Double.NEGATIVE_INFINITY),
+            bound(options, "to", Double.POSITIVE_INFINITY));
+    options.finish();
+    return range;
+  }
+
+  private double bound(Options options, String key, double open) {
+    JsonNode value = options.get(key);
+    if (value == null) {
+      return open;
+    }
+    if (dates == null) {
+      return options.number(key, open);
+    }
+    return (double)
+        dates.parse(
+            value.isNumber() ? String.valueOf(value.longValue()) : options.text(key), false);
+  }
+
+  private AggPlan.Range stored(Range range) {
+    long end = firstFrom(range.to());
+    if (end == Long.MIN_VALUE) {
+      return new AggPlan.Range(1, 0);
+    }
+    return new AggPlan.Range(firstFrom(range.from()), end == Long.MAX_VALUE ? end : end - 1);
+  }
+
+  /** The first stored number that is not below the bound. */
+  private long firstFrom(double bound) {
+    return kind.floating() && Double.isFinite(bound)
+        ? NumericUtils.doubleToSortableLong(bound)
+        : (long) Math.ceil(bound);
+  }
+
+  private FixedBuckets.Label label(Range range, boolean keyed) {
+    String key = range.key() != null ? range.key() : print(range.from()) + "-" + print(range.to());
+    ObjectNode fields = keyed ? StrictJson.newObject() : StrictJson.newObject().put("key", key);
+    describe(fields, "from", range.from());
+    describe(fields, "to", range.to());
+    return new FixedBuckets.Label(key, fields);
+  }
+
+  private void describe(ObjectNode fields, String name, double bound) {
+    if (Double.isFinite(bound)) {
+      fields.put(name, bound);
+      if (dates != null) {
+        fields.put(name + "_as_string", print(bound));
+      }
+    }
+  }
+
+  private String print(double bound) {
+    if (Double.isInfinite(bound)) {
+      return "*";
+    }
+    return dates == null ? String.valueOf(bound) : dates.print((long) bound);
+  }
+}

@@ -1,0 +1,149 @@
+package io.evenkeel.query.aggs;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.query.parse.ParseContext;
+import io.evenkeel.query.plan.AggPlan;
+import io.evenkeel.query.plan.SortValue;
+import io.evenkeel.query.result.AggPartial;
+import io.evenkeel.schema.FieldType;
+import io.evenkeel.schema.LuceneLayout;
+import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.value.DateMath;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code terms} aggregation. */
+final class TermsAggregation implements Aggregation {
+  /** Counts are exact while no server's matches hold more values than this. */
+  static final int EXACT_VALUES = 100;
+
+  private static final int MAX_SIZE = 10_000;
+
+  private final FieldType type;
+  private final @Nullable DateMath dates;
+  private final int size;
+  private final int minCount;
+  private final Aggregations subs;
+  private final AggPlan.Terms plan;
+
+  TermsAggregation(ParseContext context, Options options, Aggregations subs) {
+    this.subs = subs;
+    String path = options.text("field");
+    type = Objects.requireNonNullElse(context.sortable(path), new FieldType.Keyword(null, 0));
+    if (type instanceof FieldType.Geo) {
+      throw AggregationParser.wrongType(path, type, "terms");
+    }
+    dates = type instanceof FieldType.Date date ? context.dates(date.format(), options) : null;
+    size = options.integer("size", 10, 1, MAX_SIZE);
+    minCount = options.integer("min_doc_count", 1, 1, Integer.MAX_VALUE);
+    options.allowOnly("shard_min_doc_count", "0");
+    options.allowOnly("show_term_doc_count_error", "false");
+    int limit =
+        options.integer("shard_size", Math.max(EXACT_VALUES, size * 3 / 2 + 10), 1, 2 * MAX_SIZE);
+    boolean numeric = !(type instanceof FieldType.Exact);
+    plan = new AggPlan.Terms(path, numeric, Math.max(size, limit), order(options), subs.plans());
+  }
+
+  private static AggPlan.Order order(Options options) {
+    List<String> keys = new ArrayList<>();
+    for (JsonNode entry : options.list("order")) {
+      Options order = ParseContext.options(entry, "order");
+      String key = order.soleRemaining("key");
+      keys.add(key + " " + order.text(key).toLowerCase(Locale.ROOT));
+    }
+    return switch (String.join(", ", keys)) {
+      case "", "_count desc", "_count desc, _key asc" -> AggPlan.Order.COUNT_DESCENDING;
+      case "_count asc", "_count asc, _key asc" -> AggPlan.Order.COUNT_ASCENDING;
+      case "_key asc" -> AggPlan.Order.KEY_ASCENDING;
+      case "_key desc" -> AggPlan.Order.KEY_DESCENDING;
+      default -> throw options.unsupported("order", String.join(", ", keys));
+    };
+  }
+
+  @Override
+  public AggPlan plan() {
+    return plan;
+  }
+
+  @Override
+  public String typeName() {
+    return switch (type) {
+      case FieldType.Keyword _ -> "sterms";
+      case FieldType.Numeric numeric when numeric.kind().floating() -> "dterms";
+      default -> "lterms";
+    };
+  }
+
+  @Override
+  public void write(@Nullable AggPartial result, boolean typedKeys, JsonGenerator json)
+      throws IOException {
+    var terms =
+        result == null
+            ? new AggPartial.Terms(List.of(), new long[0], List.of(), 0, 0)
+            : (AggPartial.Terms) result;
+    long[] counts = terms.counts();
+    List<Integer> eligible =
+        IntStream.range(0, counts.length)
+            .filter(i -> counts[i] >= minCount)
+            .boxed()
+            .sorted(order(terms))
+            .toList();
+    List<Integer> shown = eligible.subList(0, Math.min(size, eligible.size()));
+    long others = eligible.stream().skip(size).mapToLong(i -> counts[i]).sum();
+    json.writeNumberField("doc_count_error_upper_bound", errorBound(terms));
+    json.writeNumberField("sum_other_doc_count", terms.otherCount() + others);
+    json.writeArrayFieldStart("buckets");
+    for (int bucket : shown) {
+      json.writeStartObject();
+      writeKey(terms.keys().get(bucket), json);
+      subs.writeBucket(counts[bucket], terms.subs(), bucket, typedKeys, json);
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  /** The first keys are among every server's first keys, so their counts are whole. */
+  private long errorBound(AggPartial.Terms terms) {
+    return switch (plan.order()) {
+      case COUNT_DESCENDING -> terms.errorBound();
+      case COUNT_ASCENDING -> terms.otherCount() == 0 ? 0 : -1;
+      case KEY_ASCENDING, KEY_DESCENDING -> 0;
+    };
+  }
+
+  private Comparator<Integer> order(AggPartial.Terms terms) {
+    Comparator<String> keys =
+        plan.numeric() ? Comparator.comparingLong(Long::parseLong) : SortValue::compareText;
+    Comparator<Integer> byKey = Comparator.comparing(terms.keys()::get, keys);
+    Comparator<Integer> byCount = Comparator.comparingLong(i -> terms.counts()[i]);
+    return switch (plan.order()) {
+      case COUNT_DESCENDING -> byCount.reversed().thenComparing(byKey);
+      case COUNT_ASCENDING -> byCount.thenComparing(byKey);
+      case KEY_ASCENDING -> byKey;
+      case KEY_DESCENDING -> byKey.reversed();
+    };
+  }
+
+  private void writeKey(String key, JsonGenerator json) throws IOException {
+    switch (type) {
+      case FieldType.Keyword _ -> json.writeStringField("key", key);
+      case FieldType.Bool _ -> {
+        json.writeNumberField("key", key.equals("true") ? 1 : 0);
+        json.writeStringField("key_as_string", key);
+      }
+      case FieldType.Numeric numeric when numeric.kind().floating() ->
+          json.writeNumberField("key", LuceneLayout.toDouble(Long.parseLong(key), true));
+      default -> json.writeNumberField("key", Long.parseLong(key));
+    }
+    if (dates != null) {
+      json.writeStringField("key_as_string", dates.print(Long.parseLong(key)));
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package io.evenkeel.query.parse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
+import io.evenkeel.query.plan.Rescoring;
+import io.evenkeel.query.plan.Rescoring.Formula;
+import io.evenkeel.schema.FieldType;
+import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.value.GeoPoint;
+import io.evenkeel.schema.value.NumberKind;
+import io.evenkeel.schema.value.Units;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+
+/** The {@code function_score} query, with weights and decay functions. */
+final class FunctionScores {
+  private final ParseContext context;
+  private final QueryParser queries;
+
+  FunctionScores(ParseContext context, QueryParser queries) {
+    this.context = context;
+    this.queries = queries;
+  }
+
+  Node parse(Options options, float outer) {
+    float boost = ParseContext.boost(options, outer);
+    JsonNode inner = options.get("query");
+    Node query = inner == null ? Nodes.constant(Node.ALL, boost) : queries.parse(inner, boost);
+    var scoreMode = options.choice("score_mode", Rescoring.ScoreMode.MULTIPLY);
+    var boostMode = options.choice("boost_mode", Rescoring.BoostMode.MULTIPLY);
+    float maxBoost = nonNegative(options, "max_boost", Float.MAX_VALUE);
+    List<Rescoring.Part> parts = new ArrayList<>();
+    for (JsonNode json : options.list("functions")) {
+      Options function = ParseContext.options(json, "functions");
+      JsonNode filter = function.get("filter");
+      parts.add(part(function, filter == null ? Node.ALL : queries.filter(filter)));
+      function.finish();
+    }
+    if (parts.isEmpty() && !options.remaining().isEmpty()) {
+      parts.add(part(options, Node.ALL));
+    }
+    if (parts.isEmpty() || query instanceof Node.None) {
+      return query;
+    }
+    // OpenSearch applies a lone, unfiltered function as it is, whatever the mode.
+    boolean lone = parts.size() == 1 && parts.getFirst().filter() instanceof Node.All;
+    var mode = lone ? Rescoring.ScoreMode.FIRST : scoreMode;
+    return new Node.FunctionScore(query, new Rescoring(parts, mode, boostMode, maxBoost));
+  }
+
+  private Rescoring.Part part(Options options, Node filter) {
+    context.countClause();
+    float weight = nonNegative(options, "weight", 1);
+    for (Rescoring.Shape shape : Rescoring.Shape.values()) {
+      String key = shape.name().toLowerCase(Locale.ROOT);
+      if (options.has(key)) {
+        return new Rescoring.Part(filter, decay(shape, options.object(key)), weight);
+      }
+    }
+    return new Rescoring.Part(filter, new Formula.One(), weight);
+  }
+
+  private Formula decay(Rescoring.Shape shape, Options outer) {
+    outer.allowOnly("multi_value_mode", "min");
+    String path = outer.soleRemaining("field");
+    Options options = outer.object(path);
+    Formula formula =
+        switch (context.sortable(path)) {
+          case FieldType.Date type -> {
+            long origin = context.dates(type.format()).parse(options.text("origin", "now"), false);
+            yield new Formula.NumberDecay(
+                path, false, (double) origin, curve(shape, options, Units::millis));
+          }
+          case FieldType.Numeric type -> {
+            double origin = NumberKind.decimal(options.require("origin")).doubleValue();
+            yield new Formula.NumberDecay(
+                path, type.kind().floating(), origin, curve(shape, options, Double::parseDouble));
+          }
+          case FieldType.Geo _ -> {
+            GeoPoint origin = GeoPoint.parse(options.require("origin"));
+            yield new Formula.DistanceDecay(
+                path, origin.latitude(), origin.longitude(), curve(shape, options, Units::meters));
+          }
+          case null, default ->
+              throw outer.error(
+                  "needs a number, date or geo_point field, but [" + path + "] is none");
+        };
+    options.finish();
+    return formula;
+  }
+
+  private static Rescoring.Curve curve(
+      Rescoring.Shape shape, Options options, Function<String, Double> amount) {
+    double offset = amount.apply(options.text("offset", "0"));
+    double scale = amount.apply(options.text("scale"));
+    double decay = options.number("decay", 0.5);
+    if (!(scale > 0 && offset >= 0 && Double.isFinite(scale + offset) && decay > 0 && decay < 1)) {
+      throw options.error(
+          "needs a positive [scale], no negative [offset], and a [decay] between 0 and 1");
+    }
+    return new Rescoring.Curve(shape, offset, scale, decay);
+  }
+
+  private static float nonNegative(Options options, String key, float fallback) {
+    float number = (float) options.number(key, fallback);
+    if (number < 0 || Float.isInfinite(number)) {
+      throw options.error("[" + key + "] must be from 0 to " + Float.MAX_VALUE);
+    }
+    return Math.abs(number);
+  }
+}

@@ -1,0 +1,50 @@
+package io.evenkeel.query.parse;
+
+import io.evenkeel.schema.json.Options;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** How far a term may differ: one edit from length {@code oneFrom}, two from {@code twoFrom}. */
+record Fuzziness(int oneFrom, int twoFrom, int prefixLength, boolean transpositions) {
+  /** Longer terms must match exactly, because their automata grow too large. */
+  private static final int MAX_LENGTH = 100;
+
+  private static final int NEVER = Integer.MAX_VALUE;
+  private static final Pattern AUTO = Pattern.compile("(?i)auto(?::(\\d{1,4}),(\\d{1,4}))?");
+
+  /** Reads the options that the text queries share. The keys' prefix differs among them. */
+  static Fuzziness parse(Options options, String fallback, String transpositionsKey) {
+    int prefixLength = options.integer("prefix_length", 0, 0, Integer.MAX_VALUE);
+    boolean transpositions = options.flag(transpositionsKey, true);
+    options.allowOnly("max_expansions", "50");
+    String text = options.text("fuzziness", fallback);
+    Matcher auto = AUTO.matcher(text);
+    if (auto.matches()) {
+      boolean plain = auto.group(1) == null;
+      int one = plain ? 3 : Integer.parseInt(auto.group(1));
+      return new Fuzziness(
+          one, plain ? 6 : Integer.parseInt(auto.group(2)), prefixLength, transpositions);
+    }
+    if (!text.matches("\\d(\\.0)?")) {
+      throw options.unsupported("fuzziness", text);
+    }
+    return fixed(text.charAt(0) - '0', prefixLength, transpositions);
+  }
+
+  static Fuzziness fixed(int edits, int prefixLength, boolean transpositions) {
+    return new Fuzziness(
+        edits >= 1 ? 0 : NEVER, edits >= 2 ? 0 : NEVER, prefixLength, transpositions);
+  }
+
+  boolean isOff() {
+    return oneFrom == NEVER;
+  }
+
+  int edits(String term) {
+    int length = term.codePointCount(0, term.length());
+    if (length < oneFrom || length > MAX_LENGTH) {
+      return 0;
+    }
+    return length < twoFrom ? 1 : 2;
+  }
+}

@@ -1,0 +1,63 @@
+package io.evenkeel.query.parse;
+
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.schema.FieldType;
+import io.evenkeel.schema.Mapped;
+import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.value.GeoPoint;
+import io.evenkeel.schema.value.Units;
+
+/** Queries on places. */
+final class GeoQueries {
+  private GeoQueries() {}
+
+  static Node distance(ParseContext context, Options options) {
+    double meters = Units.meters(options.text("distance"));
+    if (meters == 0) {
+      throw options.error("[distance] must be greater than zero");
+    }
+    // OpenSearch's query measures along the arc whichever is asked for.
+    if (!options.text("distance_type", "arc").matches("(?i)arc|plane")) {
+      throw options.unsupported("distance_type", options.text("distance_type"));
+    }
+    boolean ignoreUnmapped = common(options);
+    String path = options.soleRemaining("field");
+    GeoPoint centre = GeoPoint.parse(options.require(path));
+    return isMapped(context, path, ignoreUnmapped)
+        ? new Node.Distance(path, centre.latitude(), centre.longitude(), meters)
+        : Node.NONE;
+  }
+
+  static Node box(ParseContext context, Options options) {
+    options.allowOnly("type", "memory");
+    boolean ignoreUnmapped = common(options);
+    String path = options.soleRemaining("field");
+    Options corners = options.object(path);
+    boolean falling = corners.has("top_left");
+    GeoPoint top = GeoPoint.parse(corners.require(falling ? "top_left" : "top_right"));
+    GeoPoint bottom = GeoPoint.parse(corners.require(falling ? "bottom_right" : "bottom_left"));
+    corners.finish();
+    if (top.latitude() < bottom.latitude()) {
+      throw options.error("has its top below its bottom");
+    }
+    double left = (falling ? top : bottom).longitude();
+    double right = (falling ? bottom : top).longitude();
+    return isMapped(context, path, ignoreUnmapped)
+        ? new Node.Box(path, bottom.latitude(), top.latitude(), left, right)
+        : Node.NONE;
+  }
+
+  /** Reads the options that all geo queries have, and returns {@code ignore_unmapped}. */
+  private static boolean common(Options options) {
+    options.allowOnly("validation_method", "strict");
+    return options.flag("ignore_unmapped", false);
+  }
+
+  static boolean isMapped(ParseContext context, String path, boolean ignoreUnmapped) {
+    Mapped.Leaf field = context.searchable(path);
+    if (field == null ? !ignoreUnmapped : !(field.type() instanceof FieldType.Geo)) {
+      throw ParseContext.unfit("failed to find geo_point field [" + path + "]");
+    }
+    return field != null;
+  }
+}

@@ -1,0 +1,150 @@
+package io.evenkeel.query.parse;
+
+import static java.util.Objects.requireNonNull;
+
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
+import io.evenkeel.schema.FieldType;
+import io.evenkeel.schema.Mapped;
+import io.evenkeel.schema.json.Options;
+import java.util.List;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.util.QueryBuilder;
+import org.jspecify.annotations.Nullable;
+
+/** Text to look for, and how: the {@code match} family on one field, and the core of the others. */
+final class Match {
+  /** How the words are used. A prefix kind lets the last word be unfinished. */
+  enum Kind {
+    WORDS,
+    WORDS_PREFIX,
+    PHRASE,
+    PHRASE_PREFIX
+  }
+
+  /** Whether one word is enough. */
+  enum Operator {
+    OR,
+    AND;
+
+    Occur occur() {
+      return this == AND ? Occur.MUST : Occur.SHOULD;
+    }
+  }
+
+  private enum ZeroTerms {
+    NONE,
+    ALL
+  }
+
+  /** The longest text in a query. */
+  static final int MAX_LENGTH = 20_000;
+
+  private final ParseContext context;
+  private final Kind kind;
+  private final String text;
+  private final @Nullable Analyzer analyzer;
+  private final Operator operator;
+  private final @Nullable String minimumShould;
+  private final Fuzziness fuzziness;
+  private final int slop;
+  private final boolean lenient;
+  private final boolean synonymPhrases;
+  private final ZeroTerms zeroTerms;
+
+  Match(ParseContext context, Kind kind, Options options, boolean lenientByDefault) {
+    this.context = context;
+    this.kind = kind;
+    text = text(options);
+    String analyzerName = options.optionalText("analyzer");
+    analyzer = analyzerName == null ? null : context.schema().analyzers().analyzer(analyzerName);
+    operator = options.choice("operator", Operator.OR);
+    minimumShould = options.optionalText("minimum_should_match");
+    fuzziness = Fuzziness.parse(options, "0", "fuzzy_transpositions");
+    slop = options.integer("slop", 0, 0, 10_000);
+    lenient = options.flag("lenient", lenientByDefault);
+    synonymPhrases = options.flag("auto_generate_synonyms_phrase_query", true);
+    zeroTerms = options.choice("zero_terms_query", ZeroTerms.NONE);
+    if (isPhrase() && !fuzziness.isOff()) {
+      throw options.error("does not support [fuzziness] in a phrase");
+    }
+  }
+
+  static Node parse(ParseContext context, Kind kind, String path, Options options, float outer) {
+    var match = new Match(context, kind, options, false);
+    for (String key :
+        match.isPhrase() ? List.of("operator", "minimum_should_match") : List.of("slop")) {
+      if (options.has(key)) {
+        throw options.error("does not support [" + key + "]");
+      }
+    }
+    float boost = ParseContext.boost(options, outer);
+    Mapped.Leaf field = context.searchable(path);
+    return field == null ? Node.NONE : match.orZeroTerms(match.in(field, boost), boost);
+  }
+
+  static String text(Options options) {
+    String text = options.text("query");
+    if (text.length() > MAX_LENGTH) {
+      throw options.error("[query] is limited to " + MAX_LENGTH + " characters");
+    }
+    return text;
+  }
+
+  /** The query on one field, or null if the text has no terms there. */
+  @Nullable Node in(Mapped.Leaf field, float boost) {
+    if (analyzerOf(field) != null) {
+      return analyzed(field, new TextLeaves(context, field.path(), fuzziness, boost));
+    }
+    context.countClause();
+    try {
+      if (kind == Kind.WORDS_PREFIX || kind == Kind.PHRASE_PREFIX) {
+        return Nodes.constant(
+            new Node.Prefix(field.path(), ValueQueries.pattern(field, text)), boost);
+      }
+      return fuzziness.isOff()
+          ? new ValueQueries(context).equalTo(field, text, boost)
+          : context
+              .weights()
+              .fuzzy(field.path(), ValueQueries.pattern(field, text), fuzziness, boost);
+    } catch (IllegalArgumentException e) {
+      if (lenient) {
+        return Node.NONE;
+      }
+      throw e;
+    }
+  }
+
+  /** The analyzer for the text on a field, or null if the text is one value there. */
+  @Nullable Analyzer analyzerOf(Mapped.Leaf field) {
+    return switch (field.type()) {
+      case FieldType.Text type -> analyzer == null ? type.searchAnalyzer() : analyzer;
+      case FieldType.Keyword _ when !isPhrase() -> analyzer;
+      default -> null;
+    };
+  }
+
+  /** Analyses the text as for a field, and lets {@code leaves} turn its terms into nodes. */
+  @Nullable Node analyzed(Mapped.Leaf field, TextLeaves leaves) {
+    var builder = new QueryBuilder(requireNonNull(analyzerOf(field)));
+    builder.setAutoGenerateMultiTermSynonymsPhraseQuery(synonymPhrases);
+    Query query =
+        isPhrase()
+            ? builder.createPhraseQuery(field.path(), text, slop)
+            : builder.createBooleanQuery(field.path(), text, operator.occur());
+    return query == null ? null : leaves.convert(query, kind, isPhrase() ? null : minimumShould);
+  }
+
+  Node orZeroTerms(@Nullable Node node, float boost) {
+    if (node != null) {
+      return node;
+    }
+    return zeroTerms == ZeroTerms.ALL ? Nodes.constant(Node.ALL, boost) : Node.NONE;
+  }
+
+  private boolean isPhrase() {
+    return kind == Kind.PHRASE || kind == Kind.PHRASE_PREFIX;
+  }
+}

@@ -1,0 +1,118 @@
+package io.evenkeel.query.parse;
+
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
+import io.evenkeel.schema.FieldType;
+import io.evenkeel.schema.Mapped;
+import io.evenkeel.schema.json.Options;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.lucene.analysis.Analyzer;
+
+/** The {@code multi_match} query. */
+final class MultiMatch {
+  private enum Type {
+    BEST_FIELDS(Match.Kind.WORDS, 0),
+    MOST_FIELDS(Match.Kind.WORDS, 1),
+    CROSS_FIELDS(Match.Kind.WORDS, 0),
+    PHRASE(Match.Kind.PHRASE, 0),
+    PHRASE_PREFIX(Match.Kind.PHRASE_PREFIX, 0),
+    BOOL_PREFIX(Match.Kind.WORDS_PREFIX, 1);
+
+    private final Match.Kind kind;
+    private final float tieBreaker;
+
+    Type(Match.Kind kind, float tieBreaker) {
+      this.kind = kind;
+      this.tieBreaker = tieBreaker;
+    }
+  }
+
+  private MultiMatch() {}
+
+  static Node parse(ParseContext context, Options options, float outer) {
+    Type type = options.choice("type", Type.BEST_FIELDS);
+    if (type == Type.CROSS_FIELDS && options.has("fuzziness")) {
+      throw options.error("does not support [fuzziness] for type [cross_fields]");
+    }
+    FieldList fields = FieldList.parse(context, options);
+    var match = new Match(context, type.kind, options, fields.everyField());
+    float boost = ParseContext.boost(options, outer);
+    float tieBreaker = QueryParser.tieBreaker(options, type.tieBreaker);
+    List<Node> choices =
+        combine(context, match, fields, type == Type.CROSS_FIELDS, tieBreaker, boost);
+    boolean noTerms = choices.isEmpty() && !fields.boosts().isEmpty();
+    return match.orZeroTerms(noTerms ? null : Nodes.disMax(choices, tieBreaker), boost);
+  }
+
+  /** A node per field. With {@code cross}, the text fields that share an analyzer count as one. */
+  private static List<Node> combine(
+      ParseContext context,
+      Match match,
+      FieldList fields,
+      boolean cross,
+      float tieBreaker,
+      float boost) {
+    Map<Object, List<Mapped.Leaf>> groups = new LinkedHashMap<>();
+    for (Mapped.Leaf field : fields.boosts().keySet()) {
+      Analyzer analyzer =
+          cross && field.type() instanceof FieldType.Text ? match.analyzerOf(field) : null;
+      groups
+          .computeIfAbsent(analyzer == null ? field.path() : analyzer, _ -> new ArrayList<>())
+          .add(field);
+    }
+    List<Node> choices = new ArrayList<>();
+    for (List<Mapped.Leaf> group : groups.values()) {
+      Map<String, Float> boosts = new LinkedHashMap<>();
+      group.forEach(
+          field ->
+              boosts.put(
+                  field.path(),
+                  ParseContext.boost(boost, fields.boosts().getOrDefault(field, 1f))));
+      Mapped.Leaf first = group.getFirst();
+      Node node =
+          group.size() == 1
+              ? match.in(first, boosts.getOrDefault(first.path(), 1f))
+              : match.analyzed(first, new Blended(context, first.path(), boosts, tieBreaker));
+      if (node != null) {
+        choices.add(node);
+      }
+    }
+    return choices;
+  }
+
+  /** Looks for each word in all of a group's fields. */
+  private static final class Blended extends TextLeaves {
+    private final ParseContext context;
+    private final Map<String, Float> boosts;
+    private final float tieBreaker;
+
+    Blended(ParseContext context, String field, Map<String, Float> boosts, float tieBreaker) {
+      super(context, field, Fuzziness.fixed(0, 0, true), 1);
+      this.context = context;
+      this.boosts = boosts;
+      this.tieBreaker = tieBreaker;
+    }
+
+    @Override
+    Node position(List<String> texts) {
+      return best(texts.stream().flatMap(text -> context.weights().blended(boosts, text).stream()));
+    }
+
+    @Override
+    Node phrase(List<Node.Phrase.Word> words, int slop, boolean prefix) {
+      return best(
+          boosts.entrySet().stream()
+              .map(e -> context.weights().phrase(e.getKey(), words, slop, e.getValue())));
+    }
+
+    private Node best(Stream<Node> nodes) {
+      List<Node> choices = nodes.toList();
+      choices.stream().skip(1).forEach(_ -> context.countClause());
+      return Nodes.disMax(choices, tieBreaker);
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package io.evenkeel.query.parse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.query.plan.TermStatistics;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.FieldType;
+import io.evenkeel.schema.LuceneLayout;
+import io.evenkeel.schema.Mapped;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.value.DateFormat;
+import io.evenkeel.schema.value.DateMath;
+import java.time.DateTimeException;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What one search is parsed against, and how much of its limits it has used. */
+public final class ParseContext {
+  /** The most terms and filters in one search. */
+  public static final int MAX_CLAUSES = 1024;
+
+  /** How deep queries may nest. */
+  public static final int MAX_DEPTH = 20;
+
+  private static final float MAX_BOOST = 1e12f;
+
+  private final Schema schema;
+  private final Weights weights;
+  private final long nowMillis;
+  private int clauses;
+
+  public ParseContext(Schema schema, TermStatistics statistics, long nowMillis) {
+    this.schema = schema;
+    this.weights = new Weights(statistics);
+    this.nowMillis = nowMillis;
+  }
+
+  /** Options whose errors are parsing exceptions. */
+  public static Options options(JsonNode json, String name) {
+    return new Options(json, name, "parsing_exception");
+  }
+
+  /** A 400 for a query that is well formed but does not fit the mapping. */
+  static ApiException unfit(String reason) {
+    return new ApiException(400, "query_shard_exception", "failed to create query: " + reason);
+  }
+
+  /** The outer boost times the {@code boost} option. */
+  static float boost(Options options, float outer) {
+    return boost(outer, options.number("boost", 1));
+  }
+
+  static float boost(float outer, double own) {
+    float boost = outer * (float) own;
+    if (!(own >= 0 && boost <= MAX_BOOST)) {
+      throw ApiException.badRequest(
+          "a [boost] must be from 0 to " + MAX_BOOST + ", but is [" + own + "]");
+    }
+    return Math.abs(boost); // Lucene refuses negative zero.
+  }
+
+  public Schema schema() {
+    return schema;
+  }
+
+  Weights weights() {
+    return weights;
+  }
+
+  /** A field to search, or null if it is not mapped, in which case nothing matches. */
+  Mapped.@Nullable Leaf searchable(String path) {
+    if (path.equals(LuceneLayout.ID)) {
+      var type = new FieldType.Keyword(null, Integer.MAX_VALUE);
+      return new Mapped.Leaf(path, 0, type, true, false, false, null, List.of(), List.of());
+    }
+    Mapped.Leaf field = schema.field(path);
+    if (field != null && !field.searchable()) {
+      throw unfit("Cannot search on field [" + path + "] since it is not indexed.");
+    }
+    return field;
+  }
+
+  /** The type of a field to sort or aggregate on, or null if it is not mapped. */
+  public @Nullable FieldType sortable(String path) {
+    Mapped.Leaf field = schema.field(path);
+    if (field != null && !field.sortable()) {
+      throw ApiException.badRequest(
+          "Field [%s] of type [%s] has no doc values, so it cannot be sorted or aggregated on. Please use a keyword field instead."
+              .formatted(path, field.type().name()));
+    }
+    return field == null ? null : field.type();
+  }
+
+  /** Reads dates of a field, heeding the {@code format} and {@code time_zone} options. */
+  public DateMath dates(DateFormat mapped, Options options) {
+    String format = options.optionalText("format");
+    String zone = options.text("time_zone", "Z");
+    try {
+      return new DateMath(
+          format == null ? mapped : DateFormat.of(format), ZoneId.of(zone), nowMillis);
+    } catch (DateTimeException _) {
+      throw options.unsupported("time_zone", zone);
+    }
+  }
+
+  DateMath dates(DateFormat mapped) {
+    return new DateMath(mapped, ZoneOffset.UTC, nowMillis);
+  }
+
+  /** Counts a clause against the limit. */
+  void countClause() {
+    if (++clauses > MAX_CLAUSES) {
+      throw tooManyClauses();
+    }
+  }
+
+  static ApiException tooManyClauses() {
+    return new ApiException(
+        400, "too_many_clauses", "a search is limited to " + MAX_CLAUSES + " clauses");
+  }
+
+  static void checkDepth(int depth) {
+    if (depth > MAX_DEPTH) {
+      throw ApiException.badRequest("queries may be nested at most " + MAX_DEPTH + " deep");
+    }
+  }
+}

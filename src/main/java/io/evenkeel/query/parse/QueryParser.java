@@ -1,0 +1,180 @@
+package io.evenkeel.query.parse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.json.StrictJson;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.apache.lucene.search.IndexSearcher;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one query of any type, and itself handles those that hold other queries. */
+public final class QueryParser {
+  private final ParseContext context;
+  private final ValueQueries values;
+  private int depth;
+
+  public QueryParser(ParseContext context) {
+    this.context = context;
+    this.values = new ValueQueries(context);
+  }
+
+  /** A query whose score does not matter. */
+  public Node filter(JsonNode json) {
+    return Nodes.unscored(parse(json, 1));
+  }
+
+  public Node parse(JsonNode json, float boost) {
+    ParseContext.checkDepth(++depth);
+    Options wrapper = ParseContext.options(json, "query");
+    String type = wrapper.soleRemaining("query type");
+    Options options = ParseContext.options(wrapper.require(type), type);
+    try {
+      Node node = parse(type, options, boost);
+      options.finish();
+      depth--;
+      return node;
+    } catch (IllegalArgumentException e) {
+      throw ParseContext.unfit("[" + type + "] " + e.getMessage());
+    } catch (IndexSearcher.TooManyClauses _) {
+      throw ParseContext.tooManyClauses();
+    }
+  }
+
+  private Node parse(String type, Options options, float boost) {
+    return switch (type) {
+      case "bool" -> bool(options, ParseContext.boost(options, boost));
+      case "dis_max" -> disMax(options, ParseContext.boost(options, boost));
+      case "constant_score" ->
+          Nodes.constant(parse(options.require("filter"), 1), ParseContext.boost(options, boost));
+      case "function_score" -> new FunctionScores(context, this).parse(options, boost);
+      case "multi_match" -> MultiMatch.parse(context, options, boost);
+      case "simple_query_string" -> SimpleQueryString.parse(context, options, boost);
+      case "match" ->
+          onField(
+              type,
+              options,
+              "query",
+              (field, own) -> Match.parse(context, Match.Kind.WORDS, field, own, boost));
+      case "match_phrase" ->
+          onField(
+              type,
+              options,
+              "query",
+              (field, own) -> Match.parse(context, Match.Kind.PHRASE, field, own, boost));
+      case "match_phrase_prefix" ->
+          onField(
+              type,
+              options,
+              "query",
+              (field, own) -> Match.parse(context, Match.Kind.PHRASE_PREFIX, field, own, boost));
+      case "match_bool_prefix" ->
+          onField(
+              type,
+              options,
+              "query",
+              (field, own) -> Match.parse(context, Match.Kind.WORDS_PREFIX, field, own, boost));
+      default -> {
+        context.countClause();
+        yield leaf(type, options, boost);
+      }
+    };
+  }
+
+  private Node leaf(String type, Options options, float boost) {
+    return switch (type) {
+      case "term" ->
+          onField(type, options, "value", (field, own) -> values.term(field, own, boost));
+      case "fuzzy" ->
+          onField(type, options, "value", (field, own) -> values.fuzzy(field, own, boost));
+      case "prefix" ->
+          onField(
+              type,
+              options,
+              "value",
+              (field, own) -> constant(own, boost, () -> values.prefix(field, own)));
+      case "wildcard" ->
+          onField(
+              type,
+              options,
+              "value",
+              (field, own) -> constant(own, boost, () -> values.wildcard(field, own)));
+      case "range" ->
+          onField(
+              type,
+              options,
+              null,
+              (field, own) -> constant(own, boost, () -> RangeQueries.parse(context, field, own)));
+      case "match_all" -> constant(options, boost, () -> Node.ALL);
+      case "match_none" -> constant(options, boost, () -> Node.NONE);
+      case "terms" -> constant(options, boost, () -> values.terms(options));
+      case "ids" -> constant(options, boost, () -> values.ids(options));
+      case "exists" -> constant(options, boost, () -> values.exists(options.text("field")));
+      case "geo_distance" -> constant(options, boost, () -> GeoQueries.distance(context, options));
+      case "geo_bounding_box" -> constant(options, boost, () -> GeoQueries.box(context, options));
+      default ->
+          throw new ApiException(
+              400, "parsing_exception", "unknown or unsupported query [" + type + "]");
+    };
+  }
+
+  /** A filter that scores its boost. The boost is read first, so it is not taken for a field. */
+  private static Node constant(Options options, float outer, Supplier<Node> filter) {
+    float boost = ParseContext.boost(options, outer);
+    return Nodes.constant(filter.get(), boost);
+  }
+
+  /** Reads {@code {field: {options}}}, or {@code {field: value}} as the option {@code shortKey}. */
+  private static Node onField(
+      String type,
+      Options outer,
+      @Nullable String shortKey,
+      BiFunction<String, Options, Node> parser) {
+    String field = outer.soleRemaining("field");
+    JsonNode body = outer.require(field);
+    boolean whole = body.isObject() || shortKey == null;
+    Options options =
+        ParseContext.options(whole ? body : StrictJson.newObject().set(shortKey, body), type);
+    Node node = parser.apply(field, options);
+    options.finish();
+    return node;
+  }
+
+  private Node bool(Options options, float boost) {
+    List<Node> must = clauses(options, "must", boost);
+    List<Node> should = clauses(options, "should", boost);
+    List<Node> filter = clauses(options, "filter", 1);
+    List<Node> mustNot = clauses(options, "must_not", 1);
+    options.allowOnly("adjust_pure_negative", "true");
+    int minimum =
+        MinimumShouldMatch.of(options.optionalText("minimum_should_match"), should.size());
+    if (must.isEmpty() && should.isEmpty() && filter.isEmpty()) {
+      context.countClause();
+      return mustNot.isEmpty()
+          ? Nodes.constant(Node.ALL, boost)
+          : Nodes.bool(must, should, List.of(Node.ALL), mustNot, minimum);
+    }
+    return Nodes.bool(must, should, filter, mustNot, minimum);
+  }
+
+  private Node disMax(Options options, float boost) {
+    options.require("queries");
+    return Nodes.disMax(clauses(options, "queries", boost), tieBreaker(options, 0));
+  }
+
+  static float tieBreaker(Options options, float fallback) {
+    double tieBreaker = options.number("tie_breaker", fallback);
+    if (tieBreaker < 0 || tieBreaker > 1) {
+      throw options.error("[tie_breaker] must be from 0 to 1");
+    }
+    return (float) tieBreaker;
+  }
+
+  private List<Node> clauses(Options options, String key, float boost) {
+    return options.list(key).stream().map(json -> parse(json, boost)).toList();
+  }
+}

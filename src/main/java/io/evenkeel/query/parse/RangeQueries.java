@@ -1,0 +1,89 @@
+package io.evenkeel.query.parse;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.schema.FieldType;
+import io.evenkeel.schema.Mapped;
+import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.value.DateFormat;
+import io.evenkeel.schema.value.DateMath;
+import io.evenkeel.schema.value.NumberKind;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code range} query. */
+final class RangeQueries {
+  private record Bound(@Nullable String value, boolean included) {}
+
+  private RangeQueries() {}
+
+  static Node parse(ParseContext context, String path, Options options) {
+    Bound lower = bound(options, "gt", "from", "include_lower");
+    Bound upper = bound(options, "lt", "to", "include_upper");
+    options.allowOnly("relation", "intersects");
+    Mapped.Leaf field = context.searchable(path);
+    DateMath dates =
+        context.dates(
+            field != null && field.type() instanceof FieldType.Date date
+                ? date.format()
+                : DateFormat.DEFAULT,
+            options);
+    if (field == null) {
+      return Node.NONE;
+    }
+    if (lower.value() == null && upper.value() == null) {
+      return new ValueQueries(context).exists(path);
+    }
+    return switch (field.type()) {
+      case FieldType.Text _, FieldType.Exact _ ->
+          new Node.TermRange(
+              path, term(field, lower), lower.included(), term(field, upper), upper.included());
+      case FieldType.Numeric type ->
+          numbers(path, lower, upper, (value, up) -> number(type.kind(), value, !up));
+      case FieldType.Date _ -> numbers(path, lower, upper, dates::parse);
+      case FieldType.Geo _ ->
+          throw new IllegalArgumentException("field [" + path + "] needs a geo query");
+    };
+  }
+
+  private static Bound bound(Options options, String exclusive, String plain, String includeKey) {
+    var bound = new Bound(options.optionalText(plain), options.flag(includeKey, true));
+    for (String key : List.of(exclusive, exclusive + "e")) {
+      String value = options.optionalText(key);
+      if (value != null && bound.value() != null) {
+        throw options.error("has two bounds on the side of [" + key + "]");
+      }
+      bound = value == null ? bound : new Bound(value, !key.equals(exclusive));
+    }
+    return bound;
+  }
+
+  private static @Nullable String term(Mapped.Leaf field, Bound bound) {
+    return bound.value() == null
+        ? null
+        : ValueQueries.limitedPattern(ValueQueries.termOf(field, bound.value()));
+  }
+
+  private static long number(NumberKind kind, String value, boolean ceiling) {
+    BigDecimal number = NumberKind.decimal(TextNode.valueOf(value));
+    return kind.widened().stored(number, ceiling ? RoundingMode.CEILING : RoundingMode.FLOOR);
+  }
+
+  /** {@code stored} gives the last stored number within a value if asked, else the first. */
+  private static Node numbers(
+      String path, Bound lower, Bound upper, BiFunction<String, Boolean, Long> stored) {
+    long min =
+        lower.value() == null ? Long.MIN_VALUE : stored.apply(lower.value(), !lower.included());
+    long max =
+        upper.value() == null ? Long.MAX_VALUE : stored.apply(upper.value(), upper.included());
+    int above = lower.value() == null || lower.included() ? 0 : 1;
+    int below = upper.value() == null || upper.included() ? 0 : 1;
+    if (min > Long.MAX_VALUE - above || max < Long.MIN_VALUE + below || min + above > max - below) {
+      return Node.NONE;
+    }
+    return new Node.NumberRange(path, min + above, max - below);
+  }
+}

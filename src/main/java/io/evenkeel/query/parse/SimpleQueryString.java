@@ -1,0 +1,194 @@
+package io.evenkeel.query.parse;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
+import io.evenkeel.schema.Mapped;
+import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.json.StrictJson;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.BiFunction;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.queryparser.simple.SimpleQueryParser;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@code simple_query_string} query: Lucene parses the operators, and this builds the leaves.
+ */
+final class SimpleQueryString extends SimpleQueryParser {
+  private static final Map<String, Integer> FLAGS =
+      Map.ofEntries(
+          Map.entry("ALL", -1),
+          Map.entry("NONE", 0),
+          Map.entry("AND", AND_OPERATOR),
+          Map.entry("OR", OR_OPERATOR),
+          Map.entry("NOT", NOT_OPERATOR),
+          Map.entry("PREFIX", PREFIX_OPERATOR),
+          Map.entry("PHRASE", PHRASE_OPERATOR),
+          Map.entry("PRECEDENCE", PRECEDENCE_OPERATORS),
+          Map.entry("ESCAPE", ESCAPE_OPERATOR),
+          Map.entry("WHITESPACE", WHITESPACE_OPERATOR),
+          Map.entry("FUZZY", FUZZY_OPERATOR),
+          Map.entry("NEAR", NEAR_OPERATOR),
+          Map.entry("SLOP", NEAR_OPERATOR));
+  private static final int MAX_BRACKETS = 100;
+
+  private final ParseContext context;
+  private final FieldList fields;
+  private final float boost;
+  private final boolean analyzeWildcard;
+
+  /** The options that every word's match shares. */
+  private final ObjectNode shared = StrictJson.newObject();
+
+  private SimpleQueryString(ParseContext context, Options options, float outer) {
+    super(context.schema().analyzers().analyzer("standard"), Map.of(), flags(options));
+    this.context = context;
+    fields = FieldList.parse(context, options);
+    boost = ParseContext.boost(options, outer);
+    Match.Operator operator = options.choice("default_operator", Match.Operator.OR);
+    setDefaultOperator(operator.occur());
+    shared.put("operator", operator.name());
+    shared.put("analyzer", options.optionalText("analyzer"));
+    shared.put("lenient", options.flag("lenient", fields.everyField()));
+    shared.put("prefix_length", options.integer("fuzzy_prefix_length", 0, 0, Integer.MAX_VALUE));
+    for (String key : List.of("fuzzy_transpositions", "auto_generate_synonyms_phrase_query")) {
+      shared.put(key, options.flag(key, true));
+    }
+    options.allowOnly("fuzzy_max_expansions", "50");
+    analyzeWildcard = options.flag("analyze_wildcard", false);
+  }
+
+  static Node parse(ParseContext context, Options options, float outer) {
+    String text = Match.text(options);
+    if (text.chars().filter(c -> c == '(').count() > MAX_BRACKETS) {
+      throw options.error("is limited to " + MAX_BRACKETS + " brackets");
+    }
+    var parser = new SimpleQueryString(context, options, outer);
+    return parser.convert(parser.parse(text), options.optionalText("minimum_should_match"), 0);
+  }
+
+  private static int flags(Options options) {
+    String text = options.text("flags", "ALL");
+    if (text.matches("-?\\d{1,9}")) {
+      return Integer.parseInt(text);
+    }
+    int flags = 0;
+    for (String name : text.toUpperCase(Locale.ROOT).split("\\|", -1)) {
+      Integer flag = FLAGS.get(name.trim());
+      if (flag == null) {
+        throw options.unsupported("flags", name);
+      }
+      flags |= flag;
+    }
+    return flags;
+  }
+
+  private Node convert(Query query, @Nullable String minimumShould, int depth) {
+    ParseContext.checkDepth(depth);
+    return switch (query) {
+      case Built built -> built.node;
+      case BooleanQuery bool ->
+          TextLeaves.bool(bool, minimumShould, (clause, _) -> convert(clause, null, depth + 1));
+      case MatchAllDocsQuery _ -> Nodes.constant(Node.ALL, boost);
+      default -> Node.NONE;
+    };
+  }
+
+  @Override
+  protected @Nullable Query newDefaultQuery(String text) {
+    Match match = match(Match.Kind.WORDS, shared.deepCopy().put("query", text));
+    return overFields(match::in, 1);
+  }
+
+  @Override
+  protected @Nullable Query newPhraseQuery(String text, int slop) {
+    Match match = match(Match.Kind.PHRASE, shared.deepCopy().put("query", text).put("slop", slop));
+    return overFields(match::in, 0);
+  }
+
+  @Override
+  protected @Nullable Query newFuzzyQuery(String text, int edits) {
+    return unanalyzed(Match.Kind.WORDS, shared.deepCopy().put("fuzziness", edits), text);
+  }
+
+  @Override
+  protected @Nullable Query newPrefixQuery(String text) {
+    if (analyzeWildcard) {
+      return overFields(
+          match(Match.Kind.WORDS_PREFIX, shared.deepCopy().put("query", text))::in, 1);
+    }
+    return unanalyzed(Match.Kind.WORDS_PREFIX, shared.deepCopy(), text);
+  }
+
+  /** Looks for the text as one term, normalized for each field but neither split nor stemmed. */
+  private @Nullable Query unanalyzed(Match.Kind kind, ObjectNode options, String text) {
+    Match analyzed = match(kind, options.deepCopy().put("query", text));
+    return overFields(
+        (field, fieldBoost) -> {
+          Analyzer analyzer = analyzed.analyzerOf(field);
+          if (analyzer == null) {
+            return analyzed.in(field, fieldBoost);
+          }
+          String term = analyzer.normalize(field.path(), text).utf8ToString();
+          return match(kind, options.put("analyzer", "keyword").put("query", term))
+              .in(field, fieldBoost);
+        },
+        1);
+  }
+
+  private Match match(Match.Kind kind, ObjectNode options) {
+    return new Match(context, kind, ParseContext.options(options, "simple_query_string"), false);
+  }
+
+  private @Nullable Query overFields(
+      BiFunction<Mapped.Leaf, Float, @Nullable Node> query, float tieBreaker) {
+    List<Node> choices = new ArrayList<>();
+    fields
+        .boosts()
+        .forEach(
+            (field, own) -> {
+              Node node = query.apply(field, ParseContext.boost(boost, own));
+              if (node != null) {
+                choices.add(node);
+              }
+            });
+    return choices.isEmpty() ? null : new Built(Nodes.disMax(choices, tieBreaker));
+  }
+
+  /** Carries a finished node through Lucene's parser. It is never run. */
+  private static final class Built extends Query {
+    private final Node node;
+
+    Built(Node node) {
+      this.node = node;
+    }
+
+    @Override
+    public String toString(String field) {
+      return node.toString();
+    }
+
+    @Override
+    public void visit(QueryVisitor visitor) {
+      visitor.visitLeaf(this);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Built that && node.equals(that.node);
+    }
+
+    @Override
+    public int hashCode() {
+      return node.hashCode();
+    }
+  }
+}

@@ -1,0 +1,209 @@
+package io.evenkeel.query.parse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.DoubleNode;
+import com.fasterxml.jackson.databind.node.FloatNode;
+import com.fasterxml.jackson.databind.node.LongNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.evenkeel.query.plan.SortKey;
+import io.evenkeel.query.plan.SortValue;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.FieldType;
+import io.evenkeel.schema.LuceneLayout;
+import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.schema.value.DateMath;
+import io.evenkeel.schema.value.GeoPoint;
+import io.evenkeel.schema.value.NumberKind;
+import io.evenkeel.schema.value.Units;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads the {@code sort} of a search. */
+public final class SortParser {
+  private enum Order {
+    ASC,
+    DESC
+  }
+
+  private enum Mode {
+    MIN,
+    MAX
+  }
+
+  private static final int MAX_KEYS = 16;
+
+  private final ParseContext context;
+
+  public SortParser(ParseContext context) {
+    this.context = context;
+  }
+
+  /** The sort fields, or none for the default order, which is by score. */
+  public List<SortField> parse(List<JsonNode> entries) {
+    List<SortField> fields = new ArrayList<>();
+    for (JsonNode entry : entries) {
+      JsonNode object =
+          entry.isTextual()
+              ? StrictJson.newObject().set(entry.textValue(), StrictJson.newObject())
+              : entry;
+      Options names = ParseContext.options(object, "sort");
+      for (String name : names.remaining()) {
+        JsonNode body = names.require(name);
+        Options options =
+            ParseContext.options(
+                body.isTextual() ? StrictJson.newObject().set("order", body) : body, "sort");
+        fields.add(field(name, options));
+        options.finish();
+        if (fields.size() > MAX_KEYS) {
+          throw options.error("is limited to " + MAX_KEYS + " fields");
+        }
+      }
+    }
+    boolean plain = fields.size() == 1 && fields.getFirst().key().equals(new SortKey.Score(true));
+    return plain ? List.of() : fields;
+  }
+
+  private SortField field(String name, Options options) {
+    boolean descending =
+        options.choice("order", name.equals("_score") ? Order.DESC : Order.ASC) == Order.DESC;
+    return switch (name) {
+      case "_score" ->
+          new SortField(
+              new SortKey.Score(descending),
+              value -> FloatNode.valueOf((float) value.asDouble()),
+              json -> SortValue.of(stored(NumberKind.FLOAT, json)));
+      case "_id", "_doc" ->
+          new SortField(
+              new SortKey.Id(descending),
+              value -> TextNode.valueOf(value.text()),
+              json -> SortValue.of(json.asText()));
+      default -> {
+        boolean useMax = options.choice("mode", descending ? Mode.MAX : Mode.MIN) == Mode.MAX;
+        yield name.equals("_geo_distance")
+            ? distance(options, descending, useMax)
+            : mapped(name, options, descending, useMax);
+      }
+    };
+  }
+
+  private SortField mapped(String path, Options options, boolean descending, boolean useMax) {
+    String missing = options.text("missing", "_last");
+    String unmappedType = options.optionalText("unmapped_type");
+    FieldType type = context.sortable(path);
+    if (type == null && unmappedType == null) {
+      throw new ApiException(
+          400, "query_shard_exception", "No mapping found for [" + path + "] in order to sort on");
+    }
+    if (type == null) {
+      boolean keyword = "keyword".equals(unmappedType);
+      type =
+          keyword ? new FieldType.Keyword(null, 0) : new FieldType.Numeric(NumberKind.LONG, true);
+    }
+    return switch (type) {
+      case FieldType.Exact exact -> {
+        if (!missing.matches("_first|_last")) {
+          throw options.unsupported("missing", missing);
+        }
+        var key = new SortKey.Keyword(path, descending, useMax, missing.equals("_first"));
+        yield exact instanceof FieldType.Bool ? bool(key) : keyword(key);
+      }
+      case FieldType.Numeric numeric -> {
+        NumberKind kind = numeric.kind();
+        var key =
+            new SortKey.Numeric(path, descending, useMax, missingNumber(kind, missing, descending));
+        yield new SortField(
+            key, value -> number(kind, value), json -> SortValue.of(stored(kind, json)));
+      }
+      case FieldType.Date date -> {
+        var key =
+            new SortKey.Numeric(
+                path, descending, useMax, missingNumber(NumberKind.LONG, missing, descending));
+        DateMath dates = context.dates(date.format());
+        yield new SortField(
+            key,
+            value -> LongNode.valueOf(value.number()),
+            json ->
+                SortValue.of(
+                    json.isNumber()
+                        ? stored(NumberKind.LONG, json)
+                        : dates.parse(json.asText(), false)));
+      }
+      default ->
+          throw ApiException.badRequest(
+              "use [_geo_distance] to sort on the geo_point field [" + path + "]");
+    };
+  }
+
+  private static SortField keyword(SortKey.Keyword key) {
+    return new SortField(
+        key,
+        value -> value.text() == null ? NullNode.getInstance() : TextNode.valueOf(value.text()),
+        json -> json.isNull() ? key.missing() : SortValue.of(json.asText()));
+  }
+
+  /** Booleans are held as keywords, but OpenSearch shows their sort values as numbers. */
+  private static SortField bool(SortKey.Keyword key) {
+    long missing = NumberKind.INTEGER.extreme(key.missing().number() > 0);
+    return new SortField(
+        key,
+        value ->
+            LongNode.valueOf(
+                value.text() == null
+                    ? missing
+                    : Boolean.compare(value.text().equals("true"), false)),
+        json ->
+            json.asLong() == missing
+                ? key.missing()
+                : SortValue.of(String.valueOf(json.asBoolean())));
+  }
+
+  private SortField distance(Options options, boolean descending, boolean useMax) {
+    double unit = Units.metersPer(options.text("unit", "m"));
+    options.allowOnly("distance_type", "arc");
+    options.allowOnly("validation_method", "strict");
+    boolean ignoreUnmapped = options.flag("ignore_unmapped", false);
+    String path = options.soleRemaining("field");
+    JsonNode given = options.require(path);
+    GeoPoint from = GeoPoint.parse(given.isArray() && given.size() == 1 ? given.get(0) : given);
+    GeoQueries.isMapped(context, path, ignoreUnmapped);
+    return new SortField(
+        new SortKey.Distance(path, descending, useMax, from.latitude(), from.longitude()),
+        value -> DoubleNode.valueOf(value.asDouble() / unit),
+        json -> {
+          double distance = LuceneLayout.toDouble(stored(NumberKind.DOUBLE, json), true);
+          return SortValue.ofDouble(SortKey.Distance.round(distance * unit));
+        });
+  }
+
+  private static long missingNumber(NumberKind kind, String missing, boolean descending) {
+    return switch (missing) {
+      case "_last" -> kind.extreme(!descending);
+      case "_first" -> kind.extreme(descending);
+      default -> stored(kind, TextNode.valueOf(missing));
+    };
+  }
+
+  private static JsonNode number(NumberKind kind, SortValue value) {
+    return switch (kind) {
+      case FLOAT -> FloatNode.valueOf((float) value.asDouble());
+      case DOUBLE -> DoubleNode.valueOf(value.asDouble());
+      default -> LongNode.valueOf(value.number());
+    };
+  }
+
+  private static long stored(NumberKind kind, JsonNode json) {
+    if (json.asText().matches("-?Infinity")) {
+      return kind.extreme(!json.asText().startsWith("-"));
+    }
+    BigDecimal number = NumberKind.decimal(json);
+    // JavaScript rounds the extreme longs, which mark a missing value, to just beyond their range.
+    if (!kind.floating() && Math.abs(number.doubleValue()) == 0x1p63) {
+      return NumberKind.LONG.extreme(number.signum() > 0);
+    }
+    return kind.widened().stored(number, RoundingMode.DOWN);
+  }
+}

@@ -1,0 +1,116 @@
+package io.evenkeel.query.parse;
+
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Node.Phrase.Word;
+import io.evenkeel.query.plan.Nodes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.MultiPhraseQuery;
+import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.SynonymQuery;
+import org.apache.lucene.search.TermQuery;
+import org.jspecify.annotations.Nullable;
+
+/** Turns what Lucene's {@link QueryBuilder} makes of a text into weighted nodes on one field. */
+class TextLeaves {
+  private final ParseContext context;
+  private final String field;
+  private final Fuzziness fuzziness;
+  private final float boost;
+
+  TextLeaves(ParseContext context, String field, Fuzziness fuzziness, float boost) {
+    this.context = context;
+    this.field = field;
+    this.fuzziness = fuzziness;
+    this.boost = boost;
+  }
+
+  final Node convert(Query query, Match.Kind kind, @Nullable String minimumShould) {
+    boolean prefix = kind == Match.Kind.WORDS_PREFIX || kind == Match.Kind.PHRASE_PREFIX;
+    return switch (query) {
+      case BooleanQuery bool -> {
+        // Among words only the last is unfinished; among alternative phrases, each one is.
+        boolean each = kind == Match.Kind.PHRASE_PREFIX;
+        yield bool(
+            bool,
+            minimumShould,
+            (clause, last) -> convert(clause, each || last ? kind : Match.Kind.WORDS, null));
+      }
+      case TermQuery term -> alternatives(List.of(term.getTerm().text()), prefix);
+      case SynonymQuery synonyms ->
+          alternatives(synonyms.getTerms().stream().map(Term::text).distinct().toList(), prefix);
+      case PhraseQuery phrase -> {
+        Term[][] terms =
+            Stream.of(phrase.getTerms()).map(term -> new Term[] {term}).toArray(Term[][]::new);
+        yield phrase(words(terms, phrase.getPositions()), phrase.getSlop(), prefix);
+      }
+      case MultiPhraseQuery phrase ->
+          phrase(words(phrase.getTermArrays(), phrase.getPositions()), phrase.getSlop(), prefix);
+      default -> throw new IllegalStateException("unexpected query from analysis: " + query);
+    };
+  }
+
+  /**
+   * Converts a Lucene boolean query. {@code convert} gets each clause, and whether it is the last.
+   */
+  static Node bool(
+      BooleanQuery query,
+      @Nullable String minimumShould,
+      BiFunction<Query, Boolean, Node> convert) {
+    List<Node> must = new ArrayList<>();
+    List<Node> should = new ArrayList<>();
+    List<Node> mustNot = new ArrayList<>();
+    for (int i = 0; i < query.clauses().size(); i++) {
+      BooleanClause clause = query.clauses().get(i);
+      List<Node> role = clause.isProhibited() ? mustNot : should;
+      (clause.isRequired() ? must : role)
+          .add(convert.apply(clause.query(), i == query.clauses().size() - 1));
+    }
+    return Nodes.bool(
+        must, should, List.of(), mustNot, MinimumShouldMatch.of(minimumShould, should.size()));
+  }
+
+  private Node alternatives(List<String> texts, boolean prefix) {
+    texts.forEach(_ -> context.countClause());
+    if (!prefix) {
+      return position(texts);
+    }
+    return Nodes.anyOf(
+        texts.stream()
+            .map(
+                text ->
+                    Nodes.constant(
+                        new Node.Prefix(field, ValueQueries.limitedPattern(text)), boost))
+            .toList());
+  }
+
+  /** The node for the terms at one position. */
+  Node position(List<String> texts) {
+    return texts.size() == 1
+        ? context.weights().fuzzy(field, texts.getFirst(), fuzziness, boost)
+        : context.weights().synonyms(field, texts, boost);
+  }
+
+  Node phrase(List<Word> words, int slop, boolean prefix) {
+    return prefix
+        ? context.weights().phrasePrefix(field, words, slop, boost)
+        : context.weights().phrase(field, words, slop, boost);
+  }
+
+  private List<Word> words(Term[][] terms, int[] positions) {
+    List<Word> words = new ArrayList<>();
+    for (int i = 0; i < terms.length; i++) {
+      for (Term term : terms[i]) {
+        context.countClause();
+        words.add(new Word(term.text(), positions[i] - positions[0]));
+      }
+    }
+    return words;
+  }
+}

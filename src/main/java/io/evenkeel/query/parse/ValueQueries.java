@@ -1,0 +1,180 @@
+package io.evenkeel.query.parse;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.evenkeel.query.lucene.LuceneQueries;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
+import io.evenkeel.schema.FieldType;
+import io.evenkeel.schema.LuceneLayout;
+import io.evenkeel.schema.Mapped;
+import io.evenkeel.schema.json.Glob;
+import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.value.DateMath;
+import io.evenkeel.schema.value.NumberKind;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
+
+/** Queries on values as they are indexed, without analysis. */
+final class ValueQueries {
+  private static final int MAX_TERMS = 65_536;
+  private static final int MAX_PATTERN_BYTES = 500;
+
+  private final ParseContext context;
+
+  ValueQueries(ParseContext context) {
+    this.context = context;
+  }
+
+  Node term(String path, Options options, float outer) {
+    options.allowOnly("case_insensitive", "false");
+    String value = options.text("value");
+    float boost = ParseContext.boost(options, outer);
+    Mapped.Leaf field = context.searchable(path);
+    return field == null ? Node.NONE : equalTo(field, value, boost);
+  }
+
+  /** One value, scored as OpenSearch scores it: by BM25 in text and booleans, else constantly. */
+  Node equalTo(Mapped.Leaf field, String value, float boost) {
+    if (field.type() instanceof FieldType.Text || field.type() instanceof FieldType.Bool) {
+      return context.weights().term(field.path(), termOf(field, value), boost);
+    }
+    return Nodes.constant(anyOf(field, List.of(value)), boost);
+  }
+
+  Node terms(Options options) {
+    String path = options.soleRemaining("field");
+    if (!options.require(path).isArray()) {
+      throw options.error("needs an array of values for [" + path + "]; lookups are not supported");
+    }
+    Mapped.Leaf field = context.searchable(path);
+    return field == null ? Node.NONE : anyOf(field, limited(options, path));
+  }
+
+  Node ids(Options options) {
+    return Nodes.termSet(LuceneLayout.ID, limited(options, "values"));
+  }
+
+  private static List<String> limited(Options options, String key) {
+    List<String> values = options.texts(key);
+    if (values.size() > MAX_TERMS) {
+      throw options.error("is limited to " + MAX_TERMS + " values, but has " + values.size());
+    }
+    return values;
+  }
+
+  private Node anyOf(Mapped.Leaf field, List<String> values) {
+    return switch (field.type()) {
+      case FieldType.Text _, FieldType.Exact _ ->
+          Nodes.termSet(field.path(), values.stream().map(value -> termOf(field, value)).toList());
+      case FieldType.Numeric type -> numbers(field.path(), type.kind(), values);
+      case FieldType.Date type -> dates(field.path(), context.dates(type.format()), values);
+      case FieldType.Geo _ ->
+          throw new IllegalArgumentException("field [" + field.path() + "] needs a geo query");
+    };
+  }
+
+  private static Node numbers(String path, NumberKind kind, List<String> values) {
+    List<Long> stored =
+        values.stream()
+            .map(value -> NumberKind.decimal(TextNode.valueOf(value)))
+            .filter(kind::holdsExactly)
+            .map(number -> kind.widened().stored(number, RoundingMode.DOWN))
+            .distinct()
+            .sorted()
+            .toList();
+    return switch (stored.size()) {
+      case 0 -> Node.NONE;
+      case 1 -> new Node.NumberRange(path, stored.getFirst(), stored.getFirst());
+      default -> new Node.NumberSet(path, stored);
+    };
+  }
+
+  /** A date without a time stands for its whole day. */
+  private Node dates(String path, DateMath dates, List<String> values) {
+    List<Node> spans = new ArrayList<>();
+    for (String value : values) {
+      context.countClause();
+      spans.add(new Node.NumberRange(path, dates.parse(value, false), dates.parse(value, true)));
+    }
+    return Nodes.anyOf(spans);
+  }
+
+  /** Matches a value in a field, in any field of an object, or in any that fits a pattern. */
+  Node exists(String pattern) {
+    if (pattern.equals(LuceneLayout.ID)) {
+      return Node.ALL;
+    }
+    Mapped.Leaf exact = context.schema().field(pattern);
+    if (exact != null) {
+      return exact.searchable() ? new Node.Exists(pattern) : Node.NONE;
+    }
+    List<Node> fields = new ArrayList<>();
+    for (Mapped.Leaf field : context.schema().leaves()) {
+      if (field.searchable() && new Glob(pattern).covers(field.path())) {
+        context.countClause();
+        fields.add(new Node.Exists(field.path()));
+      }
+    }
+    return Nodes.anyOf(fields);
+  }
+
+  Node prefix(String path, Options options) {
+    options.allowOnly("case_insensitive", "false");
+    String value = options.text("value");
+    Mapped.Leaf field = context.searchable(path);
+    return field == null ? Node.NONE : new Node.Prefix(path, pattern(field, value));
+  }
+
+  Node wildcard(String path, Options options) {
+    options.allowOnly("case_insensitive", "false");
+    String value = options.text(options.has("wildcard") ? "wildcard" : "value");
+    Mapped.Leaf field = context.searchable(path);
+    if (field == null) {
+      return Node.NONE;
+    }
+    var node = new Node.Wildcard(path, pattern(field, value));
+    try {
+      LuceneQueries.matching(node);
+    } catch (TooComplexToDeterminizeException _) {
+      throw options.error("has a pattern that is too complex");
+    }
+    return node;
+  }
+
+  Node fuzzy(String path, Options options, float outer) {
+    String value = options.text("value");
+    Fuzziness fuzziness = Fuzziness.parse(options, "auto", "transpositions");
+    float boost = ParseContext.boost(options, outer);
+    Mapped.Leaf field = context.searchable(path);
+    return field == null
+        ? Node.NONE
+        : context.weights().fuzzy(path, pattern(field, value), fuzziness, boost);
+  }
+
+  /** The term from which a prefix, wildcard or fuzzy query on a field starts. */
+  static String pattern(Mapped.Leaf field, String value) {
+    if (!(field.type() instanceof FieldType.Text || field.type() instanceof FieldType.Keyword)) {
+      throw new IllegalArgumentException(
+          "can only be used on keyword and text fields, not on [%s] which is of type [%s]"
+              .formatted(field.path(), field.type().name()));
+    }
+    return limitedPattern(termOf(field, value));
+  }
+
+  /** Lucene turns a pattern or a bound into an automaton, which must stay small. */
+  static String limitedPattern(String term) {
+    if (term.getBytes(UTF_8).length > MAX_PATTERN_BYTES) {
+      throw new IllegalArgumentException(
+          "a pattern or bound is limited to " + MAX_PATTERN_BYTES + " bytes");
+    }
+    return term;
+  }
+
+  static String termOf(Mapped.Leaf field, String value) {
+    return field.type() instanceof FieldType.Exact type ? type.term(value) : value;
+  }
+}

@@ -1,0 +1,169 @@
+package io.evenkeel.query.plan;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+
+/** Builds nodes in their simplest form: flat, and without clauses that change nothing. */
+public final class Nodes {
+  private Nodes() {}
+
+  public static Node constant(Node filter, float score) {
+    Node unscored = unscored(filter);
+    return score == 0 || unscored instanceof Node.None
+        ? unscored
+        : new Node.Constant(unscored, score);
+  }
+
+  public static Node anyOf(List<Node> choices) {
+    return bool(List.of(), choices, List.of(), List.of(), 1);
+  }
+
+  public static Node not(Node node) {
+    return bool(List.of(), List.of(), List.of(Node.ALL), List.of(node), 0);
+  }
+
+  public static Node termSet(String field, Collection<String> texts) {
+    return texts.isEmpty() ? Node.NONE : new Node.TermSet(field, List.copyOf(new TreeSet<>(texts)));
+  }
+
+  public static Node disMax(List<Node> choices, float tieBreaker) {
+    List<Node> real = choices.stream().filter(node -> !(node instanceof Node.None)).toList();
+    return real.size() <= 1 || tieBreaker == 1 ? anyOf(real) : new Node.DisMax(real, tieBreaker);
+  }
+
+  /** As {@link Node.Bool}. Without a required clause, one optional clause at least must match. */
+  public static Node bool(
+      List<Node> must,
+      List<Node> should,
+      List<Node> filter,
+      List<Node> mustNot,
+      int minimumShould) {
+    int minimum = must.isEmpty() && filter.isEmpty() ? Math.max(1, minimumShould) : minimumShould;
+    var clauses = new Clauses();
+    must.forEach(node -> clauses.require(node, clauses.must));
+    filter.forEach(node -> clauses.require(unscored(node), clauses.filter));
+    mustNot.forEach(node -> addChoices(unscored(node), clauses.mustNot, true));
+    should.forEach(node -> addChoices(node, clauses.should, minimum <= 1));
+    return clauses.build(minimum);
+  }
+
+  /** A node with the same matches that scores 0. Equal filters stay equal as statistics change. */
+  public static Node unscored(Node node) {
+    return switch (node) {
+      case Node.Term n -> new Node.TermSet(n.field(), List.of(n.text()));
+      case Node.Synonyms n -> termSet(n.field(), n.texts());
+      case Node.Phrase n -> unscored(n);
+      case Node.PhrasePrefix n -> new Node.PhrasePrefix(unscored(n.phrase()));
+      case Node.Fuzzy n ->
+          new Node.Fuzzy(
+              n.field(), n.text(), n.maxEdits(), n.prefixLength(), n.transpositions(), 0, 1);
+      case Node.Constant n -> n.filter();
+      case Node.DisMax n -> anyOf(unscored(n.choices()));
+      case Node.FunctionScore n -> unscored(n.query());
+      case Node.Bool n -> {
+        var clauses = new Clauses();
+        n.must().forEach(clause -> clauses.require(unscored(clause), clauses.filter));
+        clauses.filter.addAll(n.filter());
+        clauses.mustNot.addAll(n.mustNot());
+        if (n.minimumShould() > 0) {
+          n.should()
+              .forEach(
+                  clause -> addChoices(unscored(clause), clauses.should, n.minimumShould() == 1));
+        }
+        yield clauses.build(n.minimumShould());
+      }
+      default -> node;
+    };
+  }
+
+  private static Node.Phrase unscored(Node.Phrase phrase) {
+    return new Node.Phrase(phrase.field(), phrase.words(), phrase.slop(), 0, 1);
+  }
+
+  private static List<Node> unscored(List<Node> nodes) {
+    return nodes.stream().map(Nodes::unscored).toList();
+  }
+
+  private static void addChoices(Node node, List<Node> choices, boolean flatten) {
+    if (flatten
+        && node instanceof Node.Bool bool
+        && bool.minimumShould() == 1
+        && bool.must().isEmpty()
+        && bool.filter().isEmpty()
+        && bool.mustNot().isEmpty()) {
+      choices.addAll(bool.should());
+    } else if (!(node instanceof Node.None)) {
+      choices.add(node);
+    }
+  }
+
+  /** A bool under construction. */
+  private static final class Clauses {
+    final List<Node> must = new ArrayList<>();
+    final List<Node> should = new ArrayList<>();
+    final List<Node> filter = new ArrayList<>();
+    final List<Node> mustNot = new ArrayList<>();
+
+    void require(Node node, List<Node> role) {
+      if (node instanceof Node.Bool bool && bool.should().isEmpty()) {
+        role.addAll(bool.must());
+        filter.addAll(bool.filter());
+        mustNot.addAll(bool.mustNot());
+      } else {
+        role.add(node);
+      }
+    }
+
+    Node build(int minimumShould) {
+      int minimum = minimumShould;
+      if (minimum == should.size()) {
+        should.forEach(node -> require(node, must));
+        should.clear();
+        minimum = 0;
+      }
+      if (minimum > should.size()
+          || must.contains(Node.NONE)
+          || filter.contains(Node.NONE)
+          || mustNot.contains(Node.ALL)) {
+        return Node.NONE;
+      }
+      filter.removeIf(Node.ALL::equals);
+      if (must.isEmpty() && filter.isEmpty() && minimum == 0) {
+        filter.add(Node.ALL);
+      }
+      if (must.size() + filter.size() == 1 && should.isEmpty() && mustNot.isEmpty()) {
+        return must.isEmpty() ? filter.getFirst() : must.getFirst();
+      }
+      return new Node.Bool(
+          sumRepeats(must),
+          minimum <= 1 ? sumRepeats(should) : List.copyOf(should),
+          List.copyOf(filter),
+          List.copyOf(mustNot),
+          minimum);
+    }
+
+    /** Joins a term that is given twice into one of twice the weight, as Lucene would. */
+    private static List<Node> sumRepeats(List<Node> nodes) {
+      Map<Node, Integer> repeats = new HashMap<>();
+      nodes.stream()
+          .filter(Node.Term.class::isInstance)
+          .forEach(term -> repeats.merge(term, 1, Integer::sum));
+      List<Node> distinct = new ArrayList<>(nodes.size());
+      for (Node node : nodes) {
+        if (!(node instanceof Node.Term term)) {
+          distinct.add(node);
+        } else if (repeats.containsKey(term)) {
+          int times = repeats.remove(term);
+          distinct.add(
+              new Node.Term(
+                  term.field(), term.text(), term.weight() * times, term.averageLength()));
+        }
+      }
+      return List.copyOf(distinct);
+    }
+  }
+}

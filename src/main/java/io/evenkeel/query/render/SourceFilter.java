@@ -1,0 +1,158 @@
+package io.evenkeel.query.render;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.Mapped;
+import io.evenkeel.schema.json.Glob;
+import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.json.StrictJson;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
+
+/** Which parts of a listing's source are shown. No includes means everything. */
+public record SourceFilter(boolean enabled, List<Glob> includes, List<Glob> excludes) {
+  public static final SourceFilter ALL = new SourceFilter(true, List.of(), List.of());
+
+  /** The URL parameters that {@link #fromParameters} reads. */
+  public static final Set<String> PARAMETERS =
+      Set.of("_source", "_source_includes", "_source_excludes");
+
+  private static final int MAX_PATTERNS = 1024;
+
+  public SourceFilter {
+    if (includes.size() + excludes.size() > MAX_PATTERNS) {
+      throw ApiException.badRequest("[_source] is limited to " + MAX_PATTERNS + " patterns");
+    }
+  }
+
+  /** Reads a body's {@code _source}: a boolean, names, or includes and excludes. */
+  public static SourceFilter parse(@Nullable JsonNode json) {
+    if (json == null || json.isBoolean()) {
+      return json == null || json.booleanValue()
+          ? ALL
+          : new SourceFilter(false, List.of(), List.of());
+    }
+    var options =
+        new Options(
+            json.isObject() ? json : StrictJson.newObject().set("includes", json),
+            "_source",
+            "parsing_exception");
+    var filter =
+        new SourceFilter(
+            true,
+            globs(options.texts(options.has("include") ? "include" : "includes")),
+            globs(options.texts(options.has("exclude") ? "exclude" : "excludes")));
+    options.finish();
+    return filter;
+  }
+
+  public static SourceFilter fromParameters(Map<String, String> parameters) {
+    String source = parameters.getOrDefault("_source", "true");
+    boolean flag = source.equals("true") || source.equals("false");
+    return new SourceFilter(
+        !source.equals("false"),
+        globs(parameters.getOrDefault("_source_includes", flag ? "" : source)),
+        globs(parameters.getOrDefault("_source_excludes", "")));
+  }
+
+  private static List<Glob> globs(String commaSeparated) {
+    return commaSeparated.isEmpty() ? List.of() : globs(List.of(commaSeparated.split(",", -1)));
+  }
+
+  private static List<Glob> globs(List<String> patterns) {
+    return patterns.stream().map(Glob::new).toList();
+  }
+
+  /** The JSON to show of a stored source. Values that are kept are copied byte for byte. */
+  public byte[] apply(byte[] source) {
+    if (includes.isEmpty() && excludes.isEmpty()) {
+      return source;
+    }
+    try (JsonParser parser = StrictJson.MAPPER.createParser(source)) {
+      var copy = new Copy(source, parser);
+      parser.nextToken();
+      copy.children("", includes.isEmpty());
+      return Arrays.copyOf(copy.out.bytes(), copy.out.length());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static boolean anyCovers(List<Glob> globs, String path) {
+    for (Glob glob : globs) {
+      if (glob.covers(path)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** One pass over a source. */
+  private final class Copy {
+    private final byte[] source;
+    private final JsonParser parser;
+    private final BytesRefBuilder out = new BytesRefBuilder();
+
+    Copy(byte[] source, JsonParser parser) {
+      this.source = source;
+      this.parser = parser;
+      out.grow(256);
+    }
+
+    /** Copies the current object or array, and tells whether anything in it was kept. */
+    boolean children(String path, boolean included) throws IOException {
+      boolean object = parser.currentToken() == JsonToken.START_OBJECT;
+      out.append((byte) (object ? '{' : '['));
+      boolean any = false;
+      while (!parser.nextToken().isStructEnd()) {
+        int mark = out.length();
+        if (any) {
+          out.append((byte) ',');
+        }
+        if (object ? field(path, included) : value(path, included, start())) {
+          any = true;
+        } else {
+          out.setLength(mark);
+        }
+      }
+      out.append((byte) (object ? '}' : ']'));
+      return any;
+    }
+
+    private boolean field(String parent, boolean parentIncluded) throws IOException {
+      int start = start();
+      String path = Mapped.join(parent, parser.currentName());
+      parser.nextToken();
+      if (anyCovers(excludes, path)) {
+        parser.skipChildren();
+        return false;
+      }
+      return value(path, parentIncluded || anyCovers(includes, path), start);
+    }
+
+    /** Copies the current value, with whatever lies between {@code start} and it. */
+    private boolean value(String path, boolean included, int start) throws IOException {
+      if (parser.currentToken().isStructStart()) {
+        out.append(source, start, start() - start);
+        return children(path, included) || included;
+      }
+      if (included) {
+        parser.finishToken();
+        out.append(source, start, (int) parser.currentLocation().getByteOffset() - start);
+      }
+      return included;
+    }
+
+    private int start() {
+      return (int) parser.currentTokenLocation().getByteOffset();
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package io.evenkeel.schema.json;
+
+/** A pattern for field names, in which {@code *} stands for any characters. */
+public record Glob(String pattern) {
+  public boolean isLiteral() {
+    return pattern.indexOf('*') < 0;
+  }
+
+  public boolean matches(String name) {
+    int star = pattern.indexOf('*');
+    if (star < 0) {
+      return pattern.equals(name);
+    }
+    if (!name.regionMatches(0, pattern, 0, star)) {
+      return false;
+    }
+    int at = star;
+    for (int next = pattern.indexOf('*', star + 1);
+        next >= 0;
+        next = pattern.indexOf('*', star + 1)) {
+      int found = name.indexOf(pattern.substring(star + 1, next), at);
+      if (found < 0) {
+        return false;
+      }
+      at = found + next - star - 1;
+      star = next;
+    }
+    String tail = pattern.substring(star + 1);
+    return name.length() - tail.length() >= at && name.endsWith(tail);
+  }
+
+  /** Whether the pattern matches a dotted path, or an object that holds it. */
+  public boolean covers(String path) {
+    for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
+      if (matches(path.substring(0, dot))) {
+        return true;
+      }
+    }
+    return matches(path);
+  }
+}
