@@ -1,0 +1,98 @@
+package io.evenkeel.search;
+
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.Hit;
+import io.evenkeel.replication.ReadResult;
+import io.evenkeel.search.SearchResult.Shown;
+import io.evenkeel.store.Listing;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the indexes' hits into a page of confirmed ones. A hit that is gone gives way to the next,
+ * and an edited one takes the place that its new version earns, if any.
+ */
+final class Page {
+  private final Comparator<Hit> order;
+  private final int size;
+  private final Function<Listing, @Nullable Hit> recheck;
+  private final List<Hit> candidates = new ArrayList<>();
+  private final Map<String, Listing> confirmed = new HashMap<>();
+  private final Set<Integer> unconfirmedServers = new TreeSet<>();
+  private final Set<Integer> staleServers = new TreeSet<>();
+
+  // The last hit, if unseen ones may follow it. An edit that sorts beyond cannot be shown: as a
+  // paging cursor it would skip them.
+  private final @Nullable Hit horizon;
+
+  /** The hits are in order, and {@code more} says whether others may follow them. */
+  Page(Plan plan, List<Hit> hits, boolean more, int from, int size, Function<Listing, @Nullable Hit> recheck) {
+    order = Hit.order(plan);
+    this.size = size;
+    this.recheck = recheck;
+    horizon = more && !hits.isEmpty() ? hits.getLast() : null;
+    Set<String> ids = new HashSet<>();
+    hits.stream().filter(hit -> ids.add(hit.id())).skip(from).forEach(candidates::add);
+  }
+
+  /** The hits to read next. When there are none, the page is as full as it can be. */
+  List<Hit> unconfirmed() {
+    return candidates.stream().limit(size).filter(hit -> !confirmed.containsKey(hit.id())).toList();
+  }
+
+  void accept(Hit hit, ReadResult read) {
+    switch (read) {
+      case ReadResult.Found(Listing listing) when listing.seqNo() == hit.seqNo() -> confirmed.put(hit.id(), listing);
+      case ReadResult.Found(Listing listing) -> {
+        drop(hit, staleServers);
+        Hit edited = recheck.apply(listing);
+        if (edited != null && (horizon == null || order.compare(edited, horizon) <= 0)) {
+          confirmed.put(hit.id(), listing);
+          candidates.add(edited);
+          candidates.sort(order);
+        }
+      }
+      case ReadResult.Absent _ -> drop(hit, staleServers);
+      case ReadResult.Unconfirmed _ -> drop(hit, unconfirmedServers);
+    }
+  }
+
+  private void drop(Hit hit, Set<Integer> blamed) {
+    candidates.remove(hit);
+    blamed.add(hit.server());
+  }
+
+  /** Whether hits were dropped that a deeper search could replace. */
+  boolean isShort() {
+    return horizon != null && candidates.size() < size;
+  }
+
+  List<Shown> shown() {
+    List<Shown> shown = new ArrayList<>();
+    for (Hit hit : candidates.subList(0, Math.min(size, candidates.size()))) {
+      Listing listing = confirmed.get(hit.id());
+      if (listing != null) {
+        shown.add(new Shown(hit, listing));
+      }
+    }
+    return shown;
+  }
+
+  /** The owners of hits that nobody could vouch for. */
+  Set<Integer> unconfirmedServers() {
+    return unconfirmedServers;
+  }
+
+  /** The owners of hits that had been deleted or edited. */
+  Set<Integer> staleServers() {
+    return staleServers;
+  }
+}

@@ -1,0 +1,155 @@
+package io.evenkeel.search;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.fanout.Answer;
+import io.evenkeel.index.Recheck;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.Hit;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Futures;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.search.SearchResult.Shown;
+import io.evenkeel.store.Listing;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One search from plan to confirmed page, with the second tries that it may need. */
+final class Search {
+  /** Spare hits, so that a few deleted ones need no second search. */
+  private static final int SPARE_HITS = 2;
+
+  private static final int MAX_SPARE_HITS = 2000;
+  private static final int MAP_RETRIES = 2;
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(30);
+  private static final Duration CONFIRM_TIMEOUT = Duration.ofSeconds(4);
+
+  /** By then every delete that emptied the page has reached the indexes. */
+  private static final Duration REFILL_TIMEOUT = Duration.ofSeconds(3);
+
+  private final SearchService.Parts parts;
+  private final IndexInfo index;
+  private final SearchRequest request;
+  private final Plan plan;
+  private final int statisticsVersion;
+  private final @Nullable Set<Integer> onlyServers;
+  private final long startNanos;
+  private int spareHits = SPARE_HITS;
+  private int mapRetries;
+
+  Search(SearchService.Parts parts, IndexInfo index, SearchRequest request, int statisticsVersion, @Nullable Set<Integer> onlyServers) {
+    this.parts = parts;
+    this.index = index;
+    this.request = request;
+    this.statisticsVersion = statisticsVersion;
+    this.onlyServers = onlyServers;
+    plan = Cursors.unmarked(request.plan());
+    startNanos = parts.loop().nowNanos();
+  }
+
+  CompletableFuture<SearchResult> run(ClusterMap asOf) {
+    if (!SettledMap.has(asOf, index)) {
+      throw new ApiException(404, "index_not_found_exception", "no such index [" + index.name() + "]");
+    } else if (!asOf.laidOut()) {
+      throw new ApiException(503, "cluster_block_exception", "the cluster is waiting for its first servers");
+    }
+    Plan deeper = plan.withTopN(request.size() == 0 ? 0 : plan.topN() + spareHits);
+    return fanOut(deeper, asOf).thenCompose(answer -> answered(deeper, asOf, answer));
+  }
+
+  private CompletableFuture<Answer> fanOut(Plan deeper, ClusterMap asOf) {
+    if (onlyServers == null) {
+      return parts.fanOut().search(deeper, asOf, 0, Integer.MAX_VALUE);
+    }
+    var answers = onlyServers.stream().map(server -> parts.fanOut().search(deeper, asOf, server, server)).toList();
+    return Futures.all(answers).thenApply(all -> Answer.merge(deeper, all, List.of()));
+  }
+
+  private CompletableFuture<SearchResult> answered(Plan deeper, ClusterMap asOf, Answer answer) {
+    Answer.Problem problem = answer.problem();
+    if (problem != null) {
+      throw problem.toException();
+    }
+    if (answer.missing().isEmpty() || mapRetries++ >= MAP_RETRIES) {
+      return confirm(deeper, asOf, answer);
+    }
+    // The servers may have refused an old map version, and their replies make this node catch up.
+    return pause()
+        .thenCompose(
+            _ -> {
+              ClusterMap newest = parts.maps().current();
+              return newest.version() > asOf.version() ? run(newest) : confirm(deeper, asOf, answer);
+            });
+  }
+
+  private CompletableFuture<SearchResult> confirm(Plan deeper, ClusterMap asOf, Answer answer) {
+    List<Hit> hits = answer.partial().hits();
+    var page = new Page(plan, hits, hits.size() == deeper.topN(), request.from(), request.size(), this::recheck);
+    return fill(page)
+        .thenCompose(
+            _ -> {
+              boolean refill = page.isShort() && page.unconfirmedServers().isEmpty()
+                      && parts.loop().nowNanos() - startNanos < REFILL_TIMEOUT.toNanos();
+              return refill ? searchDeeper() : completedFuture(result(asOf, answer, page));
+            });
+  }
+
+  private CompletableFuture<SearchResult> searchDeeper() {
+    CompletableFuture<Void> ready = spareHits > plan.topN() * 4 ? pause() : completedFuture(null);
+    spareHits = Math.min(MAX_SPARE_HITS, 2 * spareHits + plan.topN());
+    return ready.thenCompose(_ -> run(parts.settled().having(index)));
+  }
+
+  private CompletableFuture<Void> fill(Page page) {
+    List<Hit> hits = page.unconfirmed();
+    if (hits.isEmpty()) {
+      return completedFuture(null);
+    }
+    Duration timeout = page.unconfirmedServers().isEmpty() ? CONFIRM_TIMEOUT : CONFIRM_TIMEOUT.dividedBy(20);
+    return parts
+        .documents()
+        .read(index.id(), hits.stream().map(Hit::id).toList(), timeout)
+        .thenComposeAsync(
+            reads -> {
+              for (int i = 0; i < hits.size(); i++) {
+                page.accept(hits.get(i), reads.get(i));
+              }
+              return fill(page);
+            },
+            parts.loop());
+  }
+
+  private @Nullable Hit recheck(Listing listing) {
+    return Recheck.hit(Schema.parse(index.definition()), plan, listing);
+  }
+
+  private SearchResult result(ClusterMap asOf, Answer answer, Page page) {
+    var missing = new TreeSet<>(answer.missing());
+    missing.addAll(page.unconfirmedServers());
+    if (page.isShort() && page.unconfirmedServers().isEmpty()) {
+      missing.addAll(page.staleServers());
+    }
+    List<Shown> shown =
+        page.shown().stream().map(each -> new Shown(Cursors.marked(plan, each.hit(), statisticsVersion), each.listing())).toList();
+    List<Hit> best = request.from() == 0 ? shown.stream().map(Shown::hit).toList() : answer.partial().hits();
+    float maxScore = (float) best.stream().mapToDouble(Hit::score).max().orElse(Double.NaN);
+    int servers = onlyServers == null ? parts.ownership().in(asOf).size() : onlyServers.size();
+    ClusterMap current = parts.maps().current();
+    return new SearchResult(
+        request, answer.partial(), shown, maxScore, Math.max(servers, missing.size()),
+        missing.stream().map(current::server).toList());
+  }
+
+  private CompletableFuture<Void> pause() {
+    var paused = new CompletableFuture<Void>();
+    parts.loop().schedule(RETRY_PAUSE, () -> paused.complete(null));
+    return paused;
+  }
+}

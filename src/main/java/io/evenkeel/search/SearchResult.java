@@ -1,0 +1,24 @@
+package io.evenkeel.search;
+
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.result.Hit;
+import io.evenkeel.query.result.Partial;
+import io.evenkeel.store.Listing;
+import java.util.List;
+
+/**
+ * The answer to a search.
+ *
+ * @param merged the total and the aggregations. Its hits are unconfirmed and not to be shown
+ * @param page the hits to show
+ * @param maxScore the best score of any hit, or NaN if there is none
+ * @param servers how many servers were asked
+ * @param missing the servers of which some listings may be left out
+ */
+public record SearchResult(
+    SearchRequest request, Partial merged, List<Shown> page, float maxScore, int servers, List<ServerInfo> missing) {
+
+  /** A hit with the current version of its listing. */
+  public record Shown(Hit hit, Listing listing) {}
+}

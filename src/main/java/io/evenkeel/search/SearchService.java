@@ -1,0 +1,74 @@
+package io.evenkeel.search;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.fanout.FanOut;
+import io.evenkeel.fanout.Ownership;
+import io.evenkeel.fanout.Tuning;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.plan.TermStatistics;
+import io.evenkeel.replication.DocumentClient;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Futures;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.statistics.Statistics;
+import io.evenkeel.statistics.StatisticsClient;
+import io.evenkeel.tree.Tree;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a router's searches. Its futures complete on its loop, which must not be kept busy. */
+public final class SearchService {
+  /** What every search uses. */
+  record Parts(Loop loop, MapSource maps, SettledMap settled, Ownership ownership, FanOut fanOut, DocumentClient documents) {}
+
+  private final Parts parts;
+  private final StatisticsClient statistics;
+  private final Admission admission;
+
+  public SearchService(Loop loop, Calls calls, MapSource maps, Tree tree, DocumentClient documents) {
+    var fanOut = new FanOut(loop, calls, maps, Tuning.fromSystemProperties());
+    parts = new Parts(loop, maps, new SettledMap(loop, maps), new Ownership(), fanOut, documents);
+    statistics = new StatisticsClient(loop, calls, tree);
+    admission = new Admission(loop.nowNanos());
+  }
+
+  /**
+   * Searches, or fails with an {@link ApiException}: a 429 at once if too much is waiting.
+   *
+   * @param parse makes the request, usually once and on the calling thread
+   * @param onlyServers the servers whose listings to search, or null for all
+   */
+  public CompletableFuture<SearchResult> search(
+      IndexInfo index, Function<TermStatistics, SearchRequest> parse, @Nullable Set<Integer> onlyServers) {
+    if (!admission.tryEnter(parts.loop.nowNanos())) {
+      return CompletableFuture.failedFuture(ApiException.overloaded("too many searches are waiting"));
+    }
+    return Futures.attempt(() -> plan(index, parse, onlyServers))
+        .thenComposeAsync(search -> search.run(parts.settled.having(index)), parts.loop)
+        .whenComplete((_, _) -> admission.leave());
+  }
+
+  /** Brings the weights up to date after a refresh, if the index has changed enough to matter. */
+  public CompletableFuture<Void> refreshStatistics() {
+    return statistics.refresh();
+  }
+
+  private CompletableFuture<Search> plan(
+      IndexInfo index, Function<TermStatistics, SearchRequest> parse, @Nullable Set<Integer> onlyServers) {
+    Statistics newest = statistics.newest(index.id());
+    SearchRequest request = parse.apply(newest);
+    int pinned = Cursors.versionIn(request.plan());
+    if (pinned == 0 || pinned == newest.version()) {
+      return completedFuture(new Search(parts, index, request, newest.version(), onlyServers));
+    }
+    return statistics
+        .pinned(index.id(), pinned)
+        .thenApply(earlier -> new Search(parts, index, parse.apply(earlier), earlier.version(), onlyServers));
+  }
+}

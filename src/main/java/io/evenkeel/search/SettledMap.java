@@ -1,0 +1,30 @@
+package io.evenkeel.search;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.runtime.Loop;
+import java.time.Duration;
+
+/** The map version that searches name: old enough that every server should have it already. */
+final class SettledMap {
+  private static final Duration AGE = Duration.ofMillis(700);
+
+  private final MapSource maps;
+  private ClusterMap settled = ClusterMap.EMPTY;
+
+  SettledMap(Loop loop, MapSource maps) {
+    this.maps = maps;
+    maps.subscribe(loop, map -> loop.schedule(AGE, () -> settled = map.version() > settled.version() ? map : settled));
+  }
+
+  /** The newest map instead, while the index or the groups are younger than that. */
+  ClusterMap having(IndexInfo index) {
+    return settled.laidOut() && has(settled, index) ? settled : maps.current();
+  }
+
+  static boolean has(ClusterMap map, IndexInfo index) {
+    IndexInfo held = map.index();
+    return held != null && held.id() == index.id();
+  }
+}

@@ -1,0 +1,48 @@
+package io.evenkeel.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** The cluster here finishes 5 searches a millisecond. */
+class AdmissionTest {
+  private static final int CAPACITY = 5;
+
+  private final Admission admission = new Admission(0);
+  private long nowMillis;
+  private int running;
+  private int shed;
+
+  @Test
+  void aBurstThatDrainsIsNotShed() {
+    offer(1500, 1);
+    offer(1, 2000);
+    assertThat(shed).isZero();
+  }
+
+  @Test
+  void lastingOverloadIsShedWithAShortQueueAndEndsAtOnce() {
+    offer(2 * CAPACITY, 3000);
+    shed = 0;
+    offer(2 * CAPACITY, 1000);
+    assertThat(shed).isBetween(CAPACITY * 950, CAPACITY * 1050);
+    assertThat(running).as("a tenth of a second's work").isLessThanOrEqualTo(CAPACITY * 100);
+
+    shed = 0;
+    offer(CAPACITY - 1, 1000);
+    assertThat(shed).isZero();
+  }
+
+  private void offer(int perMilli, int millis) {
+    for (long end = nowMillis + millis; nowMillis < end; nowMillis++) {
+      for (int i = 0; i < perMilli; i++) {
+        boolean entered = admission.tryEnter(nowMillis * 1_000_000);
+        running += entered ? 1 : 0;
+        shed += entered ? 0 : 1;
+      }
+      for (int i = 0; i < CAPACITY && running > 0; i++, running--) {
+        admission.leave();
+      }
+    }
+  }
+}
