@@ -24,7 +24,8 @@ final class Cursors {
     if (key < 0 || plan.after().isEmpty()) {
       return 0;
     }
-    long spare = Double.doubleToRawLongBits(plan.after().get(key).asDouble()) & ((1L << SPARE_BITS) - 1);
+    long spare =
+        Double.doubleToRawLongBits(plan.after().get(key).asDouble()) & ((1L << SPARE_BITS) - 1);
     return spare >> Statistics.VERSION_BITS == 0 ? (int) spare : 0;
   }
 
@@ -34,13 +35,26 @@ final class Cursors {
       return plan;
     }
     List<SortValue> after = marked(plan, plan.after(), 0);
-    return new Plan(plan.query(), plan.postFilter(), plan.sort(), after, plan.topN(), plan.scored(), plan.aggs());
+    return new Plan(
+        plan.query(),
+        plan.postFilter(),
+        plan.sort(),
+        after,
+        plan.topN(),
+        plan.scored(),
+        plan.aggs());
   }
 
   static Hit marked(Plan plan, Hit hit, int version) {
     return scoreKey(plan) < 0
         ? hit
-        : new Hit(hit.id(), hit.hash(), hit.seqNo(), hit.server(), hit.score(), marked(plan, hit.sort(), version));
+        : new Hit(
+            hit.id(),
+            hit.hash(),
+            hit.seqNo(),
+            hit.server(),
+            hit.score(),
+            marked(plan, hit.sort(), version));
   }
 
   private static List<SortValue> marked(Plan plan, List<SortValue> values, int version) {
@@ -48,7 +62,9 @@ final class Cursors {
     for (int key = 0; key < marked.size(); key++) {
       if (plan.sort().get(key) instanceof SortKey.Score) {
         float score = (float) values.get(key).asDouble();
-        long bits = Double.doubleToRawLongBits(score) | (Float.isNaN(score) || Float.isInfinite(score) ? 0 : version);
+        long bits =
+            Double.doubleToRawLongBits(score)
+                | (Float.isNaN(score) || Float.isInfinite(score) ? 0 : version);
         marked.set(key, SortValue.ofDouble(Double.longBitsToDouble(bits)));
       }
     }

@@ -34,7 +34,13 @@ final class Page {
   private final @Nullable Hit horizon;
 
   /** The hits are in order, and {@code more} says whether others may follow them. */
-  Page(Plan plan, List<Hit> hits, boolean more, int from, int size, Function<Listing, @Nullable Hit> recheck) {
+  Page(
+      Plan plan,
+      List<Hit> hits,
+      boolean more,
+      int from,
+      int size,
+      Function<Listing, @Nullable Hit> recheck) {
     order = Hit.order(plan);
     this.size = size;
     this.recheck = recheck;
@@ -50,7 +56,8 @@ final class Page {
 
   void accept(Hit hit, ReadResult read) {
     switch (read) {
-      case ReadResult.Found(Listing listing) when listing.seqNo() == hit.seqNo() -> confirmed.put(hit.id(), listing);
+      case ReadResult.Found(Listing listing) when listing.seqNo() == hit.seqNo() ->
+          confirmed.put(hit.id(), listing);
       case ReadResult.Found(Listing listing) -> {
         drop(hit, staleServers);
         Hit edited = recheck.apply(listing);

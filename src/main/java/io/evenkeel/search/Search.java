@@ -44,7 +44,12 @@ final class Search {
   private int spareHits = SPARE_HITS;
   private int mapRetries;
 
-  Search(SearchService.Parts parts, IndexInfo index, SearchRequest request, int statisticsVersion, @Nullable Set<Integer> onlyServers) {
+  Search(
+      SearchService.Parts parts,
+      IndexInfo index,
+      SearchRequest request,
+      int statisticsVersion,
+      @Nullable Set<Integer> onlyServers) {
     this.parts = parts;
     this.index = index;
     this.request = request;
@@ -56,9 +61,11 @@ final class Search {
 
   CompletableFuture<SearchResult> run(ClusterMap asOf) {
     if (!SettledMap.has(asOf, index)) {
-      throw new ApiException(404, "index_not_found_exception", "no such index [" + index.name() + "]");
+      throw new ApiException(
+          404, "index_not_found_exception", "no such index [" + index.name() + "]");
     } else if (!asOf.laidOut()) {
-      throw new ApiException(503, "cluster_block_exception", "the cluster is waiting for its first servers");
+      throw new ApiException(
+          503, "cluster_block_exception", "the cluster is waiting for its first servers");
     }
     Plan deeper = plan.withTopN(request.size() == 0 ? 0 : plan.topN() + spareHits);
     return fanOut(deeper, asOf).thenCompose(answer -> answered(deeper, asOf, answer));
@@ -68,7 +75,10 @@ final class Search {
     if (onlyServers == null) {
       return parts.fanOut().search(deeper, asOf, 0, Integer.MAX_VALUE);
     }
-    var answers = onlyServers.stream().map(server -> parts.fanOut().search(deeper, asOf, server, server)).toList();
+    var answers =
+        onlyServers.stream()
+            .map(server -> parts.fanOut().search(deeper, asOf, server, server))
+            .toList();
     return Futures.all(answers).thenApply(all -> Answer.merge(deeper, all, List.of()));
   }
 
@@ -85,17 +95,28 @@ final class Search {
         .thenCompose(
             _ -> {
               ClusterMap newest = parts.maps().current();
-              return newest.version() > asOf.version() ? run(newest) : confirm(deeper, asOf, answer);
+              return newest.version() > asOf.version()
+                  ? run(newest)
+                  : confirm(deeper, asOf, answer);
             });
   }
 
   private CompletableFuture<SearchResult> confirm(Plan deeper, ClusterMap asOf, Answer answer) {
     List<Hit> hits = answer.partial().hits();
-    var page = new Page(plan, hits, hits.size() == deeper.topN(), request.from(), request.size(), this::recheck);
+    var page =
+        new Page(
+            plan,
+            hits,
+            hits.size() == deeper.topN(),
+            request.from(),
+            request.size(),
+            this::recheck);
     return fill(page)
         .thenCompose(
             _ -> {
-              boolean refill = page.isShort() && page.unconfirmedServers().isEmpty()
+              boolean refill =
+                  page.isShort()
+                      && page.unconfirmedServers().isEmpty()
                       && parts.loop().nowNanos() - startNanos < REFILL_TIMEOUT.toNanos();
               return refill ? searchDeeper() : completedFuture(result(asOf, answer, page));
             });
@@ -112,7 +133,8 @@ final class Search {
     if (hits.isEmpty()) {
       return completedFuture(null);
     }
-    Duration timeout = page.unconfirmedServers().isEmpty() ? CONFIRM_TIMEOUT : CONFIRM_TIMEOUT.dividedBy(20);
+    Duration timeout =
+        page.unconfirmedServers().isEmpty() ? CONFIRM_TIMEOUT : CONFIRM_TIMEOUT.dividedBy(20);
     return parts
         .documents()
         .read(index.id(), hits.stream().map(Hit::id).toList(), timeout)
@@ -137,13 +159,22 @@ final class Search {
       missing.addAll(page.staleServers());
     }
     List<Shown> shown =
-        page.shown().stream().map(each -> new Shown(Cursors.marked(plan, each.hit(), statisticsVersion), each.listing())).toList();
-    List<Hit> best = request.from() == 0 ? shown.stream().map(Shown::hit).toList() : answer.partial().hits();
+        page.shown().stream()
+            .map(
+                each ->
+                    new Shown(Cursors.marked(plan, each.hit(), statisticsVersion), each.listing()))
+            .toList();
+    List<Hit> best =
+        request.from() == 0 ? shown.stream().map(Shown::hit).toList() : answer.partial().hits();
     float maxScore = (float) best.stream().mapToDouble(Hit::score).max().orElse(Double.NaN);
     int servers = onlyServers == null ? parts.ownership().in(asOf).size() : onlyServers.size();
     ClusterMap current = parts.maps().current();
     return new SearchResult(
-        request, answer.partial(), shown, maxScore, Math.max(servers, missing.size()),
+        request,
+        answer.partial(),
+        shown,
+        maxScore,
+        Math.max(servers, missing.size()),
         missing.stream().map(current::server).toList());
   }
 

@@ -17,7 +17,12 @@ import java.util.List;
  * @param missing the servers of which some listings may be left out
  */
 public record SearchResult(
-    SearchRequest request, Partial merged, List<Shown> page, float maxScore, int servers, List<ServerInfo> missing) {
+    SearchRequest request,
+    Partial merged,
+    List<Shown> page,
+    float maxScore,
+    int servers,
+    List<ServerInfo> missing) {
 
   /** A hit with the current version of its listing. */
   public record Shown(Hit hit, Listing listing) {}

@@ -25,13 +25,20 @@ import org.jspecify.annotations.Nullable;
 /** Runs a router's searches. Its futures complete on its loop, which must not be kept busy. */
 public final class SearchService {
   /** What every search uses. */
-  record Parts(Loop loop, MapSource maps, SettledMap settled, Ownership ownership, FanOut fanOut, DocumentClient documents) {}
+  record Parts(
+      Loop loop,
+      MapSource maps,
+      SettledMap settled,
+      Ownership ownership,
+      FanOut fanOut,
+      DocumentClient documents) {}
 
   private final Parts parts;
   private final StatisticsClient statistics;
   private final Admission admission;
 
-  public SearchService(Loop loop, Calls calls, MapSource maps, Tree tree, DocumentClient documents) {
+  public SearchService(
+      Loop loop, Calls calls, MapSource maps, Tree tree, DocumentClient documents) {
     var fanOut = new FanOut(loop, calls, maps, Tuning.fromSystemProperties());
     parts = new Parts(loop, maps, new SettledMap(loop, maps), new Ownership(), fanOut, documents);
     statistics = new StatisticsClient(loop, calls, tree);
@@ -45,9 +52,12 @@ public final class SearchService {
    * @param onlyServers the servers whose listings to search, or null for all
    */
   public CompletableFuture<SearchResult> search(
-      IndexInfo index, Function<TermStatistics, SearchRequest> parse, @Nullable Set<Integer> onlyServers) {
+      IndexInfo index,
+      Function<TermStatistics, SearchRequest> parse,
+      @Nullable Set<Integer> onlyServers) {
     if (!admission.tryEnter(parts.loop.nowNanos())) {
-      return CompletableFuture.failedFuture(ApiException.overloaded("too many searches are waiting"));
+      return CompletableFuture.failedFuture(
+          ApiException.overloaded("too many searches are waiting"));
     }
     return Futures.attempt(() -> plan(index, parse, onlyServers))
         .thenComposeAsync(search -> search.run(parts.settled.having(index)), parts.loop)
@@ -60,7 +70,9 @@ public final class SearchService {
   }
 
   private CompletableFuture<Search> plan(
-      IndexInfo index, Function<TermStatistics, SearchRequest> parse, @Nullable Set<Integer> onlyServers) {
+      IndexInfo index,
+      Function<TermStatistics, SearchRequest> parse,
+      @Nullable Set<Integer> onlyServers) {
     Statistics newest = statistics.newest(index.id());
     SearchRequest request = parse.apply(newest);
     int pinned = Cursors.versionIn(request.plan());
@@ -69,6 +81,8 @@ public final class SearchService {
     }
     return statistics
         .pinned(index.id(), pinned)
-        .thenApply(earlier -> new Search(parts, index, parse.apply(earlier), earlier.version(), onlyServers));
+        .thenApply(
+            earlier ->
+                new Search(parts, index, parse.apply(earlier), earlier.version(), onlyServers));
   }
 }

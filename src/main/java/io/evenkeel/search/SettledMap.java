@@ -15,7 +15,10 @@ final class SettledMap {
 
   SettledMap(Loop loop, MapSource maps) {
     this.maps = maps;
-    maps.subscribe(loop, map -> loop.schedule(AGE, () -> settled = map.version() > settled.version() ? map : settled));
+    maps.subscribe(
+        loop,
+        map ->
+            loop.schedule(AGE, () -> settled = map.version() > settled.version() ? map : settled));
   }
 
   /** The newest map instead, while the index or the groups are younger than that. */

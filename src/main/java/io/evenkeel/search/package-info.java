@@ -1,7 +1,10 @@
 /**
- * A router's way to search: plans on one version of the statistics, fans out, and confirms the hits.
- * 
- * <p>A hit is <em>confirmed</em> by reading its listing from the record store, which is what makes deletes and edits exact although the indexes trail. {@link io.evenkeel.search.SearchService} may be called from any thread; the rest is confined to its loop.
+ * A router's way to search: plans on one version of the statistics, fans out, and confirms the
+ * hits.
+ *
+ * <p>A hit is <em>confirmed</em> by reading its listing from the record store, which is what makes
+ * deletes and edits exact although the indexes trail. {@link io.evenkeel.search.SearchService} may
+ * be called from any thread; the rest is confined to its loop.
  */
 @NullMarked
 package io.evenkeel.search;

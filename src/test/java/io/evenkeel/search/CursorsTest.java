@@ -33,6 +33,13 @@ class CursorsTest {
   }
 
   private static Plan after(double score) {
-    return new Plan(Node.ALL, null, List.of(new SortKey.Score(true)), List.of(SortValue.ofDouble(score)), 10, true, List.of());
+    return new Plan(
+        Node.ALL,
+        null,
+        List.of(new SortKey.Score(true)),
+        List.of(SortValue.ofDouble(score)),
+        10,
+        true,
+        List.of());
   }
 }

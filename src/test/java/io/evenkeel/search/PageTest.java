@@ -14,7 +14,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class PageTest {
-  private static final List<Hit> INDEXED = List.of(hit("a", 9), hit("b", 8), hit("c", 7), hit("d", 6));
+  private static final List<Hit> INDEXED =
+      List.of(hit("a", 9), hit("b", 8), hit("c", 7), hit("d", 6));
 
   private final Map<String, ReadResult> changed = new HashMap<>();
   private final Map<String, Hit> rechecked = new HashMap<>();
@@ -60,9 +61,17 @@ class PageTest {
   }
 
   private Page fill(boolean more, int from, int size) {
-    var page = new Page(Plan.of(Node.ALL, from + size), INDEXED, more, from, size, listing -> rechecked.get(listing.id()));
+    var page =
+        new Page(
+            Plan.of(Node.ALL, from + size),
+            INDEXED,
+            more,
+            from,
+            size,
+            listing -> rechecked.get(listing.id()));
     while (!page.unconfirmed().isEmpty()) {
-      page.unconfirmed().forEach(hit -> page.accept(hit, changed.getOrDefault(hit.id(), found(hit.id(), 1))));
+      page.unconfirmed()
+          .forEach(hit -> page.accept(hit, changed.getOrDefault(hit.id(), found(hit.id(), 1))));
     }
     return page;
   }
@@ -76,6 +85,7 @@ class PageTest {
   }
 
   private static ReadResult found(String id, long seqNo) {
-    return new ReadResult.Found(new Listing(1, 0, id, new byte[0], seqNo, false, seqNo, 1, 1, Owner.of(0)));
+    return new ReadResult.Found(
+        new Listing(1, 0, id, new byte[0], seqNo, false, seqNo, 1, 1, Owner.of(0)));
   }
 }

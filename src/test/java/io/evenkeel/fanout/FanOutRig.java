@@ -1,0 +1,133 @@
+package io.evenkeel.fanout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Layout;
+import io.evenkeel.map.LocalCoordinator;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.Hit;
+import io.evenkeel.query.result.Partial;
+import io.evenkeel.replication.ShareGuard;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.sim.SimNode;
+import io.evenkeel.sim.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** The real fan-out over simulated servers whose every share holds one listing, named after it. */
+final class FanOutRig {
+  final SimWorld world;
+  final ClusterMap map;
+  final List<SimNode> servers = new ArrayList<>();
+  final Map<Integer, ShareGuard> guards = new HashMap<>();
+  final Map<Integer, Duration> searchTimes = new HashMap<>();
+  final SimNode router;
+  int covers;
+  int plansRun;
+  private final FanOut fanOut;
+
+  FanOutRig(long seed, int count, Tuning tuning) {
+    world = new SimWorld(seed);
+    map = Layout.example(count, 4 * count, 3, seed);
+    var maps = new LocalCoordinator(map, world::nowNanos);
+    for (ServerInfo server : map.servers()) {
+      int id = server.id();
+      SimNode node = world.boot(server.address());
+      servers.add(node);
+      Executor searching =
+          task -> node.schedule(searchTimes.getOrDefault(id, Duration.ofMillis(1)), task);
+      ShareGuard guard =
+          (group, version) ->
+              map.group(group).members().contains(id)
+                  && guards.getOrDefault(id, (_, _) -> true).canAnswer(group, version);
+      ShareServer.serve(
+          node,
+          node.calls(),
+          maps,
+          (_, owner, groups) -> open(id, owner, groups),
+          guard,
+          new ShareServer.Threads(searching, searching));
+      Relay.serve(node, node.calls(), maps, tuning);
+    }
+    router = world.boot(new Address("router", 1));
+    fanOut = new FanOut(router, router.calls(), maps, tuning);
+  }
+
+  int shares() {
+    return map.groups().stream().mapToInt(group -> group.owners().size()).sum();
+  }
+
+  CompletableFuture<Answer> begin(int topN) {
+    return fanOut.search(Plan.of(Node.ALL, topN), map, 0, Integer.MAX_VALUE);
+  }
+
+  /** Searches for every listing, and fails if that takes longer than the limit. */
+  Answer search(Duration limit) {
+    var answer = begin(shares());
+    assertThat(world.runUntil(answer::isDone, limit))
+        .as("answered in time, seed " + world.seed())
+        .isTrue();
+    return answer.join();
+  }
+
+  /** Each share is counted and shown once, unless its owner is named. */
+  void assertExactlyOnce(Answer answer) {
+    List<String> ids = answer.partial().hits().stream().map(Hit::id).toList();
+    var seed = "seed " + world.seed();
+    assertThat(ids).as(seed).doesNotHaveDuplicates().hasSize((int) answer.partial().total());
+    var present = new HashSet<>(ids);
+    map.groups()
+        .forEach(
+            group ->
+                assertThat(group.owners())
+                    .as(seed)
+                    .allMatch(
+                        owner ->
+                            present.contains(group.id() + "/" + owner)
+                                || answer.missing().contains(owner)));
+  }
+
+  void assertComplete(Answer answer) {
+    assertThat(answer.missing()).as("seed " + world.seed()).isEmpty();
+    assertExactlyOnce(answer);
+  }
+
+  private ShareIndex.Snapshot open(int self, int owner, List<Integer> groups) {
+    covers += self == owner ? 0 : 1;
+    return new ShareIndex.Snapshot() {
+      @Override
+      public List<Integer> refused() {
+        return List.of();
+      }
+
+      @Override
+      public Partial search(Plan plan) {
+        plansRun++;
+        List<Hit> hits =
+            groups.stream()
+                .map(group -> hit(group, owner))
+                .sorted(Hit.order(plan))
+                .limit(plan.topN())
+                .toList();
+        return new Partial(groups.size(), hits, List.of());
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  /** The lower the owner, the higher the score: the best hits crowd on a few servers. */
+  private static Hit hit(int group, int owner) {
+    return new Hit(group + "/" + owner, group, 1, owner, -owner, List.of());
+  }
+}

@@ -1,0 +1,143 @@
+package io.evenkeel.fanout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.runtime.Futures;
+import io.evenkeel.sim.SimNode;
+import io.evenkeel.sim.SimWorld;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FanOutTest {
+  private static final Tuning DIRECT = new Tuning(64, 0.05);
+  private static final Tuning RELAYED = new Tuning(4, 0.05);
+  private static final Duration QUICKLY = Duration.ofMillis(20);
+
+  private final FanOutRig rig = new FanOutRig(1, 12, DIRECT);
+
+  @Test
+  void anIdleClusterAddsNoDelayAndAsksForNoCover() {
+    rig.assertComplete(rig.search(Duration.ofMillis(4)));
+    assertThat(rig.covers).isZero();
+  }
+
+  @Test
+  void searchesThatWaitTogetherShareAFrameAndEqualOnesRunOnce() {
+    var answers = Futures.all(IntStream.range(0, 100).mapToObj(i -> rig.begin(i % 10)).toList());
+
+    assertThat(rig.world.runUntil(answers::isDone, QUICKLY)).isTrue();
+    assertThat(rig.router.messagesSent()).isEqualTo(12);
+    assertThat(rig.plansRun).isEqualTo(10 * 12);
+  }
+
+  @Test
+  void aDeadServerIsCoveredAtOnce() {
+    rig.servers.get(3).crash(false);
+    rig.assertComplete(rig.search(QUICKLY));
+  }
+
+  @Test
+  void aFrozenServerIsCoveredSoonAndThenAtOnceUntilItAnswersAgain() {
+    rig.servers.get(3).pause();
+    rig.assertComplete(rig.search(Duration.ofMillis(150)));
+    rig.assertComplete(rig.search(QUICKLY));
+
+    rig.servers.get(3).resume();
+    rig.world.runFor(Duration.ofSeconds(1));
+    rig.covers = 0;
+    rig.assertComplete(rig.search(QUICKLY));
+    assertThat(rig.covers).isZero();
+  }
+
+  @Test
+  void aShareWhoseLeaseEndsDuringTheSearchIsCoveredAndNotCountedTwice() {
+    int group = rig.map.groupsOf(3).getFirst().id();
+    int[] checks = {0};
+    rig.guards.put(3, (asked, _) -> asked != group || checks[0]++ == 0);
+
+    rig.assertComplete(rig.search(QUICKLY));
+    assertThat(rig.covers).isEqualTo(1);
+  }
+
+  @Test
+  void theOwnersOfAGroupThatNobodyCanAnswerAreNamed() {
+    List<Integer> members = rig.map.group(0).members();
+    rig.servers.get(members.get(0)).crash(false);
+    rig.servers.get(members.get(1)).pause();
+    rig.guards.put(members.get(2), (_, _) -> false);
+
+    Answer answer = rig.search(Duration.ofSeconds(2));
+
+    assertThat(answer.missing()).containsExactlyInAnyOrderElementsOf(members);
+    rig.assertExactlyOnce(answer);
+  }
+
+  @Test
+  void aSlowServerIsHedgedWithinTheBudget() {
+    rig.searchTimes.put(3, Duration.ofMillis(300));
+    int hedged = 0;
+    for (int i = 0; i < 100; i++) {
+      long startNanos = rig.world.nowNanos();
+      rig.assertComplete(rig.search(Duration.ofMillis(320)));
+      hedged += rig.world.nowNanos() - startNanos < Duration.ofMillis(100).toNanos() ? 1 : 0;
+    }
+    assertThat(hedged).as("5% of 1,200 requests").isBetween(55, 60);
+  }
+
+  @Test
+  void aSearchThatIsSlowEverywhereStartsNoStorm() {
+    IntStream.range(0, 12).forEach(server -> rig.searchTimes.put(server, Duration.ofSeconds(3)));
+    rig.assertComplete(rig.search(Duration.ofSeconds(4)));
+    assertThat(rig.covers).isZero();
+  }
+
+  @Test
+  void aFrozenRelayIsReplacedWhole() {
+    var relayed = new FanOutRig(1, 100, RELAYED);
+    relayed.assertComplete(relayed.search(QUICKLY));
+    assertThat(relayed.router.messagesSent()).isEqualTo(10);
+    SimNode relay =
+        relayed.servers.stream()
+            .filter(server -> server.messagesSent() > 10)
+            .findFirst()
+            .orElseThrow();
+
+    relay.pause();
+
+    relayed.assertComplete(relayed.search(Duration.ofMillis(300)));
+  }
+
+  @Test
+  void underRandomFaultsEveryShareIsCountedOnceOrItsOwnerNamed() {
+    for (int seed = 0; seed < 150; seed++) {
+      var faulty = new FanOutRig(seed, 18, seed % 2 == 0 ? DIRECT : RELAYED);
+      faulty.world.weather(
+          new SimWorld.Weather(Duration.ofMillis(2), 0.05, Duration.ofMillis(200), 0, 0.05));
+      for (int search = 0; search < 10; search++) {
+        faulty.world.after(
+            Duration.ofMillis(faulty.world.random().nextInt(6)), () -> strike(faulty));
+        faulty.assertExactlyOnce(faulty.search(Duration.ofSeconds(90)));
+      }
+    }
+  }
+
+  private static void strike(FanOutRig rig) {
+    RandomGenerator random = rig.world.random();
+    int id = random.nextInt(rig.servers.size());
+    SimNode server = rig.servers.get(id);
+    switch (random.nextInt(6)) {
+      case 0 -> server.crash(random.nextBoolean());
+      case 1 -> {
+        server.pause();
+        rig.world.after(Duration.ofMillis(random.nextInt(3000)), server::resume);
+      }
+      case 2 -> rig.world.cut(server.self(), rig.router.self());
+      case 3 -> rig.guards.put(id, (_, _) -> random.nextInt(4) > 0);
+      case 4 -> rig.searchTimes.put(id, Duration.ofMillis(random.nextInt(200)));
+      default -> rig.world.heal();
+    }
+  }
+}
