@@ -3,6 +3,7 @@ package io.evenkeel.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.filter.FilteringGeneratorDelegate;
 import com.fasterxml.jackson.core.filter.TokenFilter;
+import io.evenkeel.schema.json.Glob;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -58,7 +59,7 @@ final class PathFilter extends TokenFilter {
 
   private static void advance(List<String> path, String name, Set<List<String>> rest) {
     for (int i = 0; i < path.size(); i++) {
-      if (Glob.matches(path.get(i), name)) {
+      if (new Glob(path.get(i)).matches(name)) {
         rest.add(path.subList(i + 1, path.size()));
       }
       if (!path.get(i).equals("**")) {

@@ -46,8 +46,7 @@ public record Bytes(byte[] array, int from, int to) {
 
   /** Parses one object, or throws a 400 or 413. */
   public ObjectNode json() {
-    atMost(Limits.JSON_BODY_BYTES, "a line");
-    return Json.parseObject(array, from, length());
+    return Json.parseObject(atMost(Limits.JSON_BODY_BYTES, "a line").toArray());
   }
 
   private static boolean isSpace(byte b) {

@@ -2,11 +2,11 @@ package io.evenkeel.rest.cluster;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.evenkeel.http.Glob;
 import io.evenkeel.http.Json;
 import io.evenkeel.http.Params;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.json.Glob;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -52,7 +52,8 @@ final class Table {
   }
 
   private List<String> matching(String pattern) {
-    List<String> found = columns.stream().filter(column -> Glob.matches(pattern, column)).toList();
+    List<String> found =
+        columns.stream().filter(column -> new Glob(pattern).matches(column)).toList();
     if (found.isEmpty()) {
       throw ApiException.badRequest("no column [" + pattern + "]; there are " + columns);
     }

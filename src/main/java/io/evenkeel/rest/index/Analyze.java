@@ -14,6 +14,7 @@ import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.analysis.Analyzers;
+import io.evenkeel.schema.json.StrictJson;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -127,9 +128,7 @@ public final class Analyze {
   }
 
   private static Stream<JsonNode> each(JsonNode oneOrMany) {
-    return oneOrMany.isArray() || oneOrMany.isMissingNode()
-        ? oneOrMany.valueStream()
-        : Stream.of(oneOrMany);
+    return oneOrMany.isMissingNode() ? Stream.empty() : StrictJson.oneOrMany(oneOrMany).stream();
   }
 
   private static ArrayNode tokens(Analyzer analyzer, List<JsonNode> texts) throws IOException {

@@ -1,9 +1,9 @@
 package io.evenkeel.rest.index;
 
-import io.evenkeel.http.Glob;
 import io.evenkeel.http.Params;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.json.Glob;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +49,7 @@ public record IndexExpression(
       boolean wildcard = part.indexOf('*') >= 0;
       if (index != null
           && (expands || !wildcard)
-          && Glob.matches(excludes ? part.substring(1) : part, index.name())) {
+          && new Glob(excludes ? part.substring(1) : part).matches(index.name())) {
         selected = !excludes;
       } else if (!wildcard && !excludes && !ignoreUnavailable) {
         throw Indexes.notFound(part);

@@ -2,8 +2,8 @@ package io.evenkeel.rest.index;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.evenkeel.http.Glob;
 import io.evenkeel.http.Json;
+import io.evenkeel.schema.json.Glob;
 import java.util.List;
 
 /** The index's settings in the shapes that OpenSearch shows them in. */
@@ -22,7 +22,8 @@ final class Settings {
       all.properties()
           .removeIf(
               setting ->
-                  patterns.stream().noneMatch(pattern -> Glob.matches(pattern, setting.getKey())));
+                  patterns.stream()
+                      .noneMatch(pattern -> new Glob(pattern).matches(setting.getKey())));
     }
     return flat ? all : nest(all);
   }

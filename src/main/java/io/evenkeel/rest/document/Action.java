@@ -1,0 +1,129 @@
+package io.evenkeel.rest.document;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.evenkeel.http.Params;
+import io.evenkeel.replication.Condition;
+import io.evenkeel.rest.Bytes;
+import io.evenkeel.rest.Invalid;
+import io.evenkeel.rest.Limits;
+import io.evenkeel.runtime.ApiException;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One write as the client stated it.
+ *
+ * @param body the listing or the update, not yet checked; empty for a delete
+ * @param retries how often an update may start again after another write came between
+ */
+record Action(Type type, String index, String id, Condition condition, Bytes body, int retries) {
+  enum Type {
+    INDEX,
+    CREATE,
+    UPDATE,
+    DELETE;
+
+    private final String label = name().toLowerCase(Locale.ROOT);
+
+    String label() {
+      return label;
+    }
+  }
+
+  static final Bytes NO_BODY = Bytes.of(new byte[0]);
+
+  private static final int MAX_RETRIES = 1000;
+  private static final int GENERATED_ID_BYTES = 15;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  /**
+   * Reads the conditions from a URL's or an action line's parameters, and makes an id if needed.
+   */
+  static Action of(
+      Type type, @Nullable String index, @Nullable String id, Params params, Bytes body) {
+    if (index == null) {
+      throw Invalid.request("index is missing");
+    }
+    Condition condition = condition(params);
+    int retries = params.count("retry_on_conflict", 0, MAX_RETRIES);
+    if (id == null && (type == Type.UPDATE || type == Type.DELETE)) {
+      throw Invalid.request("id is missing");
+    }
+    if (id == null && !(condition instanceof Condition.None)) {
+      throw Invalid.request("an id must be provided if version type or value are set");
+    }
+    checkFits(type, condition, retries);
+    return new Action(type, index, id == null ? generateId() : id, condition, body, retries);
+  }
+
+  private static void checkFits(Type type, Condition condition, int retries) {
+    if (type == Type.CREATE && !(condition instanceof Condition.None)) {
+      throw Invalid.request(
+          condition instanceof Condition.External
+              ? "create operations only support internal versioning. use index instead"
+              : "create operations do not support compare and set. use index instead");
+    }
+    if (type == Type.UPDATE && condition instanceof Condition.External) {
+      throw Invalid.request("external versioning is not supported by the update API");
+    }
+    if (type == Type.UPDATE && retries > 0 && condition instanceof Condition.IfSeqNo) {
+      throw Invalid.request("compare and write operations can not be retried");
+    }
+  }
+
+  private static Condition condition(Params params) {
+    String versionType =
+        params.choice("version_type", "internal", "external", "external_gt", "external_gte");
+    boolean external = !versionType.equals("internal");
+    if (params.has("if_seq_no") || params.has("if_primary_term")) {
+      if (external || params.has("version")) {
+        throw Invalid.request("compare and write operations can not use versioning");
+      }
+      return ifSeqNo(params.number("if_seq_no", -1), params.number("if_primary_term", -1));
+    }
+    if (external) {
+      long version = params.number("version", -1);
+      if (version < 0) {
+        throw Invalid.request("version type [" + versionType + "] needs a version of 0 or more");
+      }
+      return new Condition.External(version, versionType.equals("external_gte"));
+    }
+    if (params.has("version")) {
+      throw Invalid.request(
+          "internal versioning can not be used for optimistic concurrency control. Please use `if_seq_no` and `if_primary_term` instead");
+    }
+    return Condition.NONE;
+  }
+
+  private static Condition ifSeqNo(long seqNo, long term) {
+    if (seqNo < 0 || term < 0) {
+      throw Invalid.request("if_seq_no and if_primary_term must both be set, and not negative");
+    }
+    return new Condition.IfSeqNo(seqNo, term);
+  }
+
+  private static String generateId() {
+    byte[] bytes = new byte[GENERATED_ID_BYTES];
+    RANDOM.nextBytes(bytes);
+    return Base64.getUrlEncoder().encodeToString(bytes);
+  }
+
+  /** Throws a 400 unless the id can be stored. In a bulk that fails this action alone. */
+  void checkId() {
+    byte[] utf8 = id.getBytes(UTF_8);
+    if (utf8.length == 0) {
+      throw ApiException.badRequest("if _id is specified it must not be empty");
+    }
+    if (utf8.length > Limits.ID_BYTES) {
+      throw Invalid.request(
+          "id [%s] is too long, must be no longer than %d bytes but was: %d"
+              .formatted(id, Limits.ID_BYTES, utf8.length));
+    }
+    if (!new String(utf8, UTF_8).equals(id)) {
+      throw ApiException.badRequest("the id is not valid Unicode: it has half of a surrogate pair");
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.evenkeel.rest.document;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Json;
+import io.evenkeel.query.render.SourceFilter;
+import io.evenkeel.rest.Invalid;
+import io.evenkeel.runtime.ApiException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of an {@code _update}.
+ *
+ * @param changes merged into the listing: objects field by field, anything else by replacing it
+ * @param upsert the listing to create if there is none
+ * @param shown what of the updated listing to return, if anything
+ */
+record Update(
+    ObjectNode changes,
+    @Nullable ObjectNode upsert,
+    boolean detectsNoop,
+    @Nullable SourceFilter shown) {
+  private static final Set<String> FIELDS =
+      Set.of("doc", "upsert", "doc_as_upsert", "detect_noop", "_source");
+
+  static Update parse(ObjectNode body, @Nullable SourceFilter shownByDefault) {
+    Invalid.refuseUnknownFields("[UpdateRequest]", body, FIELDS);
+    ObjectNode changes = object(body, "doc");
+    if (changes == null) {
+      throw Invalid.request("script or doc is missing");
+    }
+    var flags = Json.scalars(body);
+    return new Update(
+        changes,
+        flags.flag("doc_as_upsert", false) ? changes : object(body, "upsert"),
+        flags.flag("detect_noop", true),
+        body.has("_source") ? SourceFilter.parse(body.get("_source")) : shownByDefault);
+  }
+
+  private static @Nullable ObjectNode object(ObjectNode body, String field) {
+    JsonNode value = body.get(field);
+    if (value != null && !value.isObject()) {
+      throw ApiException.badRequest("[UpdateRequest] [" + field + "] must be an object");
+    }
+    return (ObjectNode) value;
+  }
+
+  /**
+   * The listing with the changes made, or null if they change nothing and that is to be noticed.
+   */
+  byte @Nullable [] applyTo(byte[] source) {
+    ObjectNode listing = Json.parseObject(source);
+    return merge(listing, changes) || !detectsNoop ? toBytes(listing) : null;
+  }
+
+  byte @Nullable [] upsertSource() {
+    return upsert == null ? null : toBytes(upsert);
+  }
+
+  byte @Nullable [] show(byte[] source) {
+    return shown != null && shown.enabled() ? shown.apply(source) : null;
+  }
+
+  private static boolean merge(ObjectNode target, ObjectNode changes) {
+    boolean changed = false;
+    for (Map.Entry<String, JsonNode> change : changes.properties()) {
+      if (target.get(change.getKey()) instanceof ObjectNode inner
+          && change.getValue() instanceof ObjectNode innerChanges) {
+        changed |= merge(inner, innerChanges);
+      } else {
+        changed |= !change.getValue().equals(target.replace(change.getKey(), change.getValue()));
+      }
+    }
+    return changed;
+  }
+
+  private static byte[] toBytes(ObjectNode listing) {
+    try {
+      return Json.MAPPER.writeValueAsBytes(listing);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,240 @@
+package io.evenkeel.rest;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.client.Request;
+import io.evenkeel.client.Response;
+import io.evenkeel.testing.TestCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What the write endpoints promise beyond the shapes that OpenSearch's own tests check. */
+class DocumentsIT {
+  private TestCluster cluster;
+
+  @BeforeEach
+  void emptyCluster() {
+    cluster = TestCluster.shared();
+  }
+
+  @Test
+  void aBadListingFailsOnlyItsOwnItemAndLeavesTheMappingAlone() {
+    List<String> bad =
+        List.of(
+            "{\"pay\":\"lots\",\"stray\":1}",
+            "{\"pay\":",
+            "[1]",
+            "",
+            "{} {}",
+            "{}x",
+            "{\"a\":1,\"a\":2}",
+            "{\"t\":\"\u00ff\"}",
+            "\u00ef\u00bb\u00bf{}",
+            "{\"t\":\"" + "x".repeat(Limits.LISTING_BYTES) + "\"}");
+    String lines =
+        "{\"index\":{}}\n{\"pay\":1}\n"
+            + bad.stream()
+                .map(listing -> "{\"index\":{}}\n" + listing + "\n")
+                .collect(Collectors.joining())
+            + "{\"index\":{\"_id\":\"\\ud800\"}}\n{}\n{\"index\":{}}\n{\"pay\":2}\n";
+
+    JsonNode bulk =
+        cluster
+            .client()
+            .send(Request.ndjson("/jobs/_bulk?refresh", lines.getBytes(ISO_8859_1)))
+            .json();
+
+    assertThat(bulk.get("errors").asBoolean()).isTrue();
+    assertThat(statuses(bulk))
+        .containsExactly(201, 400, 400, 400, 400, 400, 400, 400, 400, 400, 413, 400, 201);
+    assertThat(count()).isEqualTo(2);
+    assertThat(get("/jobs/_mapping").at("/jobs/mappings/properties").fieldNames())
+        .toIterable()
+        .containsExactly("pay");
+    assertThat(
+            cluster
+                .client()
+                .send(Request.put("/jobs/_doc/1", "{\"pay\":3}".getBytes(UTF_16LE)))
+                .status())
+        .isEqualTo(400);
+  }
+
+  @Test
+  void aBadActionLineRefusesTheWholeBulk() {
+    cluster.send("PUT", "/jobs", "").orThrow();
+    for (String tail :
+        List.of(
+            "{\"upsert\":{}}\n{}\n",
+            "{\"index\":{\"routing\":\"a\"}}\n{}\n",
+            "{\"index\":{}}\n{}",
+            "{\"index\":{}}\n",
+            "nonsense\n")) {
+      assertThat(
+              cluster
+                  .send("POST", "/jobs/_bulk", "{\"index\":{\"_id\":\"1\"}}\n{}\n" + tail)
+                  .status())
+          .as(tail)
+          .isEqualTo(400);
+    }
+    assertThat(cluster.send("GET", "/jobs/_doc/1", "").status()).isEqualTo(404);
+  }
+
+  @Test
+  void actionsOnOneIdApplyInTheBulksOrder() {
+    JsonNode bulk =
+        cluster
+            .send(
+                "POST",
+                "/jobs/_bulk",
+                """
+        {"update":{"_id":"1"}}
+        {"doc":{"lost":true}}
+        {"index":{"_id":"1"}}
+        {"a":1}
+        {"delete":{"_id":"1"}}
+        {"update":{"_id":"1"}}
+        {"doc":{"lost":true},"upsert":{"pay":{"from":1.10}}}
+        {"update":{"_id":"1"}}
+        {"doc":{"pay":{"to":12345678901234567.25}}}
+        {"create":{"_id":"1"}}
+        {"lost":true}
+        """)
+            .json();
+
+    assertThat(statuses(bulk)).containsExactly(404, 201, 200, 201, 200, 409);
+    assertThat(cluster.send("GET", "/jobs/_source/1", "").text())
+        .isEqualTo("{\"pay\":{\"from\":1.10,\"to\":12345678901234567.25}}");
+  }
+
+  @Test
+  void racingUpdatesWithNewFieldsAllLand() {
+    List<CompletableFuture<Response>> updates =
+        IntStream.range(0, 12)
+            .mapToObj(
+                i ->
+                    cluster
+                        .client()
+                        .sendAsync(
+                            Request.post(
+                                "/jobs/_update/1?retry_on_conflict=20&refresh",
+                                "{\"doc_as_upsert\":true,\"doc\":{\"f" + i + "\":" + i + "}}")))
+            .toList();
+    updates.forEach(update -> update.join().orThrow());
+
+    assertThat(get("/jobs/_source/1")).hasSize(12);
+    for (int i = 0; i < 12; i++) {
+      assertThat(
+              cluster
+                  .send("POST", "/jobs/_count", "{\"query\":{\"term\":{\"f" + i + "\":" + i + "}}}")
+                  .json()
+                  .get("count")
+                  .asInt())
+          .isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aReplayedExternalVersionCannotUndoADelete() {
+    cluster.send("PUT", "/jobs/_doc/1?version=5&version_type=external", "{}").orThrow();
+    cluster.send("DELETE", "/jobs/_doc/1?version=6&version_type=external", "").orThrow();
+
+    assertThat(cluster.send("PUT", "/jobs/_doc/1?version=5&version_type=external", "{}").status())
+        .isEqualTo(409);
+  }
+
+  @Test
+  void deleteByQuerySparesEveryListingThatWasRenewed() {
+    int listings = 600;
+    load(listings, "{\"expired\":true}");
+
+    var deletion =
+        cluster
+            .client()
+            .sendAsync(
+                Request.post(
+                    "/jobs/_delete_by_query?conflicts=proceed&scroll_size=50",
+                    "{\"query\":{\"term\":{\"expired\":true}}}"));
+    var renewed = new ArrayList<String>();
+    for (int i = 0; i < listings; i += 7) {
+      if (cluster.send("POST", "/jobs/_update/" + i, "{\"doc\":{\"expired\":false}}").ok()) {
+        renewed.add(Integer.toString(i));
+      }
+    }
+
+    assertThat(deletion.join().orThrow().json().get("deleted").asInt())
+        .isEqualTo(listings - renewed.size());
+    assertThat(exportedIds()).containsExactlyInAnyOrderElementsOf(renewed);
+  }
+
+  @Test
+  void aBulkOfSeveralSlicesIsExportedWhole() {
+    load(6_000, "{\"n\":1}");
+
+    assertThat(exportedIds()).hasSize(6_000).doesNotHaveDuplicates();
+    assertThat(
+            IntStream.range(0, 4)
+                .mapToLong(
+                    i ->
+                        get("/jobs/_count?preference=_only_nodes:server-" + i)
+                            .get("count")
+                            .asLong())
+                .sum())
+        .isEqualTo(6_000);
+  }
+
+  @Test
+  void aSecondIndexIsRefusedAndARecreatedOneIsEmpty() {
+    cluster.send("PUT", "/jobs/_doc/1?refresh", "{}").orThrow();
+    assertThat(cluster.send("PUT", "/other/_doc/1", "{}").reason()).contains("one index at a time");
+
+    cluster.send("DELETE", "/jobs", "").orThrow();
+    cluster.send("PUT", "/jobs", "").orThrow();
+    assertThat(count()).isZero();
+    assertThat(cluster.send("GET", "/jobs/_doc/1", "").status()).isEqualTo(404);
+  }
+
+  private void load(int listings, String source) {
+    String lines =
+        IntStream.range(0, listings)
+            .mapToObj(i -> "{\"index\":{\"_id\":\"" + i + "\"}}\n" + source + "\n")
+            .collect(Collectors.joining());
+    assertThat(statuses(cluster.send("POST", "/jobs/_bulk?refresh", lines).json()))
+        .hasSize(listings)
+        .containsOnly(201);
+  }
+
+  private List<String> exportedIds() {
+    var ids = new ArrayList<String>();
+    for (JsonNode page = get("/jobs/_export");
+        ;
+        page = get("/jobs/_export?cursor=" + page.get("next").asText())) {
+      ids.addAll(page.get("listings").findValuesAsText("_id"));
+      if (page.get("next").isNull()) {
+        return ids;
+      }
+    }
+  }
+
+  private long count() {
+    return get("/jobs/_count").get("count").asLong();
+  }
+
+  private JsonNode get(String path) {
+    return cluster.send("GET", path, "").orThrow().json();
+  }
+
+  private static List<Integer> statuses(JsonNode bulk) {
+    return bulk.get("items")
+        .valueStream()
+        .map(item -> item.elements().next().get("status").asInt())
+        .toList();
+  }
+}
