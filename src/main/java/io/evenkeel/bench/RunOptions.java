@@ -54,7 +54,8 @@ final class RunOptions {
   @Option(
       names = "--warm-up",
       paramLabel = "SECONDS",
-      description = "Later workloads get a quarter of it. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Up to twice this while the rate climbs. Later workloads get a quarter. Default: ${DEFAULT-VALUE}.")
   double warmUpSeconds = 60;
 
   @Option(
@@ -90,13 +91,7 @@ final class RunOptions {
   }
 
   Result.Measurement measure(Driver driver, Workload workload, boolean first, Report report) {
-    var steps = new ArrayList<Step>();
-    double warmUp = first ? warmUpSeconds : warmUpSeconds / 4;
-    // In thirds, so that the last shows the rate once warm.
-    for (int third = 0; third < 3 && warmUp > 0; third++) {
-      Pace pace = rate == null ? new Pace.Flat(warmUp / 3) : new Pace.Open(rate, warmUp / 3, false);
-      steps.add(run(driver, workload, pace, report));
-    }
+    List<Step> steps = warmUp(driver, workload, first ? warmUpSeconds : warmUpSeconds / 4, report);
     if (rate != null) {
       Waits.pause(Duration.between(Instant.now(), Instant.ofEpochSecond(startAt)));
       report.line("measuring from %s", Instant.now());
@@ -112,6 +107,21 @@ final class RunOptions {
                 pace -> steps.add(run(driver, workload, pace, report)) && steps.getLast().holds());
     Step peak = found ? steps.removeLast() : null;
     return new Result.Measurement(workload, peak, steps);
+  }
+
+  /** Three rounds, and up to three more while the flat-out rate still climbs. */
+  private List<Step> warmUp(Driver driver, Workload workload, double least, Report report) {
+    var rounds = new ArrayList<Step>();
+    Pace pace = rate == null ? new Pace.Flat(least / 3) : new Pace.Open(rate, least / 3, false);
+    while (least > 0 && (rounds.size() < 3 || (rate == null && stillClimbing(rounds)))) {
+      rounds.add(run(driver, workload, pace, report));
+    }
+    return rounds;
+  }
+
+  private static boolean stillClimbing(List<Step> rounds) {
+    double before = rounds.get(rounds.size() - 2).correctPerSecond();
+    return rounds.size() < 6 && rounds.getLast().correctPerSecond() > 1.07 * before;
   }
 
   private static Step run(Driver driver, Workload workload, Pace pace, Report report) {

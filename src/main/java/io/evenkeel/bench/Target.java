@@ -35,11 +35,12 @@ public final class Target implements AutoCloseable {
     return endpoint;
   }
 
-  ClusterClient client() {
+  public ClusterClient client() {
     return client;
   }
 
-  String path(String rest) {
+  /** A path below the index's own. */
+  public String path(String rest) {
     return "/" + Request.escape(index) + rest;
   }
 

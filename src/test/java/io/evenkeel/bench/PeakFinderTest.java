@@ -17,7 +17,7 @@ class PeakFinderTest {
   void endsJustBelowThePeakInAFewSteps(double guess) {
     assertThat(find(guess, pace -> pace.perSecond() <= 1_000)).isTrue();
     assertThat(tried.getLast().perSecond()).isBetween(920.0, 1_000.0);
-    assertThat(tried).hasSizeLessThanOrEqualTo(7);
+    assertThat(tried).hasSizeLessThanOrEqualTo(8);
   }
 
   @Test
@@ -26,6 +26,12 @@ class PeakFinderTest {
         .isTrue();
     assertThat(tried.getLast().seconds()).isEqualTo(30);
     assertThat(tried.getLast().perSecond()).isBetween(720.0, 800.0);
+  }
+
+  @Test
+  void oneHiccupDoesNotCapTheResult() {
+    assertThat(find(500, pace -> tried.size() != 2 && pace.perSecond() <= 1_000)).isTrue();
+    assertThat(tried.getLast().perSecond()).isBetween(920.0, 1_000.0);
   }
 
   @Test

@@ -1,0 +1,59 @@
+package io.evenkeel.demo;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.client.ClusterClient;
+import io.evenkeel.client.CommandException;
+import io.evenkeel.client.Request;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+
+/** Sets the cluster's own word counts beside those that hashing would give the same listings. */
+record BalanceTour(ClusterClient client, HashBaseline hashing, Page page) {
+  private static final double PROMISE = 1.3;
+
+  void run() {
+    List<JsonNode> tracked = get("?size=10000").path("words").valueStream().toList();
+    if (tracked.isEmpty()) {
+      throw new CommandException("The cluster tracks no words yet.");
+    }
+    List<String> words = tracked.stream().map(each -> each.path("word").asText()).toList();
+    page.say("A search waits for its slowest server, so no server should hold more than");
+    page.say("%.1fx the mean of a common word. Over the %,d tracked words:", PROMISE, words.size());
+    page.say("");
+    page.say("%-26s %12s %12s %16s", "", "median word", "worst word", "words over 1.3x");
+    row(
+        "Evenkeel, as counted",
+        tracked.stream().map(each -> each.path("ratio").asDouble()).toList());
+    row("plain hashing, computed", words.stream().map(this::hashedRatio).toList());
+    page.say("");
+    String worst = words.stream().max(Comparator.comparingDouble(this::hashedRatio)).orElseThrow();
+    JsonNode counted = get("?word=" + Request.escape(worst)).path("counts");
+    page.say("Listings on each server with '%s', the worst word for hashing:", worst);
+    counts("Evenkeel", counted.valueStream().mapToInt(JsonNode::asInt).toArray());
+    counts("plain hashing", hashing.counts(worst));
+  }
+
+  private double hashedRatio(String word) {
+    return HashBaseline.ratio(hashing.counts(word));
+  }
+
+  private void row(String name, List<Double> ratios) {
+    List<Double> sorted = ratios.stream().sorted().toList();
+    long over = sorted.stream().filter(ratio -> ratio > PROMISE).count();
+    page.say(
+        "%-26s %11.2fx %11.2fx %16d", name, sorted.get(sorted.size() / 2), sorted.getLast(), over);
+  }
+
+  private void counts(String name, int[] counts) {
+    var cells = IntStream.of(counts).mapToObj(count -> String.format(Locale.ROOT, "%5d", count));
+    page.say("  %-14s%s   %.2fx", name, cells.collect(joining()), HashBaseline.ratio(counts));
+  }
+
+  private JsonNode get(String parameters) {
+    return client.send(Request.get("/_evenkeel/balance" + parameters)).orThrow().json();
+  }
+}

@@ -1,0 +1,84 @@
+package io.evenkeel.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.bench.oracle.Verdict.Outcome;
+import io.evenkeel.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class BenchIT {
+  private static final String SHORT_RUN = "--skip-load --warm-up 0 --seconds 3 --rate 40 ";
+
+  @TempDir private Path dir;
+  private TestCluster cluster;
+
+  @BeforeEach
+  void emptyTheCluster() {
+    cluster = TestCluster.shared();
+  }
+
+  @Test
+  void theOracleAndTheClusterAgreeUnderWritesAndAgainInALaterRun() throws IOException {
+    assertThat(bench("--load-only").load().listings()).isEqualTo(2_000);
+    for (String workloads : List.of("job", "unrepeated,simple")) {
+      Result result = bench(SHORT_RUN + "--writes-per-second 30 --workload " + workloads);
+      assertThat(result.steps())
+          .isNotEmpty()
+          .allSatisfy(
+              step -> {
+                assertThat(step.count(Outcome.WRONG)).as("%s", step.problems()).isZero();
+                assertThat(step.checkedExactly()).isPositive();
+                assertThat(step.writing().visibility().count()).isPositive();
+              });
+    }
+  }
+
+  @Test
+  void noticesListingsThatChangedBehindItsBack() throws IOException {
+    bench("--load-only");
+    var lines = new StringBuilder();
+    for (int number = 0; number < 2_000; number += 10) {
+      lines.append("{\"index\":{\"_id\":\"job-").append(number).append("\"}}\n{}\n");
+    }
+    cluster.send("POST", "/bench/_bulk?refresh=true", lines.toString()).orThrow();
+
+    assertThat(bench(SHORT_RUN).succeeded()).isFalse();
+  }
+
+  @Test
+  void partsShareTheWorkAndTheirResultsAddUp() throws IOException {
+    Result loaded = bench("--load-only --part 0/2").merge(bench("--load-only --part 1/2"));
+    assertThat(loaded.load().listings()).isEqualTo(2_000);
+    assertThat(cluster.send("GET", "/bench/_count", "").json().get("count").asInt())
+        .isEqualTo(2_000);
+
+    Result first = bench(SHORT_RUN + "--writes-per-second 30 --part 0/2");
+    Result second = bench(SHORT_RUN + "--writes-per-second 30 --part 1/2");
+    Step both = first.merge(second).measurements().getFirst().result();
+
+    assertThat(both.offered()).isEqualTo(40);
+    assertThat(both.count(Outcome.WRONG)).as("%s", both.problems()).isZero();
+    assertThat(both.latency().count())
+        .isPositive()
+        .isEqualTo(
+            first.merge(second).steps().mapToLong(Step::searches).sum() - both.count(Outcome.SHED));
+  }
+
+  private Result bench(String options) throws IOException {
+    Path file = dir.resolve("result.json");
+    Files.deleteIfExists(file);
+    var arguments = new ArrayList<>(List.of(options.split(" ")));
+    arguments.addAll(List.of("--listings", "2000", "--words", "60", "--json", file.toString()));
+    arguments.addAll(List.of("--url", cluster.url().toString()));
+    new CommandLine(new BenchCommand()).execute(arguments.toArray(String[]::new));
+    return Result.read(file);
+  }
+}
