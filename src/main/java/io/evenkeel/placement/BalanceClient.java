@@ -1,5 +1,6 @@
 package io.evenkeel.placement;
 
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Asks the servers how level the words are. Thread-safe. */
@@ -12,4 +13,7 @@ public interface BalanceClient {
 
   /** The least level words against the servers, which share rows if there are more than that. */
   CompletableFuture<HeatMap> heatMap(int words, int maxRows);
+
+  /** The listings that each server serves, by name. One that takes over a second is left out. */
+  CompletableFuture<Map<String, Integer>> listings();
 }

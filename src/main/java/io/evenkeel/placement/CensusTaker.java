@@ -51,7 +51,6 @@ final class CensusTaker {
     loop.schedule(USUAL, this::take);
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // A gather never fails.
   private void take() {
     if (!tree.isRoot()) {
       list = null;
@@ -94,7 +93,6 @@ final class CensusTaker {
     return changes > 0 ? USUAL : IDLE;
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // Whoever misses it gets the next.
   private void spread(Steer next) {
     boolean same =
         spread != null

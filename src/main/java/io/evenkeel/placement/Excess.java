@@ -32,7 +32,10 @@ final class Excess {
   private static final float CROWDED = 0.10f;
 
   /** A word far below the floor has time to level by itself before it carries a promise. */
-  private static final float LEAST_MEAN = Means.FLOOR / 2f;
+  private static final float LEAST_MEAN = 0.75f * Means.FLOOR;
+
+  /** Placement leaves every word a few listings from its mean. Moving those would never end. */
+  private static final float LEAST_EXCESS = 7;
 
   private final Loads loads;
   private final int[] servers;
@@ -106,6 +109,7 @@ final class Excess {
     boolean relievable =
         load > HOT
             && loads.mean(slot) >= LEAST_MEAN
+            && count - loads.mean(slot) > LEAST_EXCESS
             && loads.load(leastCount(slot) + 1, slot) < loads.load(count, slot) - UNEVEN;
     return relievable ? load : 0;
   }

@@ -22,7 +22,7 @@ public final class GroupMover {
   private static final int URGENT_PACE = 200;
 
   /** Listings analysed a second in the search for ones worth moving, per move of the pace. */
-  private static final int LOOKS_PER_MOVE = 10;
+  private static final int LOOKS_PER_MOVE = 4;
 
   /** Records read a second, most of them only to see their owner. */
   private static final int READ_PACE = 8_000;
@@ -59,6 +59,14 @@ public final class GroupMover {
   public GroupMover(Loads loads, long nowNanos) {
     this.loads = loads;
     this.plannedAtNanos = nowNanos;
+  }
+
+  /**
+   * Whether it is time to {@link #evacuate}. A running server's listings wait until every member is
+   * a candidate, its successor included, or they would have to move twice.
+   */
+  public static boolean evacuates(List<Integer> leaving, boolean lost, boolean allAreCandidates) {
+    return !leaving.isEmpty() && (lost || allAreCandidates);
   }
 
   /**

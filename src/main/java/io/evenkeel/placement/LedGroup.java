@@ -70,8 +70,7 @@ final class LedGroup {
     long now = tools.loop().nowNanos();
     List<Integer> leaving = group.leavingOwners();
     boolean lost = leaving.stream().anyMatch(server -> !map.serves(server, group));
-    // A running server's listings wait for its successor, or they would have to move twice.
-    if (lost || (!leaving.isEmpty() && candidates.length >= group.members().size())) {
+    if (GroupMover.evacuates(leaving, lost, candidates.length >= group.members().size())) {
       return planner.evacuate(
           leaving,
           lost,

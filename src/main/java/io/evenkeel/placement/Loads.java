@@ -69,7 +69,8 @@ public final class Loads {
     int best = candidates[0];
     float least = Float.POSITIVE_INFINITY;
     for (int candidate : candidates) {
-      float load = worstLoad(view(candidate).estimate, slots);
+      int[] counts = view(candidate).estimate;
+      float load = rule.smooth() ? smoothLoad(counts, slots) : worstLoad(counts, slots);
       if (load < least) {
         least = load;
         best = candidate;
@@ -88,6 +89,14 @@ public final class Loads {
       worst = Math.max(worst, load(counts[slot], slot));
     }
     return worst;
+  }
+
+  private float smoothLoad(int[] counts, int[] slots) {
+    double sum = 0;
+    for (int slot : slots) {
+      sum += cost(counts[slot], slot);
+    }
+    return (float) Math.log(sum);
   }
 
   float load(int count, int slot) {

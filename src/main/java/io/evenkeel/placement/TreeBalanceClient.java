@@ -9,6 +9,7 @@ import io.evenkeel.placement.Questions.Counted;
 import io.evenkeel.placement.Questions.Describe;
 import io.evenkeel.placement.Questions.Description;
 import io.evenkeel.placement.Questions.Name;
+import io.evenkeel.placement.Questions.ServerCounts;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.tree.Gathered;
 import io.evenkeel.tree.Tree;
@@ -77,9 +78,7 @@ public final class TreeBalanceClient implements BalanceClient {
             tree.gather(new CountEach(new long[] {hash}), TIMEOUT),
             (survey, each) -> {
               int position = Arrays.binarySearch(survey.about().words(), hash);
-              var counts = new LinkedHashMap<String, Integer>();
-              new TreeMap<>(answerOf(each).byServer())
-                  .forEach((server, count) -> counts.put(nameOf(server), count[0]));
+              Map<String, Integer> counts = byName(answerOf(each));
               boolean tracked = Arrays.stream(survey.tracked()).anyMatch(i -> i == position);
               return new WordBalance(tracked, position >= 0, counts, namesOf(each.missing()));
             });
@@ -97,6 +96,18 @@ public final class TreeBalanceClient implements BalanceClient {
                       (names, each) ->
                           new HeatMap(names, rows(survey, answerOf(each).byServer(), maxRows)));
             });
+  }
+
+  @Override
+  public CompletableFuture<Map<String, Integer>> listings() {
+    return tree.gather(new CountEach(SteeredWords.NONE.hashes()), Duration.ofSeconds(1))
+        .thenApply(each -> each.answer() == null ? Map.of() : byName(answerOf(each)));
+  }
+
+  private Map<String, Integer> byName(ServerCounts ofOneWord) {
+    var counts = new LinkedHashMap<String, Integer>();
+    new TreeMap<>(ofOneWord.byServer()).forEach((id, count) -> counts.put(nameOf(id), count[0]));
+    return counts;
   }
 
   private List<HeatMap.Row> rows(Survey survey, Map<Integer, int[]> byServer, int maxRows) {

@@ -1,0 +1,54 @@
+package io.evenkeel.simulate;
+
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * One method's run of one scenario.
+ *
+ * @param ratios the worst tracked word's busiest server over its mean, second by second
+ * @param tracked the number of tracked words at the end
+ * @param movedAgain the moves of a listing that had already moved in this run
+ * @param analysed the listings whose words were read in the search for ones to move
+ */
+record Outcome(
+    String method,
+    List<Double> ratios,
+    int tracked,
+    long moved,
+    long movedAgain,
+    long analysed,
+    String note) {
+
+  static final double PROMISE = 1.3;
+
+  static final String TABLE_HEAD =
+      """
+      | Scenario | Method | Peak | End | Seconds above 1.3x | Of | Tracked | Moved | Again | Analysed | Note |
+      |---|---|---|---|---|---|---|---|---|---|---|""";
+
+  double peak() {
+    return ratios.stream().mapToDouble(Double::doubleValue).max().orElse(0);
+  }
+
+  long secondsAbovePromise() {
+    return ratios.stream().filter(ratio -> ratio > PROMISE).count();
+  }
+
+  String tableRow(String scenario) {
+    return String.format(
+        Locale.ROOT,
+        "| %s | %s | %.3f | %.3f | %,d | %,d | %,d | %,d | %,d | %,d | %s |",
+        scenario,
+        method,
+        peak(),
+        ratios.getLast(),
+        secondsAbovePromise(),
+        ratios.size(),
+        tracked,
+        moved,
+        movedAgain,
+        analysed,
+        note);
+  }
+}

@@ -1,0 +1,102 @@
+package io.evenkeel.simulate;
+
+import io.evenkeel.client.CommandException;
+import io.evenkeel.placement.Rule;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Plays scenarios with each method, and prints a Markdown table. */
+@Command(
+    name = "simulate",
+    description = "Runs the placement and move code on a simulated cluster of any size.",
+    showDefaultValues = true)
+public final class SimulateCommand implements Callable<Integer> {
+  private static final int MAX_SERVERS = 50_000;
+
+  @Parameters(
+      paramLabel = "SCENARIO",
+      showDefaultValue = Visibility.NEVER,
+      description = "Any of ${COMPLETION-CANDIDATES}. The default is all of them.")
+  private List<Scenario> scenarios = new ArrayList<>();
+
+  @Option(names = "--servers", paramLabel = "N", description = "Servers at the start.")
+  private int servers = 200;
+
+  @Option(names = "--listings", paramLabel = "N", description = "Listings per server.")
+  private int listings = 20_000;
+
+  @Option(names = "--seed", description = "The same seed gives the same results.")
+  private long seed = 1;
+
+  @Option(
+      names = "--herding-weight",
+      paramLabel = "N",
+      description = "What a leader's own choice weighs.")
+  private int herdingWeight = Rule.DEFAULT.herdingWeight();
+
+  @Option(names = "--smooth", description = "Places by the exponential sum, not the worst load.")
+  private boolean smooth;
+
+  @Option(names = "--alone", description = "Leaves out hashing and the naive methods.")
+  private boolean alone;
+
+  @Option(names = "--charts", paramLabel = "FOLDER", description = "Where to write SVG charts.")
+  private @Nullable Path charts;
+
+  private final Map<Method, World> loaded = new EnumMap<>(Method.class);
+
+  @Override
+  public Integer call() throws IOException {
+    if (servers < 6 || servers > MAX_SERVERS || listings < 1 || herdingWeight < 0) {
+      throw new CommandException(
+          "A simulation needs 6 to 50,000 servers, some listings, and a weight of 0 or more.");
+    }
+    if (charts != null) {
+      Files.createDirectories(charts);
+    }
+    var out = new PrintWriter(System.out, true, System.out.charset());
+    String size = String.format(Locale.ROOT, "%,d servers of %,d listings", servers, listings);
+    out.printf("%s, seed %d%n%n%s%n", size, seed, Outcome.TABLE_HEAD);
+    for (Scenario scenario : scenarios.isEmpty() ? List.of(Scenario.values()) : scenarios) {
+      var outcomes = new ArrayList<Outcome>();
+      for (Method method : alone ? List.of(Method.EVENKEEL) : scenario.methods()) {
+        outcomes.add(play(scenario, method));
+        out.println(outcomes.getLast().tableRow(scenario.toString()));
+      }
+      if (charts != null) {
+        Files.writeString(
+            charts.resolve(scenario + ".svg"),
+            Chart.draw(scenario.title, size + ", simulated.", outcomes));
+      }
+    }
+    return 0;
+  }
+
+  /** The naive methods start from the cluster that the product's own method loaded. */
+  private Outcome play(Scenario scenario, Method method) {
+    Rule rule = new Rule(herdingWeight, true, smooth);
+    World start =
+        loaded.computeIfAbsent(
+            method == Method.HASHING ? method : Method.EVENKEEL,
+            loader -> {
+              World world = World.empty(servers, seed);
+              new Simulation(world, loader, rule).load((long) servers * listings);
+              return world;
+            });
+    var run = new Simulation(start.copy(), method, rule);
+    return scenario.play(run, new Scenario.Size(servers, listings), seed);
+  }
+}

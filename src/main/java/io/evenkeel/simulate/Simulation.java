@@ -1,0 +1,215 @@
+package io.evenkeel.simulate;
+
+import io.evenkeel.placement.Means;
+import io.evenkeel.placement.News;
+import io.evenkeel.placement.Rule;
+import io.evenkeel.placement.Sketch;
+import io.evenkeel.placement.SteeredWords;
+import io.evenkeel.placement.Tally;
+import io.evenkeel.placement.WordList;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+
+/** Runs one method on one world, tick by tick, and records the worst tracked word. */
+final class Simulation {
+  /** Loading adds this part of the corpus per tick, once that is more than the usual rate. */
+  private static final int LOAD_ONE_IN = 100;
+
+  private static final int TREE_FAN_IN = 16;
+
+  /** Every counted word's hash, in the order that the steered list requires. */
+  private static final long[] ALL_WORDS =
+      IntStream.range(0, Texts.COUNTED).mapToLong(Texts::hashOf).sorted().toArray();
+
+  final Membership membership;
+  private final World world;
+  private final Method method;
+  private final Rule rule;
+  private final SplittableRandom random;
+  private final List<Leader> leaders = new ArrayList<>();
+  private final WordList list = new WordList(SteeredWords.NONE);
+  private final List<Double> ratios = new ArrayList<>();
+  private Means means = Means.NONE;
+  private News news = News.NONE;
+  private int tick;
+  private int tracked;
+  private int risingSteeredAt = -1;
+
+  Simulation(World world, Method method, Rule rule) {
+    this.world = world;
+    this.method = method;
+    this.rule = method.applyTo(rule);
+    random = new SplittableRandom(world.seed());
+    membership = new Membership(world.map(), world.shelves(), random.split());
+    Tally truth = world.counts().tally(membership.up());
+    census(truth); // The first census only nominates words, and the second counts them.
+    census(truth);
+  }
+
+  /** The number of ticks run, which is the time in seconds. */
+  int now() {
+    return tick;
+  }
+
+  /** Bulk-loads plain listings. Views then lag by far more than a second of usual writes. */
+  void load(long listings) {
+    long usual = (long) Traffic.WRITES_PER_SERVER * membership.servers();
+    for (long loaded = 0; loaded < listings; ) {
+      int batch = (int) Math.min(listings - loaded, Math.max(usual, loaded / LOAD_ONE_IN));
+      run(Traffic.of(batch, 0, 0), /* sketches= */ false);
+      loaded += batch;
+    }
+  }
+
+  void run(int ticks, Traffic traffic) {
+    for (int i = 0; i < ticks; i++) {
+      run(traffic, /* sketches= */ method != Method.HASHING);
+    }
+  }
+
+  private void run(Traffic traffic, boolean sketches) {
+    membership.step(tick);
+    world.counts().growTo(membership.servers());
+    while (leaders.size() < membership.servers()) {
+      leaders.add(new Leader(world, method, rule, random.split()));
+    }
+    Tally truth = world.counts().tally(membership.up());
+    observe(truth);
+    census(truth);
+    assignDuties(traffic);
+    Leader.Briefing briefing = brief(traffic, sketches);
+    news = gather(leaders.parallelStream().map(leader -> leader.work(briefing)).toList());
+    tick++;
+  }
+
+  /** Measures from the true counts of all words, whether or not the method steers them. */
+  private void observe(Tally truth) {
+    Tally all = select(truth, ALL_WORDS);
+    int[] positions = all.tracked(ALL_WORDS, Set.of());
+    tracked = positions.length;
+    ratios.add(all.worstRatio(positions));
+  }
+
+  private void census(Tally truth) {
+    WordList.Question asked = list.question(Set.of());
+    boolean frozen = method == Method.FIXED_LIST && means.words().size() > 1;
+    Sketch nominees = frozen ? Sketch.EMPTY : nominees(truth, asked);
+    var heard =
+        new News(news.changes(), news.writes(), frozen ? Sketch.EMPTY : news.written(), nominees);
+    means = list.update(asked, select(truth, asked.words()), heard, Set.of(), nowNanos());
+    if (risingSteeredAt < 0 && means.words().slotOf(Texts.hashOf(Texts.RISING_WORD)) >= 0) {
+      risingSteeredAt = tick;
+    }
+  }
+
+  private static Sketch nominees(Tally truth, WordList.Question asked) {
+    var sketch = Sketch.open();
+    for (int rank = 0; asked.nominateFrom() > 0 && rank < Texts.COUNTED; rank++) {
+      long word = Texts.hashOf(rank);
+      if (truth.max()[rank] >= asked.nominateFrom()
+          && Arrays.binarySearch(asked.words(), word) < 0) {
+        sketch.update(word, truth.sums()[rank]);
+      }
+    }
+    return Sketch.of(sketch);
+  }
+
+  /** Picks words out of a tally by rank. One too rare to be counted has a count of 0. */
+  private static Tally select(Tally byRank, long[] words) {
+    int size = words.length;
+    var picked = new Tally(byRank.servers(), new long[size], new int[size], new int[size]);
+    for (int i = 0; i < size; i++) {
+      int rank = Texts.rankOf(words[i]);
+      if (rank < Texts.COUNTED) {
+        picked.sums()[i] = byRank.sums()[rank];
+        picked.max()[i] = byRank.max()[rank];
+      }
+    }
+    return picked;
+  }
+
+  private void assignDuties(Traffic traffic) {
+    int[] adds = scatter(traffic.adds(), _ -> true);
+    int[] edits = scatter(traffic.edits(), _ -> true);
+    int[] deletes = scatter(traffic.deletes(), traffic.deletesOn());
+    for (int group = 0; group < adds.length; group++) {
+      Roster roster = membership.rosters.get(group);
+      if (!roster.candidates.isEmpty()) {
+        var duty = new Leader.Duty(group, roster, adds[group], edits[group], deletes[group]);
+        leaders.get(roster.candidates.getFirst()).duties.add(duty);
+      }
+    }
+  }
+
+  /** Deals writes out to groups at random, by how many of their members are affected. */
+  private int[] scatter(int writes, IntPredicate affected) {
+    int[] perGroup = new int[membership.rosters.size()];
+    int[] seats =
+        IntStream.range(0, writes == 0 ? 0 : perGroup.length)
+            .flatMap(
+                group ->
+                    membership.rosters.get(group).members.stream()
+                        .filter(affected::test)
+                        .mapToInt(_ -> group))
+            .toArray();
+    for (int i = 0; i < writes; i++) {
+      perGroup[seats[random.nextInt(seats.length)]]++;
+    }
+    return perGroup;
+  }
+
+  private Leader.Briefing brief(Traffic traffic, boolean sketches) {
+    int[] ranks = Arrays.stream(means.words().hashes()).mapToInt(Texts::rankOf).toArray();
+    int[] slotOfRank = new int[Texts.COUNTED];
+    Arrays.setAll(slotOfRank, rank -> means.words().slotOf(Texts.hashOf(rank)));
+    int[][] reports = new int[method == Method.HASHING ? 0 : membership.servers()][];
+    Arrays.parallelSetAll(reports, server -> world.counts().of(server, ranks));
+    return new Leader.Briefing(nowNanos(), means, slotOfRank, reports, traffic, sketches);
+  }
+
+  /** Merges in the shape of the cluster's tree, since a sketch loses a little at each merge. */
+  private static News gather(List<News> parts) {
+    if (parts.size() <= TREE_FAN_IN) {
+      return parts.stream().reduce(News.NONE, News::merge);
+    }
+    int each = Math.ceilDiv(parts.size(), TREE_FAN_IN);
+    return gather(
+        IntStream.range(0, Math.ceilDiv(parts.size(), each))
+            .parallel()
+            .mapToObj(i -> gather(parts.subList(i * each, Math.min(parts.size(), (i + 1) * each))))
+            .toList());
+  }
+
+  private long nowNanos() {
+    return Duration.ofSeconds(tick).toNanos();
+  }
+
+  /** Measures once more, and sums the run up. */
+  Outcome finish(String note) {
+    observe(world.counts().tally(membership.up()));
+    return new Outcome(
+        method.label,
+        List.copyOf(ratios),
+        tracked,
+        total(leader -> leader.moved),
+        total(leader -> leader.movedAgain),
+        total(leader -> leader.analysed),
+        note);
+  }
+
+  /** The tick at which the rising word joined the list, or -1. */
+  int risingSteeredAt() {
+    return risingSteeredAt;
+  }
+
+  private long total(ToLongFunction<Leader> figure) {
+    return leaders.stream().mapToLong(figure).sum();
+  }
+}

@@ -1,0 +1,31 @@
+package io.evenkeel.simulate;
+
+import java.util.function.IntPredicate;
+
+/**
+ * One tick's writes, over the whole cluster.
+ *
+ * @param kind what a {@code share} of the added and edited listings become; the rest are plain
+ * @param deletesOn the servers whose listings the deletes hit
+ */
+record Traffic(int adds, int edits, int deletes, int kind, double share, IntPredicate deletesOn) {
+  /** Quarrydesk's 40,000 writes a second on 2,000 servers. */
+  static final int WRITES_PER_SERVER = 20;
+
+  static Traffic of(int adds, int edits, int deletes) {
+    return new Traffic(adds, edits, deletes, Texts.PLAIN, 0, _ -> true);
+  }
+
+  /** A third each of adds, edits and deletes. */
+  static Traffic mixed(int writes) {
+    return of(writes / 3, writes - 2 * (writes / 3), writes / 3);
+  }
+
+  Traffic with(int newKind, double newShare) {
+    return new Traffic(adds, edits, deletes, newKind, newShare, deletesOn);
+  }
+
+  Traffic on(IntPredicate servers) {
+    return new Traffic(adds, edits, deletes, kind, share, servers);
+  }
+}
