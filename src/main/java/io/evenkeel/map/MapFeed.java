@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.ObjLongConsumer;
 
 /** The giving side of the map's spread: answers pulls, and pushes each version to its watchers. */
 public final class MapFeed {
@@ -20,6 +21,7 @@ public final class MapFeed {
   /** In groups per second: one node sends a map of 8,000 groups about four times a second. */
   private static final int WHOLE_MAP_BUDGET = 32_000;
 
+  private static final int MOST_GROUPS_PUSHED = 256;
   private static final int RECIPIENTS_REMEMBERED = 256;
 
   private record Kept(MapDelta delta, long atNanos) {}
@@ -40,14 +42,17 @@ public final class MapFeed {
 
   /**
    * A coordinator's feed. While it is out of touch with a leader it gives what it has but no sign
-   * of life, so that its watchers look elsewhere.
+   * of life, so that its watchers look elsewhere. It tells {@code heard} which version each asker
+   * has.
    */
-  public static MapFeed forCoordinator(Loop loop, Network network, BooleanSupplier inTouch) {
+  public static MapFeed forCoordinator(
+      Loop loop, Network network, BooleanSupplier inTouch, ObjLongConsumer<Address> heard) {
     var feed = new MapFeed(loop, network);
     network.listen(
         MapMessage.Pull.class,
         loop,
         (from, pull) -> {
+          heard.accept(from, pull.have());
           if (inTouch.getAsBoolean() || pull.have() < feed.map.version()) {
             feed.answer(from, pull);
           }
@@ -79,10 +84,20 @@ public final class MapFeed {
     }
   }
 
-  /** Sends the newest step to a node that should not wait for it to spread. */
-  public void push(Address to) {
-    if (!watchers.containsKey(to)) {
-      network.send(to, since(deltas.isEmpty() ? map.version() : map.version() - 1));
+  /**
+   * Sends the newest step straight to the groups that it changes. They must not wait for it if
+   * their upstreams have failed too. A large step is left to the tree, which it would otherwise
+   * flood.
+   */
+  public void pushToChangedGroups(MapDelta delta) {
+    if (delta.groups().size() <= MOST_GROUPS_PUSHED) {
+      var message = new MapMessage.Deltas(delta.version(), List.of(delta));
+      delta.groups().stream()
+          .flatMap(group -> group.inSyncServers().stream())
+          .distinct()
+          .map(server -> map.server(server).address())
+          .filter(address -> !watchers.containsKey(address))
+          .forEach(address -> network.send(address, message));
     }
   }
 

@@ -4,6 +4,7 @@ import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.map.CoordinatorCalls.Standing;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Request;
 import java.time.Duration;
@@ -19,8 +20,8 @@ public final class RemoteCoordinators implements CoordinatorClient {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
 
-  /** Publications can wait, so a server's leaders send theirs together, on its own beat. */
-  private static final Duration PUBLICATION_PERIOD = Duration.ofMillis(500);
+  /** Publications can wait, so a server's leaders send theirs together. */
+  private static final Duration PUBLICATION_PERIOD = Duration.ofMillis(100);
 
   private record Waiting(Command command, CompletableFuture<Outcome> outcome, long sinceNanos) {}
 
@@ -77,8 +78,7 @@ public final class RemoteCoordinators implements CoordinatorClient {
                         .exceptionally(
                             _ -> new Standing("coordinator-" + i, false, "does not answer")))
             .toList();
-    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> answers.stream().map(CompletableFuture::join).toList());
+    return Futures.all(answers);
   }
 
   private void flush(List<Waiting> queue) {
@@ -93,10 +93,12 @@ public final class RemoteCoordinators implements CoordinatorClient {
       return;
     }
     int asked = leader;
+    // A leader that is only slow is asked again, and given longer.
+    Duration timeout = CALL_TIMEOUT.multipliedBy(attempt < 2 ? 1 : 2);
     var request = new CoordinatorCalls.Submit(batch.stream().map(Waiting::command).toList());
     var _ =
         calls
-            .call(coordinators.get(asked), request, CALL_TIMEOUT)
+            .call(coordinators.get(asked), request, timeout)
             .whenCompleteAsync((reply, _) -> answered(batch, attempt, asked, reply), loop);
   }
 

@@ -1,0 +1,51 @@
+package io.evenkeel.coordinator;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
+import io.evenkeel.map.Replica;
+import java.util.BitSet;
+
+/** What each server is involved in, from one pass over a map's groups. */
+final class Census {
+  private final ClusterMap map;
+  private final BitSet involved = new BitSet();
+  private final BitSet inSync = new BitSet();
+  private final BitSet behind = new BitSet();
+
+  Census(ClusterMap map) {
+    this.map = map;
+    for (Group group : map.groups()) {
+      group.holders().forEach(involved::set);
+      group.owners().forEach(involved::set);
+      for (Replica replica : group.inSync()) {
+        involved.set(replica.server());
+        if (map.server(replica.server()).bootId() == replica.bootId()) {
+          inSync.set(replica.server());
+        }
+      }
+      for (int member : group.members()) {
+        involved.set(member);
+        if (!group.inSync().contains(map.server(member).replica())) {
+          behind.set(member);
+        }
+      }
+    }
+  }
+
+  ClusterMap map() {
+    return map;
+  }
+
+  boolean isInvolved(int server) {
+    return involved.get(server);
+  }
+
+  boolean isInSyncAnywhere(int server) {
+    return inSync.get(server);
+  }
+
+  /** Whether it is a member of some group in which its latest run is not in sync. */
+  boolean isBehind(int server) {
+    return behind.get(server);
+  }
+}

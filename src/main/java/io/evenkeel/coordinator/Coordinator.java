@@ -1,0 +1,187 @@
+package io.evenkeel.coordinator;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.CoordinatorCalls;
+import io.evenkeel.map.CoordinatorCalls.Standing;
+import io.evenkeel.map.MapFeed;
+import io.evenkeel.map.MapState;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Network;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One coordinator, on whatever loop, network and disk it is handed. */
+public final class Coordinator {
+  private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+  private static final Duration TICK = Duration.ofMillis(500);
+
+  private final RaftRunner.Parts parts;
+  private final int index;
+  private final Calls calls;
+  private final Excuses excuses = new Excuses();
+  private final Membership membership;
+  private final MapFeed feed;
+  private @Nullable Leadership leadership;
+
+  private Coordinator(
+      ClusterConfig cluster,
+      int index,
+      Tuning tuning,
+      Disk disk,
+      Loop loop,
+      Network network,
+      Calls calls) {
+    this.index = index;
+    this.calls = calls;
+    parts = new RaftRunner.Parts(cluster, tuning, loop, network, this::applied);
+    membership = new Membership(parts, index, disk, calls, excuses);
+    feed = MapFeed.forCoordinator(loop, network, this::inTouch, this::heard);
+  }
+
+  /** The first-time step: gives one of a new cluster's coordinators its first store. */
+  public static void create(ClusterConfig cluster, int index, Disk disk) {
+    if (disk.read().length > 0) {
+      throw new IllegalStateException(disk + " exists already.");
+    }
+    List<Member> founders =
+        IntStream.range(0, cluster.coordinators().size()).mapToObj(i -> new Member(i, 0)).toList();
+    LogStore.create(
+        disk,
+        new Stored.Identity(cluster.clusterId(), founders.get(index), Roster.founding(founders)),
+        List.of());
+  }
+
+  /** Starts the coordinator that the network's address stands for. The disk may be old or empty. */
+  public static Coordinator start(
+      ClusterConfig cluster, Tuning tuning, Disk disk, Loop loop, Network network, Calls calls) {
+    int index = cluster.coordinators().indexOf(network.self());
+    if (index < 0) {
+      throw new IllegalArgumentException(
+          network.self() + " is not one of the coordinators " + cluster.coordinators() + ".");
+    }
+    var coordinator = new Coordinator(cluster, index, tuning, disk, loop, network, calls);
+    network.listen(RaftPacket.class, loop, (_, packet) -> coordinator.receive(packet));
+    calls.serve(CoordinatorCalls.Submit.class, loop, coordinator::submit);
+    calls.serve(CoordinatorCalls.Excuse.class, loop, coordinator::excuse);
+    calls.serve(CoordinatorCalls.Inquire.class, loop, _ -> completedFuture(coordinator.standing()));
+    loop.every(TICK, coordinator::tick);
+    coordinator.membership.start();
+    return coordinator;
+  }
+
+  /** The newest map that it has handed out in this run. */
+  public ClusterMap map() {
+    return feed.map();
+  }
+
+  public boolean leads() {
+    RaftRunner runner = membership.runner();
+    return runner != null && runner.leads();
+  }
+
+  public Standing standing() {
+    boolean working = membership.isWorking();
+    String detail = !working ? membership.activity() : leads() ? "leads" : "follows";
+    return new Standing(Member.name(index), working, detail);
+  }
+
+  private boolean inTouch() {
+    RaftRunner runner = membership.runner();
+    return runner != null && runner.inTouch();
+  }
+
+  private void receive(RaftPacket packet) {
+    RaftRunner runner = membership.runner();
+    if (runner != null) {
+      runner.receive(packet);
+      runner.checkProgress(() -> caughtUp(runner));
+    }
+  }
+
+  private void caughtUp(RaftRunner runner) {
+    feed.replace(runner.map());
+    leadership = runner.leads() ? new Leadership(parts, runner, calls, excuses) : null;
+    LOG.info("{} leads, at map version {}.", Member.name(runner.leader()), map().version());
+  }
+
+  private @Nullable Leadership leadership() {
+    return leads() ? leadership : null;
+  }
+
+  private void tick() {
+    RaftRunner runner = membership.runner();
+    if (runner != null) {
+      runner.checkProgress(() -> caughtUp(runner));
+      excuses.settle(runner);
+    }
+    Leadership duties = leadership();
+    if (duties != null) {
+      duties.tick();
+    }
+  }
+
+  /**
+   * While the log is replayed its maps are old ones, and a node that has none must not get them.
+   */
+  private void applied(Operation operation, ClusterMap map, MapState.Result result) {
+    if (!inTouch()) {
+      return;
+    }
+    if (operation instanceof Operation.Batch(List<Command> commands)
+        && commands.stream().anyMatch(Command.Adopt.class::isInstance)) {
+      excuses.mended();
+    }
+    ClusterMap before = feed.map();
+    if (result.delta() == null) {
+      feed.replace(map);
+    } else {
+      feed.publish(map, result.delta());
+    }
+    Leadership duties = leadership();
+    if (duties != null && result.delta() != null) {
+      feed.pushToChangedGroups(result.delta());
+      MapLog.describe(before, map);
+      if (!map.laidOut()) {
+        parts.loop().execute(duties::plan);
+      }
+    }
+  }
+
+  private void heard(Address from, long version) {
+    Leadership duties = leadership();
+    if (duties != null) {
+      duties.heard(from, version);
+    }
+  }
+
+  private CompletableFuture<CoordinatorCalls.Reply> submit(CoordinatorCalls.Submit request) {
+    Leadership duties = leadership();
+    if (duties != null) {
+      return duties.submit(request.commands());
+    }
+    RaftRunner runner = membership.runner();
+    return completedFuture(new CoordinatorCalls.NotLeader(runner == null ? -1 : runner.leader()));
+  }
+
+  private CompletableFuture<Standing> excuse(CoordinatorCalls.Excuse request) {
+    if (request.coordinator() < 0
+        || request.coordinator() >= parts.cluster().coordinators().size()) {
+      throw ApiException.badRequest("there is no " + Member.name(request.coordinator()));
+    }
+    LOG.warn("An operator has declared {} lost.", Member.name(request.coordinator()));
+    excuses.add(request.coordinator(), membership.runner());
+    return completedFuture(standing());
+  }
+}

@@ -1,0 +1,100 @@
+package io.evenkeel.coordinator;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.CoordinatorCalls;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Loop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One spell as the leader: orders commands, probes servers and plans members. */
+final class Leadership {
+  private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+
+  private final RaftRunner runner;
+  private final Loop loop;
+  private final Calls calls;
+  private final Excuses excuses;
+  private final Sequencer sequencer;
+  private final Prober prober;
+  private final Planner planner;
+  private Census census = new Census(ClusterMap.EMPTY);
+  private boolean planning;
+  private boolean salvaging;
+
+  Leadership(RaftRunner.Parts parts, RaftRunner runner, Calls calls, Excuses excuses) {
+    this.runner = runner;
+    this.calls = calls;
+    this.excuses = excuses;
+    loop = parts.loop();
+    sequencer = new Sequencer(runner, loop);
+    prober = new Prober(loop, calls, this::submitOwn);
+    planner = new Planner(parts.cluster(), parts.tuning().grace(), loop.random());
+  }
+
+  CompletableFuture<CoordinatorCalls.Reply> submit(List<Command> commands) {
+    return mayBeBehindServers()
+        ? completedFuture(new CoordinatorCalls.NotLeader(-1))
+        : sequencer.submit(commands);
+  }
+
+  private void submitOwn(Command command) {
+    var _ = submit(List.of(command));
+  }
+
+  /** Until the servers have been asked, a new version could contradict one that they hold. */
+  private boolean mayBeBehindServers() {
+    return salvaging || excuses.mayHaveLostWrites();
+  }
+
+  void tick() {
+    if (mayBeBehindServers()) {
+      if (!salvaging) {
+        adopt(Salvage.newest(runner.map(), calls));
+      }
+      return;
+    }
+    prober.round(census());
+    plan();
+  }
+
+  void plan() {
+    if (planning || mayBeBehindServers()) {
+      return;
+    }
+    List<Command> commands = planner.plan(census(), loop.nowNanos());
+    if (!commands.isEmpty()) {
+      planning = true;
+      Replies.onLoop(sequencer.submit(commands), loop, _ -> planning = false);
+    }
+  }
+
+  /** A node has that version. A leader is behind one only if its whole quorum lost entries. */
+  void heard(Address from, long version) {
+    if (version > runner.map().version() && !mayBeBehindServers()) {
+      LOG.warn("{} has map version {}, which the coordinators' disks lack.", from, version);
+      adopt(Salvage.from(from, calls).thenComposeAsync(map -> Salvage.newest(map, calls), loop));
+    }
+  }
+
+  private void adopt(CompletableFuture<ClusterMap> found) {
+    salvaging = true;
+    Replies.onLoop(
+        found.thenComposeAsync(map -> sequencer.submit(List.of(new Command.Adopt(map))), loop),
+        loop,
+        _ -> salvaging = false);
+  }
+
+  private Census census() {
+    if (census.map().version() != runner.map().version()) {
+      census = new Census(runner.map());
+    }
+    return census;
+  }
+}

@@ -1,0 +1,230 @@
+package io.evenkeel.coordinator;
+
+import io.evenkeel.coordinator.Stored.Checkpoint;
+import io.evenkeel.coordinator.Stored.Entry;
+import io.evenkeel.coordinator.Stored.Identity;
+import io.evenkeel.coordinator.Stored.Vote;
+import io.evenkeel.map.MapState;
+import io.microraft.model.impl.log.DefaultSnapshotEntryOrBuilder;
+import io.microraft.model.impl.persistence.DefaultRaftEndpointPersistentStateOrBuilder;
+import io.microraft.model.impl.persistence.DefaultRaftTermPersistentStateOrBuilder;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.log.SnapshotEntry;
+import io.microraft.model.persistence.RaftEndpointPersistentState;
+import io.microraft.model.persistence.RaftTermPersistentState;
+import io.microraft.persistence.RaftStore;
+import io.microraft.persistence.RestoredRaftState;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One member's Raft state, on disk and mirrored in memory. Each checkpoint rewrites the file. */
+final class LogStore implements RaftStore {
+  private final RecordFile file;
+  private final Identity identity;
+  private Vote vote = new Vote(0, null);
+  private @Nullable Checkpoint checkpoint;
+
+  // Invariant: consecutive, starting right after the checkpoint, and of the same history as it.
+  private final List<Entry> entries = new ArrayList<>();
+
+  private LogStore(RecordFile file, Identity identity, List<Stored> records) {
+    this.file = file;
+    this.identity = identity;
+    records.forEach(this::replay);
+    rewrite(); // Also drops a torn tail, which would hide everything appended after it.
+  }
+
+  /** The store on the disk, or null if there is none. It must be that coordinator's. */
+  static @Nullable LogStore open(Disk disk, String clusterId, int index) {
+    var file = new RecordFile(disk);
+    List<Stored> records = file.read();
+    if (records.isEmpty()) {
+      return null;
+    }
+    var identity = (Identity) records.getFirst();
+    if (!identity.clusterId().equals(clusterId) || identity.self().index() != index) {
+      throw new IllegalStateException(
+          "%s belongs to %s of cluster %s, not to %s of cluster %s."
+              .formatted(
+                  disk,
+                  Member.name(identity.self().index()),
+                  identity.clusterId(),
+                  Member.name(index),
+                  clusterId));
+    }
+    return new LogStore(file, identity, records);
+  }
+
+  /** Replaces whatever the disk holds, in one step. */
+  static LogStore create(Disk disk, Identity identity, List<Stored> records) {
+    return new LogStore(new RecordFile(disk), identity, records);
+  }
+
+  private void replay(Stored record) {
+    switch (record) {
+      case Identity _ -> {}
+      case Vote next -> vote = next;
+      case Entry entry -> entries.add(entry);
+      case Stored.Truncation(long index) -> entries.removeIf(entry -> entry.index() >= index);
+      case Checkpoint next -> {
+        Position end = next.position();
+        boolean sameHistory = termAt(end.index()) == end.term();
+        entries.removeIf(entry -> !sameHistory || entry.index() <= end.index());
+        checkpoint = next;
+      }
+    }
+  }
+
+  private void rewrite() {
+    var records = new ArrayList<Stored>(List.of(identity, vote));
+    if (checkpoint != null) {
+      records.add(checkpoint);
+    }
+    records.addAll(entries);
+    file.replace(records);
+  }
+
+  private void write(List<? extends Stored> records) {
+    file.append(records);
+    records.forEach(this::replay);
+  }
+
+  Member self() {
+    return identity.self();
+  }
+
+  Roster founders() {
+    return identity.founders();
+  }
+
+  int term() {
+    return vote.term();
+  }
+
+  /** Moves to a later term, in which this member has surely not voted. */
+  void enterTerm(int term) {
+    write(List.of(new Vote(term, null)));
+    flush();
+  }
+
+  Position last() {
+    if (!entries.isEmpty()) {
+      return new Position(entries.getLast().term(), entries.getLast().index());
+    }
+    return checkpoint == null ? Position.START : checkpoint.position();
+  }
+
+  /** The term of the entry at that index, or -1 if the store no longer or does not yet tell. */
+  int termAt(long index) {
+    long offset = index - (last().index() - entries.size()) - 1;
+    if (offset >= 0 && offset < entries.size()) {
+      return entries.get((int) offset).term();
+    }
+    boolean atCheckpoint = checkpoint != null && checkpoint.position().index() == index;
+    return checkpoint != null && atCheckpoint ? checkpoint.position().term() : -1;
+  }
+
+  /** The newest roster in the log, committed or not. */
+  Roster roster() {
+    return rosters().getLast();
+  }
+
+  private List<Roster> rosters() {
+    var rosters = new ArrayList<>(List.of(checkpoint == null ? founders() : checkpoint.roster()));
+    for (Entry entry : entries) {
+      if (entry.operation() instanceof Operation.Enrol change) {
+        rosters.add(new Roster(entry.index(), change.members(), change.voters()));
+      }
+    }
+    return rosters;
+  }
+
+  /** The state that the whole log gives, as if all of it were committed. */
+  MapState.Snapshot replayAll(int groupSize) {
+    var state =
+        new MapState(groupSize, checkpoint == null ? MapState.Snapshot.EMPTY : checkpoint.state());
+    for (Entry entry : entries) {
+      switch (entry.operation()) {
+        case Operation.Batch batch -> state.apply(batch.commands());
+        case Operation.Inherit inherit -> state = new MapState(groupSize, inherit.state());
+        case Operation.Enrol _ -> {}
+      }
+    }
+    return state.snapshot();
+  }
+
+  RestoredRaftState restored() {
+    boolean voting = rosters().stream().anyMatch(roster -> roster.voters().contains(self()));
+    return new RestoredRaftState(
+        new DefaultRaftEndpointPersistentStateOrBuilder()
+            .setLocalEndpoint(self())
+            .setVoting(voting)
+            .build(),
+        founders(),
+        new DefaultRaftTermPersistentStateOrBuilder()
+            .setTerm(vote.term())
+            .setVotedFor(vote.candidate())
+            .build(),
+        checkpoint == null ? null : snapshotOf(checkpoint),
+        List.copyOf(entries));
+  }
+
+  private static SnapshotEntry snapshotOf(Checkpoint checkpoint) {
+    return new DefaultSnapshotEntryOrBuilder()
+        .setIndex(checkpoint.position().index())
+        .setTerm(checkpoint.position().term())
+        .setSnapshotChunks(List.of(checkpoint.chunk()))
+        .setGroupMembersView(checkpoint.roster())
+        .build();
+  }
+
+  @Override
+  public void persistAndFlushLocalEndpoint(RaftEndpointPersistentState state) {
+    // The identity holds the endpoint, and the log's rosters say whether it votes.
+  }
+
+  @Override
+  public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {
+    // The identity holds them.
+  }
+
+  @Override
+  public void persistAndFlushTerm(RaftTermPersistentState state) {
+    write(List.of(new Vote(state.getTerm(), (Member) state.getVotedFor())));
+    flush();
+  }
+
+  @Override
+  public void persistLogEntries(List<LogEntry> logEntries) {
+    write(logEntries.stream().map(Entry::of).toList());
+  }
+
+  @Override
+  public void persistSnapshotChunk(SnapshotChunk chunk) {
+    replay(Checkpoint.of(chunk));
+    rewrite();
+  }
+
+  @Override
+  public void truncateLogEntriesFrom(long index) {
+    write(List.of(new Stored.Truncation(index)));
+  }
+
+  @Override
+  public void truncateLogEntriesUntil(long index) {
+    // The checkpoint has replaced them.
+  }
+
+  @Override
+  public void deleteSnapshotChunks(long index, int chunkCount) {
+    // A snapshot has one chunk, so none is ever stored in part, and the newest replaces the last.
+  }
+
+  @Override
+  public void flush() {
+    file.sync();
+  }
+}

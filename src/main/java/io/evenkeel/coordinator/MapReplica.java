@@ -1,0 +1,76 @@
+package io.evenkeel.coordinator;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.MapState;
+import io.evenkeel.map.Outcome;
+import io.microraft.statemachine.StateMachine;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** The map's state machine as MicroRaft drives it. */
+final class MapReplica implements StateMachine {
+  /** Told of each committed entry, in order, once it is applied. */
+  @FunctionalInterface
+  interface Listener {
+    void applied(Operation operation, ClusterMap map, MapState.Result result);
+  }
+
+  private static final MapState.Result NO_STEP = new MapState.Result(List.<Outcome>of(), null);
+
+  private final int groupSize;
+  private final Executor loop;
+  private final Listener listener;
+  private MapState state;
+
+  MapReplica(int groupSize, Executor loop, Listener listener) {
+    this.groupSize = groupSize;
+    this.loop = loop;
+    this.listener = listener;
+    state = new MapState(groupSize);
+  }
+
+  ClusterMap map() {
+    return state.map();
+  }
+
+  @Override
+  public MapState.Result runOperation(long commitIndex, Object operation) {
+    try {
+      return apply((Operation) operation);
+    } catch (RuntimeException failure) {
+      // MicroRaft would log this and go on, with a state that may differ from its peers'.
+      loop.execute(
+          () -> {
+            throw failure;
+          });
+      throw failure;
+    }
+  }
+
+  private MapState.Result apply(Operation operation) {
+    MapState.Result result = NO_STEP;
+    switch (operation) {
+      case Operation.Batch batch -> result = state.apply(batch.commands());
+      case Operation.Inherit inherit -> state = new MapState(groupSize, inherit.state());
+      case Operation.Enrol _ -> throw new IllegalArgumentException("Raft applies roster changes");
+    }
+    listener.applied(operation, state.map(), result);
+    return result;
+  }
+
+  @Override
+  public void takeSnapshot(long commitIndex, Consumer<Object> chunks) {
+    chunks.accept(state.snapshot());
+  }
+
+  @Override
+  public void installSnapshot(long commitIndex, List<Object> chunks) {
+    runOperation(commitIndex, new Operation.Inherit((MapState.Snapshot) chunks.getFirst()));
+  }
+
+  @Override
+  public Object getNewTermOperation() {
+    return Operation.Batch.EMPTY;
+  }
+}

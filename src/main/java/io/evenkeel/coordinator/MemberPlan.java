@@ -1,0 +1,199 @@
+package io.evenkeel.coordinator;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.Group;
+import io.evenkeel.map.MemberChooser;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.map.ServerInfo.State;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One round of changes to groups' members, most urgent first: groups with one copy left, other lost
+ * members, drains, and then size, zones and evenness.
+ *
+ * <p>Changing {@code members} takes no copy away. The old member stays in sync and an owner until
+ * its group has moved its share and brought the new one in.
+ */
+final class MemberPlan {
+  private static final int NOBODY = -1;
+
+  // The most copies that one server sends and receives at once, by how urgent the next one is.
+  private static final int LAST_COPY_LIMIT = 8;
+  private static final int REPAIR_LIMIT = 4;
+  private static final int ELECTIVE_LIMIT = 2;
+
+  private static final int HANDOVERS_PER_SERVER = 4;
+
+  /** Each search for a better member reads every server, so a round makes only so many. */
+  private static final int IMPROVEMENT_SEARCHES = 256;
+
+  private final ClusterMap map;
+  private final int groupSize;
+  private final RandomGenerator random;
+  private final MemberChooser chooser;
+  private final Traffic traffic;
+  private final Map<Integer, Command> planned = new LinkedHashMap<>();
+  private int searchesLeft = IMPROVEMENT_SEARCHES;
+
+  MemberPlan(ClusterMap map, int groupSize, RandomGenerator random) {
+    this.map = map;
+    this.groupSize = groupSize;
+    this.random = random;
+    chooser = new MemberChooser(map, random);
+    traffic = new Traffic(map);
+  }
+
+  /** Plans the round. {@code pastGrace} tells which of the servers that are down are overdue. */
+  List<Command> make(IntPredicate pastGrace) {
+    List<Group> hurt = map.groups().stream().filter(this::hasAbsentMember).toList();
+    hurt.stream().filter(g -> copies(g) == 1).forEach(g -> repair(g, _ -> true, LAST_COPY_LIMIT));
+    hurt.forEach(group -> repair(group, pastGrace, REPAIR_LIMIT));
+    map.groups().forEach(this::drain);
+    Map<String, Double> fairShares = fairShares();
+    int fewest = chooser.fewestGroups();
+    int start = random.nextInt(map.groups().size());
+    for (int i = 0; i < map.groups().size() && searchesLeft > 0; i++) {
+      improve(map.group((start + i) % map.groups().size()), fairShares, fewest);
+    }
+    return List.copyOf(planned.values());
+  }
+
+  /** Whether the round looked at every group. */
+  boolean sawEverything() {
+    return searchesLeft > 0;
+  }
+
+  private boolean hasAbsentMember(Group group) {
+    return group.members().stream().anyMatch(member -> !map.server(member).live());
+  }
+
+  private int copies(Group group) {
+    return map.machinesOf(
+        group.inSyncServers().stream().filter(server -> map.serves(server, group)).toList());
+  }
+
+  private void repair(Group group, IntPredicate overdue, int limit) {
+    for (int member : group.members()) {
+      State state = map.server(member).state();
+      // A member that its peers keep in sync is running, whatever we can see. And with no copy to
+      // make a new one from, a group waits for its own members.
+      boolean lost =
+          state == State.GONE
+              || (state == State.DOWN
+                  && overdue.test(member)
+                  && group.replicaOn(member) == null
+                  && copies(group) > 0);
+      if (lost && !planned.containsKey(group.id()) && !replace(group, member, limit, _ -> true)) {
+        List<Integer> staying = without(group, member);
+        if (state == State.GONE
+            && !staying.isEmpty()
+            && chooser.choose(staying, _ -> true) == null) {
+          set(group, staying);
+        }
+      }
+    }
+  }
+
+  private void drain(Group group) {
+    for (int member : group.members()) {
+      if (map.server(member).state() == State.DRAINING && mayChange(group, member)) {
+        replace(group, member, ELECTIVE_LIMIT, _ -> true);
+      }
+    }
+  }
+
+  private void improve(Group group, Map<String, Double> fairShares, int fewest) {
+    List<Integer> members = group.members();
+    if (members.size() < Math.min(groupSize, chooser.machines())) {
+      attempt(group, NOBODY, _ -> true);
+    }
+    int zones = chooser.zonesOf(members);
+    for (int member : busiestFirst(members)) {
+      if (zones < Math.min(members.size(), chooser.zones())
+          && chooser.zonesOf(without(group, member)) == zones) {
+        attempt(group, member, joiner -> chooser.zonesOf(swap(group, member, joiner)) > zones);
+      }
+      int load = chooser.groupsOf(member);
+      if (load >= fewest + 2 && load > fairShares.getOrDefault(map.server(member).zone(), 0.0)) {
+        attempt(group, member, joiner -> chooser.groupsOf(joiner) <= load - 2);
+      }
+    }
+  }
+
+  private void attempt(Group group, int leaver, IntPredicate worthwhile) {
+    if (mayChange(group, leaver) && !hasAbsentMember(group)) {
+      searchesLeft--;
+      replace(group, leaver, ELECTIVE_LIMIT, worthwhile);
+    }
+  }
+
+  /** Whether a change that can wait may start now. At most an eighth of the groups change. */
+  private boolean mayChange(Group group, int leaver) {
+    return traffic.changingGroups() < Math.max(4, map.groups().size() / 8)
+        && (leaver == NOBODY || traffic.handovers(leaver) < HANDOVERS_PER_SERVER)
+        && !planned.containsKey(group.id())
+        && !traffic.isChanging(group)
+        && copies(group) > 0;
+  }
+
+  private boolean replace(Group group, int leaver, int limit, IntPredicate worthwhile) {
+    if (map.serves(group.leader(), group) && traffic.copies(group.leader()) >= limit) {
+      return false;
+    }
+    ServerInfo joiner = joinerFor(group, leaver, limit);
+    if (joiner == null || !worthwhile.test(joiner.id())) {
+      return false;
+    }
+    traffic.count(group, joiner.id(), leaver);
+    set(group, swap(group, leaver, joiner.id()));
+    return true;
+  }
+
+  private @Nullable ServerInfo joinerFor(Group group, int leaver, int limit) {
+    return chooser.choose(without(group, leaver), id -> id != leaver && traffic.copies(id) < limit);
+  }
+
+  private void set(Group group, List<Integer> members) {
+    chooser.count(group.members(), members);
+    planned.put(group.id(), new Command.SetMembers(group.id(), group.members(), members));
+  }
+
+  /** By zone, the number of groups above which a server gives one up: the lower of two means. */
+  private Map<String, Double> fairShares() {
+    List<ServerInfo> up = map.servers().stream().filter(s -> s.state() == State.UP).toList();
+    double overall = up.stream().mapToInt(s -> chooser.groupsOf(s.id())).average().orElse(0);
+    Map<String, Double> shares =
+        up.stream()
+            .collect(
+                Collectors.groupingBy(
+                    ServerInfo::zone,
+                    LinkedHashMap::new,
+                    Collectors.averagingInt(server -> chooser.groupsOf(server.id()))));
+    shares.replaceAll((_, share) -> Math.min(share, overall));
+    return shares;
+  }
+
+  private List<Integer> busiestFirst(List<Integer> members) {
+    var sorted = new ArrayList<>(members);
+    sorted.sort(Comparator.comparingInt(chooser::groupsOf).reversed());
+    return sorted;
+  }
+
+  private static List<Integer> without(Group group, int leaver) {
+    return group.members().stream().filter(member -> member != leaver).toList();
+  }
+
+  private static List<Integer> swap(Group group, int leaver, int joiner) {
+    return Stream.concat(without(group, leaver).stream(), Stream.of(joiner)).toList();
+  }
+}

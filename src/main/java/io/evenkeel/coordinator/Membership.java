@@ -1,0 +1,236 @@
+package io.evenkeel.coordinator;
+
+import static io.microraft.MembershipChangeMode.ADD_LEARNER;
+import static io.microraft.MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER;
+import static io.microraft.MembershipChangeMode.REMOVE_MEMBER;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.coordinator.Survey.Admit;
+import io.evenkeel.coordinator.Survey.Lead;
+import io.evenkeel.coordinator.Survey.Report;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Loop;
+import io.microraft.MembershipChangeMode;
+import java.time.Duration;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The rejoin rule: decides when this coordinator runs Raft, and as which member.
+ *
+ * <p>It surveys the others whenever it is not a voter in touch with a leader. If a leader is
+ * working without it, it has its old member removed, only then replaces its store, catches up as a
+ * learner, and is promoted. Each step follows from the leader's roster, so a crash at any point
+ * just starts the sequence again. If no leader is working, the {@link Verdict} decides.
+ */
+final class Membership {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final Duration PAUSE = Duration.ofMillis(200);
+  private static final Duration ADMIT_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Puts a refounded log above any that the old group's lost members could bring back. */
+  private static final int REFOUNDING_TERM_GAP = 100_000;
+
+  private final RaftRunner.Parts parts;
+  private final ClusterConfig cluster;
+  private final int index;
+  private final Disk disk;
+  private final Loop loop;
+  private final Calls calls;
+  private final Excuses excuses;
+  private @Nullable LogStore store;
+  private @Nullable RaftRunner runner;
+
+  // True while the store was made in this run and no leader has listed it: it has never voted.
+  private boolean unlisted;
+  private String activity = "is asking the other coordinators what they hold";
+
+  Membership(RaftRunner.Parts parts, int index, Disk disk, Calls calls, Excuses excuses) {
+    this.parts = parts;
+    this.index = index;
+    this.disk = disk;
+    this.calls = calls;
+    this.excuses = excuses;
+    cluster = parts.cluster();
+    loop = parts.loop();
+    store = LogStore.open(disk, cluster.clusterId(), index);
+  }
+
+  void start() {
+    calls.serve(Survey.class, loop, _ -> report());
+    calls.serve(Admit.class, loop, this::admit);
+    loop.execute(this::step);
+  }
+
+  @Nullable RaftRunner runner() {
+    return runner;
+  }
+
+  /** Whether it votes and is in touch with a leader. */
+  boolean isWorking() {
+    return runner != null
+        && runner.inTouch()
+        && runner.committedRoster().voters().contains(requireNonNull(store).self());
+  }
+
+  /** What it is doing or waiting for while it is not working. */
+  String activity() {
+    return activity;
+  }
+
+  private CompletableFuture<Report> report() {
+    RaftRunner leader = runner;
+    if (leader == null || leader.leader() != index) {
+      return completedFuture(ownReport(null));
+    }
+    Roster founders = requireNonNull(store).founders();
+    return leader
+        .confirmLead()
+        .handleAsync(
+            (_, failure) ->
+                ownReport(
+                    failure == null ? new Lead(index, leader.committedRoster(), founders) : null),
+            loop);
+  }
+
+  private Report ownReport(@Nullable Lead lead) {
+    if (store == null) {
+      return new Report(null, null);
+    }
+    store.flush();
+    return new Report(
+        new Survey.Holding(store.self(), store.term(), store.last(), store.roster()), lead);
+  }
+
+  private CompletableFuture<Admit.Reply> admit(Admit request) {
+    if (runner == null) {
+      return completedFuture(new Admit.Reply(false));
+    }
+    return runner
+        .changeRoster(request.member(), request.mode(), request.rosterIndex())
+        .handle((_, failure) -> new Admit.Reply(failure == null));
+  }
+
+  private void step() {
+    if (runner != null && runner.hasEnded()) {
+      stopRaft();
+    }
+    if (isWorking() || (runner != null && runner.leader() == index)) {
+      loop.schedule(PAUSE, this::step);
+      return;
+    }
+    Replies.onLoop(
+        Surveyor.survey(cluster.coordinators(), index, loop, calls),
+        loop,
+        findings -> {
+          Lead lead = requireNonNull(findings).lead();
+          if (lead != null) {
+            join(lead);
+          } else {
+            judge(findings);
+            loop.schedule(PAUSE, this::step);
+          }
+        });
+  }
+
+  private void join(Lead lead) {
+    Member listed = lead.roster().at(index);
+    if (runner != null && listed != null && listed.equals(requireNonNull(store).self())) {
+      unlisted = false;
+      announce("is catching up with " + Member.name(lead.leader()));
+      // The promotion must find the learner's own admission applied, and so on its disk.
+      if (!lead.roster().voters().contains(listed)
+          && runner.committedRoster().equals(lead.roster())) {
+        ask(lead, listed, ADD_OR_PROMOTE_TO_FOLLOWER);
+      } else {
+        loop.schedule(PAUSE.dividedBy(4), this::step);
+      }
+    } else if (listed != null) {
+      stopRaft();
+      announce("is rejoining with a fresh store, since the others went on without it");
+      ask(lead, listed, REMOVE_MEMBER);
+    } else {
+      if (runner == null
+          || !unlisted
+          || !requireNonNull(store).founders().equals(lead.founders())) {
+        startFresh(newMember(), lead.founders(), List.of());
+        unlisted = true;
+      }
+      ask(lead, requireNonNull(store).self(), ADD_LEARNER);
+    }
+  }
+
+  private void ask(Lead lead, Member member, MembershipChangeMode mode) {
+    var request = new Admit(member, mode, lead.roster().logIndex());
+    Replies.onLoop(
+        calls.call(cluster.coordinators().get(lead.leader()), request, ADMIT_TIMEOUT),
+        loop,
+        reply -> loop.schedule(reply != null && reply.done() ? Duration.ZERO : PAUSE, this::step));
+  }
+
+  private void judge(Surveyor.Findings findings) {
+    if (runner != null && runner.inTouch()) {
+      return;
+    }
+    var reports = new TreeMap<>(findings.reports());
+    reports.put(index, ownReport(null));
+    switch (Verdict.of(index, reports, excuses.current())) {
+      case Verdict.Wait(String reason) ->
+          announce(runner == null || reports.size() > 1 ? reason : "cannot reach the others");
+      case Verdict.Resume(int highestTerm, Position floor) -> resume(highestTerm, floor);
+      case Verdict.Refound(int highestTerm) -> refound(highestTerm + REFOUNDING_TERM_GAP);
+    }
+  }
+
+  private void resume(int highestTerm, Position floor) {
+    announce("is electing a leader");
+    if (runner != null) {
+      runner.lowerFloor(floor);
+      return;
+    }
+    requireNonNull(store).enterTerm(highestTerm + 1);
+    runner = new RaftRunner(parts, store, floor);
+  }
+
+  private void refound(int term) {
+    announce("is starting a new Raft group from its own log");
+    var inherit = new Operation.Inherit(requireNonNull(store).replayAll(cluster.groupSize()));
+    Member self = newMember();
+    startFresh(
+        self,
+        Roster.founding(List.of(self)),
+        List.of(new Stored.Vote(term, null), new Stored.Entry(1, term, inherit)));
+  }
+
+  private Member newMember() {
+    return new Member(index, loop.random().nextLong() | 1);
+  }
+
+  private void startFresh(Member self, Roster founders, List<Stored> records) {
+    stopRaft();
+    store =
+        LogStore.create(disk, new Stored.Identity(cluster.clusterId(), self, founders), records);
+    runner = new RaftRunner(parts, store, Position.START);
+  }
+
+  private void stopRaft() {
+    if (runner != null) {
+      runner.stop();
+    }
+    runner = null;
+    unlisted = false;
+  }
+
+  private void announce(String next) {
+    if (!next.equals(activity)) {
+      activity = next;
+      LOG.info("{} {}.", Member.name(index), next);
+    }
+  }
+}

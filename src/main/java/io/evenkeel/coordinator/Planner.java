@@ -1,0 +1,64 @@
+package io.evenkeel.coordinator;
+
+import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.Layout;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.map.ServerInfo.State;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** Decides who should hold which group. A new leader starts its grace periods afresh. */
+final class Planner {
+  private final ClusterConfig cluster;
+  private final Duration grace;
+  private final RandomGenerator random;
+  private final Map<Integer, Long> downSinceNanos = new HashMap<>();
+  private long idleAtVersion = -1;
+
+  Planner(ClusterConfig cluster, Duration grace, RandomGenerator random) {
+    this.cluster = cluster;
+    this.grace = grace;
+    this.random = random;
+  }
+
+  /** The next changes. Their outcome must be in the map before this is called again. */
+  List<Command> plan(Census census, long nowNanos) {
+    ClusterMap map = census.map();
+    if (!map.laidOut()) {
+      return layOut(map);
+    }
+    if (map.version() == idleAtVersion && downSinceNanos.isEmpty()) {
+      return List.of();
+    }
+    var commands = new ArrayList<Command>();
+    for (ServerInfo server : map.servers()) {
+      if (server.state() == State.DOWN && census.isInvolved(server.id())) {
+        downSinceNanos.putIfAbsent(server.id(), nowNanos);
+      } else {
+        downSinceNanos.remove(server.id());
+      }
+      if (server.state() == State.DRAINING && !census.isInvolved(server.id())) {
+        commands.add(new Command.DeclareLost(server.id()));
+      }
+    }
+    var plan = new MemberPlan(map, cluster.groupSize(), random);
+    commands.addAll(
+        plan.make(id -> nowNanos - downSinceNanos.getOrDefault(id, nowNanos) >= grace.toNanos()));
+    idleAtVersion = commands.isEmpty() && plan.sawEverything() ? map.version() : -1;
+    return commands;
+  }
+
+  private List<Command> layOut(ClusterMap map) {
+    List<Integer> up =
+        map.servers().stream().filter(s -> s.state() == State.UP).map(ServerInfo::id).toList();
+    return up.size() >= cluster.initialServers() && map.machinesOf(up) >= 2
+        ? List.of(Layout.initial(map, cluster.groups(), cluster.groupSize(), random))
+        : List.of();
+  }
+}

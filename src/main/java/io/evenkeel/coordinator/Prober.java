@@ -1,0 +1,99 @@
+package io.evenkeel.coordinator;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.Probe;
+import io.evenkeel.map.Replica;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Loop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out which servers are down. Servers send no heartbeats here: the leader asks a bounded
+ * number each round, first those whose state disagrees with what their groups have decided, and
+ * then the next few in turn, which catches a group that died whole.
+ */
+final class Prober {
+  private static final int SUSPECTS_PER_ROUND = 200;
+  private static final int OTHERS_PER_ROUND = 50;
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  /** A server that its peers have evicted needs less proof than one that only we cannot reach. */
+  private static final long EVICTED_SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final long SILENCE_NANOS = Duration.ofSeconds(4).toNanos();
+
+  private final Loop loop;
+  private final Calls calls;
+  private final Consumer<Command> submit;
+  private final Map<Replica, Long> silentSinceNanos = new HashMap<>();
+  private final Set<Integer> asked = new HashSet<>();
+  private int suspectCursor;
+  private int cursor;
+
+  Prober(Loop loop, Calls calls, Consumer<Command> submit) {
+    this.loop = loop;
+    this.calls = calls;
+    this.submit = submit;
+  }
+
+  void round(Census census) {
+    ClusterMap map = census.map();
+    int servers = map.servers().size();
+    silentSinceNanos.keySet().removeIf(run -> !map.server(run.server()).replica().equals(run));
+    for (int i = 0, found = 0; i < servers && found < SUSPECTS_PER_ROUND; i++) {
+      suspectCursor = (suspectCursor + 1) % servers;
+      ServerInfo server = map.server(suspectCursor);
+      if (isSuspect(server, census)) {
+        probe(server, census);
+        found++;
+      }
+    }
+    for (int i = Math.min(OTHERS_PER_ROUND, Math.ceilDiv(servers, 2)); i > 0; i--) {
+      cursor = (cursor + 1) % servers;
+      probe(map.server(cursor), census);
+    }
+  }
+
+  private boolean isSuspect(ServerInfo server, Census census) {
+    return server.live()
+        ? census.isBehind(server.id()) || silentSinceNanos.containsKey(server.replica())
+        : server.state() == ServerInfo.State.DOWN && census.isInSyncAnywhere(server.id());
+  }
+
+  private void probe(ServerInfo server, Census census) {
+    if (server.state() != ServerInfo.State.GONE && asked.add(server.id())) {
+      long patience = census.isBehind(server.id()) ? EVICTED_SILENCE_NANOS : SILENCE_NANOS;
+      long askedNanos = loop.nowNanos();
+      Replies.onLoop(
+          calls.call(server.address(), new Probe(), TIMEOUT),
+          loop,
+          reply -> answered(server, reply, askedNanos, patience));
+    }
+  }
+
+  private void answered(
+      ServerInfo server, Probe.@Nullable Reply reply, long askedNanos, long patienceNanos) {
+    asked.remove(server.id());
+    boolean answers = reply != null && reply.bootId() == server.bootId();
+    if (answers || !server.live()) {
+      silentSinceNanos.remove(server.replica());
+    }
+    // Silence is timed between two questions, so a pause of this node alone convicts nobody.
+    boolean convincing =
+        answers
+            || (server.live()
+                && askedNanos - silentSinceNanos.computeIfAbsent(server.replica(), _ -> askedNanos)
+                    >= patienceNanos);
+    if (convincing && answers != server.live()) {
+      submit.accept(new Command.MarkServer(server.replica(), answers));
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package io.evenkeel.coordinator;
+
+import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.MapState;
+import io.evenkeel.map.Outcome;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Network;
+import io.microraft.MembershipChangeMode;
+import io.microraft.Ordered;
+import io.microraft.QueryPolicy;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.report.RaftGroupMembers;
+import io.microraft.report.RaftNodeReport;
+import io.microraft.transport.Transport;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+
+/** One MicroRaft node on one store, over our network, with the vote floor in its transport. */
+final class RaftRunner implements Transport {
+  /** What every Raft node of one coordinator is built from. */
+  record Parts(
+      ClusterConfig cluster,
+      Tuning tuning,
+      Loop loop,
+      Network network,
+      MapReplica.Listener listener) {}
+
+  private final Parts parts;
+  private final LogStore store;
+  private final LoopExecutor executor;
+  private final MapReplica replica;
+  private final RaftNode node;
+  private Position floor;
+  private long leaderCommitIndex;
+  private int caughtUpInTerm = -1;
+
+  RaftRunner(Parts parts, LogStore store, Position floor) {
+    this.parts = parts;
+    this.store = store;
+    this.floor = floor;
+    executor = new LoopExecutor(parts.loop());
+    replica = new MapReplica(parts.cluster().groupSize(), parts.loop(), parts.listener());
+    node =
+        RaftNode.newBuilder()
+            .setGroupId(RaftPackets.GROUP)
+            .setRestoredState(store.restored())
+            .setConfig(config(parts.tuning()))
+            .setExecutor(executor)
+            .setClock(executor.withZone(ZoneOffset.UTC))
+            .setRandom(new Random(parts.loop().random().nextLong()))
+            .setTransport(this)
+            .setStore(store)
+            .setStateMachine(replica)
+            .setRaftNodeReportListener(this::reported)
+            .build();
+    var _ = node.start();
+  }
+
+  private static RaftConfig config(Tuning tuning) {
+    return RaftConfig.newBuilder()
+        .setLeaderHeartbeatPeriodSecs(1)
+        .setLeaderHeartbeatTimeoutSecs(2)
+        .setLeaderElectionTimeoutMillis(400)
+        .setCommitCountToTakeSnapshot(tuning.checkpointEntries())
+        .setMaxPendingLogEntryCount(200)
+        .setAppendEntriesRequestBatchSize(100)
+        .setTransferSnapshotsFromFollowersEnabled(false)
+        .setRaftNodeReportPublishPeriodSecs(3_600)
+        .build();
+  }
+
+  private void reported(RaftNodeReport report) {
+    if (report.getReason() == RaftNodeReport.RaftNodeReportReason.FATAL_FAILURE) {
+      executor.execute(
+          () -> {
+            throw new IllegalStateException("The coordinator cannot go on with its store.");
+          });
+    }
+  }
+
+  void stop() {
+    executor.stop();
+  }
+
+  /** Whether it has learned that it was removed from the roster. */
+  boolean hasEnded() {
+    return node.getStatus() == RaftNodeStatus.TERMINATED;
+  }
+
+  /** A later survey can find that the log which set the floor no longer exists. */
+  void lowerFloor(Position best) {
+    floor = best.isBelow(floor) ? best : floor;
+  }
+
+  void receive(RaftPacket packet) {
+    if (packet.to().equals(store.self()) && clearsFloor(packet) && !hasEnded()) {
+      if (packet.body() instanceof RaftPacket.Append append) {
+        leaderCommitIndex = Math.max(leaderCommitIndex, append.commitIndex());
+      }
+      node.handle(RaftPackets.unpack(packet));
+    }
+  }
+
+  @Override
+  public void send(RaftEndpoint target, RaftMessage message) {
+    RaftPacket packet = RaftPackets.pack((Member) target, message);
+    if (clearsFloor(packet)) {
+      parts.network().send(parts.cluster().coordinators().get(packet.to().index()), packet);
+    }
+  }
+
+  private boolean clearsFloor(RaftPacket packet) {
+    return !(packet.body() instanceof RaftPacket.Candidacy bid && bid.last().isBelow(floor));
+  }
+
+  @Override
+  public boolean isReachable(RaftEndpoint endpoint) {
+    return true;
+  }
+
+  ClusterMap map() {
+    return replica.map();
+  }
+
+  /** The index of the coordinator that this one takes for the leader, or -1. */
+  int leader() {
+    return node.getTerm().getLeaderEndpoint() instanceof Member leader ? leader.index() : -1;
+  }
+
+  /** Whether it leads, and has applied everything that earlier leaders committed. */
+  boolean leads() {
+    return leader() == store.self().index() && inTouch();
+  }
+
+  /** Whether it knows a leader, and has caught up with it at some time in this term. */
+  boolean inTouch() {
+    return leader() >= 0 && caughtUpInTerm == node.getTerm().getTerm();
+  }
+
+  /** Finds out whether it has caught up, and runs the action if it just has. */
+  void checkProgress(Runnable onCaughtUp) {
+    if (leader() >= 0 && !inTouch()) {
+      var _ =
+          node.getReport()
+              .thenAcceptAsync(
+                  report -> noteProgress(report.getCommitIndex(), onCaughtUp), executor::execute);
+    }
+  }
+
+  private void noteProgress(long commitIndex, Runnable onCaughtUp) {
+    int term = node.getTerm().getTerm();
+    if (commitIndex >= leaderCommitIndex && store.termAt(commitIndex) == term) {
+      caughtUpInTerm = term;
+      onCaughtUp.run();
+    }
+  }
+
+  Roster committedRoster() {
+    RaftGroupMembers members = node.getCommittedMembers();
+    return Roster.of(members.getLogIndex(), members.getMembers(), members.getVotingMembers());
+  }
+
+  /** Completes once a quorum has confirmed, after this call, that this node still leads. */
+  CompletableFuture<?> confirmLead() {
+    return node.query(
+        Operation.Batch.EMPTY, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty());
+  }
+
+  CompletableFuture<List<Outcome>> replicate(List<Command> commands) {
+    return node.<MapState.Result>replicate(new Operation.Batch(commands))
+        .thenApply(Ordered::getResult)
+        .thenApply(MapState.Result::outcomes);
+  }
+
+  /** Changes the roster, if the committed one is still that of the given log index. */
+  CompletableFuture<?> changeRoster(Member member, MembershipChangeMode mode, long rosterIndex) {
+    return node.changeMembership(member, mode, rosterIndex);
+  }
+}

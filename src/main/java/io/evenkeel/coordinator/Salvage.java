@@ -1,0 +1,48 @@
+package io.evenkeel.coordinator;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Probe;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Futures;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Recovers the newest map from the servers, when the coordinators may have lost it. */
+final class Salvage {
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(10);
+
+  private record Found(Address address, long version) {}
+
+  private Salvage() {}
+
+  /** The newest map at any server that answers, or the given one if none is newer. */
+  static CompletableFuture<ClusterMap> newest(ClusterMap known, Calls calls) {
+    List<CompletableFuture<Found>> probes =
+        known.servers().stream()
+            .filter(server -> server.state() != ServerInfo.State.GONE)
+            .map(ServerInfo::address)
+            .map(
+                address ->
+                    calls
+                        .call(address, new Probe(), PROBE_TIMEOUT)
+                        .handle((r, _) -> new Found(address, r == null ? 0 : r.mapVersion())))
+            .toList();
+    return Futures.all(probes)
+        .thenCompose(
+            all ->
+                all.stream()
+                    .filter(found -> found.version() > known.version())
+                    .max(Comparator.comparingLong(Found::version))
+                    .map(found -> from(found.address(), calls))
+                    .orElseGet(() -> CompletableFuture.completedFuture(known)));
+  }
+
+  static CompletableFuture<ClusterMap> from(Address server, Calls calls) {
+    return calls.call(server, new Probe.Fetch(), FETCH_TIMEOUT);
+  }
+}

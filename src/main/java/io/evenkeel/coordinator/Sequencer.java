@@ -1,0 +1,86 @@
+package io.evenkeel.coordinator;
+
+import io.evenkeel.map.Command;
+import io.evenkeel.map.CoordinatorCalls;
+import io.evenkeel.map.Outcome;
+import io.evenkeel.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Packs the commands that reach a leader into log entries, one entry at a time. Every entry is a
+ * version that every node receives, so entries are spaced, and publications wait for a slow beat.
+ */
+final class Sequencer {
+  private static final long URGENT_GAP_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long PUBLICATION_GAP_NANOS = Duration.ofMillis(500).toNanos();
+
+  private record Waiting(List<Command> commands, CompletableFuture<CoordinatorCalls.Reply> reply) {}
+
+  private final RaftRunner runner;
+  private final Loop loop;
+  private final List<Waiting> waiting = new ArrayList<>();
+  private Loop.@Nullable Timer timer;
+  private boolean urgent;
+  private boolean replicating;
+  private long lastEntryNanos;
+
+  Sequencer(RaftRunner runner, Loop loop) {
+    this.runner = runner;
+    this.loop = loop;
+    lastEntryNanos = loop.nowNanos() - PUBLICATION_GAP_NANOS;
+  }
+
+  CompletableFuture<CoordinatorCalls.Reply> submit(List<Command> commands) {
+    var next = new Waiting(commands, new CompletableFuture<>());
+    waiting.add(next);
+    boolean wasUrgent = urgent;
+    urgent |= !commands.stream().allMatch(Command.PublishGeneration.class::isInstance);
+    if (timer == null || urgent != wasUrgent) {
+      arm();
+    }
+    return next.reply();
+  }
+
+  private void arm() {
+    if (replicating || waiting.isEmpty()) {
+      return;
+    }
+    if (timer != null) {
+      timer.cancel();
+    }
+    long dueNanos = lastEntryNanos + (urgent ? URGENT_GAP_NANOS : PUBLICATION_GAP_NANOS);
+    timer = loop.schedule(Duration.ofNanos(Math.max(0, dueNanos - loop.nowNanos())), this::flush);
+  }
+
+  private void flush() {
+    List<Waiting> batch = List.copyOf(waiting);
+    waiting.clear();
+    timer = null;
+    urgent = false;
+    replicating = true;
+    lastEntryNanos = loop.nowNanos();
+    Replies.onLoop(
+        runner.replicate(batch.stream().flatMap(each -> each.commands().stream()).toList()),
+        loop,
+        outcomes -> replicated(batch, outcomes));
+  }
+
+  private void replicated(List<Waiting> batch, @Nullable List<Outcome> outcomes) {
+    replicating = false;
+    int from = 0;
+    for (Waiting each : batch) {
+      int to = from + each.commands().size();
+      each.reply()
+          .complete(
+              outcomes == null
+                  ? new CoordinatorCalls.NotLeader(-1)
+                  : new CoordinatorCalls.Done(outcomes.subList(from, to)));
+      from = to;
+    }
+    arm();
+  }
+}

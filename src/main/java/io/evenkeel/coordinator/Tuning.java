@@ -1,0 +1,14 @@
+package io.evenkeel.coordinator;
+
+import java.time.Duration;
+
+/**
+ * The settings that a simulation shrinks, so that a short run reaches what they govern.
+ *
+ * @param grace how long a server may be down before its groups are copied to others
+ * @param checkpointEntries how many log entries lie between two snapshots of the map
+ */
+public record Tuning(Duration grace, int checkpointEntries) {
+  /** The grace period outlasts a process restart, and leaves four minutes of five for copying. */
+  public static final Tuning DEFAULT = new Tuning(Duration.ofSeconds(60), 1_000);
+}

@@ -1,0 +1,87 @@
+package io.evenkeel.coordinator;
+
+import io.evenkeel.coordinator.Survey.Holding;
+import io.evenkeel.coordinator.Survey.Report;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** What a coordinator may do, given a survey that found no working leader. */
+sealed interface Verdict {
+  /** Nothing yet. */
+  record Wait(String reason) implements Verdict {}
+
+  /** Run Raft on the store as it is, above the term, and hear no candidate below the floor. */
+  record Resume(int highestTerm, Position floor) implements Verdict {}
+
+  /** No quorum of the roster is left, and this store has the best log: start a group from it. */
+  record Refound(int highestTerm) implements Verdict {}
+
+  /**
+   * Judges the reports, which are keyed by coordinator and include this one's own.
+   *
+   * <p>Any one disk may have lost a committed entry, but then another member of the newest roster
+   * has it. So every one of them must report, and only the best log may lead.
+   */
+  static Verdict of(int self, Map<Integer, Report> reports, Set<Integer> excused) {
+    List<Holding> holdings =
+        reports.values().stream().map(Report::holding).filter(Objects::nonNull).toList();
+    Holding best = holdings.stream().max(rank()).orElse(null);
+    if (best == null) {
+      return new Wait("has no store, and is waiting for a leader to join");
+    }
+    List<Member> unheard =
+        best.roster().members().stream()
+            .filter(member -> !reports.containsKey(member.index()))
+            .filter(member -> !excused.contains(member.index()))
+            .toList();
+    if (!unheard.isEmpty()) {
+      return new Wait(
+          "is waiting to hear from %s; use declare-lost only if that disk is gone for good"
+              .formatted(names(unheard)));
+    }
+    int highestTerm = holdings.stream().mapToInt(Holding::term).max().orElseThrow();
+    List<Member> present = holdings.stream().map(Holding::member).toList();
+    List<Member> voters = best.roster().voters();
+    List<Member> absent = voters.stream().filter(voter -> !present.contains(voter)).toList();
+    if (absent.size() * 2 >= voters.size()) {
+      return withoutQuorum(self, best, absent, excused, highestTerm);
+    }
+    Member own = best.roster().at(self);
+    return own != null && present.contains(own)
+        ? new Resume(highestTerm, best.last())
+        : new Wait("is not in the newest roster, and is waiting for a leader to join");
+  }
+
+  private static Verdict withoutQuorum(
+      int self, Holding best, List<Member> absent, Set<Integer> excused, int highestTerm) {
+    List<Member> unexcused =
+        absent.stream().filter(member -> !excused.contains(member.index())).toList();
+    // Two voters commit only together, so the one that is left has everything.
+    boolean nothingLost = best.roster().voters().size() == 2 && absent.size() == 1;
+    if (!unexcused.isEmpty() && !nothingLost) {
+      return new Wait(
+          "has no quorum, because %s lost their stores; restore the disks, or use declare-lost"
+              .formatted(names(unexcused)));
+    }
+    return best.member().index() == self
+        ? new Refound(highestTerm)
+        : new Wait("is waiting for " + Member.name(best.member().index()) + " to lead");
+  }
+
+  private static Comparator<Holding> rank() {
+    return Comparator.comparing(Holding::last)
+        .thenComparing(holding -> holding.roster().members().contains(holding.member()))
+        .thenComparingInt(holding -> -holding.member().index());
+  }
+
+  private static String names(Collection<Member> members) {
+    return members.stream()
+        .map(member -> Member.name(member.index()))
+        .collect(Collectors.joining(" and "));
+  }
+}

@@ -1,0 +1,90 @@
+package io.evenkeel.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.Layout;
+import io.evenkeel.map.MapFollower;
+import io.evenkeel.map.Outcome;
+import io.evenkeel.map.Registration;
+import io.evenkeel.map.RemoteCoordinators;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.sim.SimCoordinators;
+import io.evenkeel.sim.SimNode;
+import io.evenkeel.sim.SimWorld;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Simulated coordinators, a client of theirs, and servers that only register and follow the map.
+ */
+final class Rig {
+  /** A node that follows the map. */
+  record Follower(SimNode node, MapFollower maps, RemoteCoordinators coordinators) {}
+
+  final SimWorld world;
+  final ClusterConfig cluster;
+  final SimCoordinators coordinators;
+  final Follower client;
+
+  Rig(long seed, int coordinatorCount) {
+    this(seed, SimCoordinators.cluster(coordinatorCount, 3, 6, 3));
+  }
+
+  Rig(long seed, ClusterConfig cluster) {
+    this.cluster = cluster;
+    world = new SimWorld(seed);
+    coordinators = new SimCoordinators(world, cluster, new Tuning(Duration.ofSeconds(10), 16));
+    client = follower(new Address("router-0", 1), List.of());
+    await("the coordinators to work", coordinators::allWork);
+  }
+
+  Follower follower(Address address, List<Address> seeds) {
+    SimNode node = world.boot(address);
+    var maps = MapFollower.start(cluster, seeds, node, node);
+    return new Follower(node, maps, new RemoteCoordinators(cluster, maps, node, node.calls()));
+  }
+
+  Follower server(int i) {
+    Command.RegisterServer self = Layout.exampleServer(i);
+    Follower server = follower(self.address(), List.of());
+    var _ =
+        Registration.start(
+            self, server.maps(), server.coordinators(), server.node(), server.node().calls());
+    return server;
+  }
+
+  void await(String what, BooleanSupplier condition) {
+    assertThat(world.runUntil(condition, Duration.ofSeconds(60)))
+        .as("seed %d: waiting for %s", world.seed(), what)
+        .isTrue();
+  }
+
+  <T> T await(CompletableFuture<T> future) {
+    await("a reply", future::isDone);
+    return future.join();
+  }
+
+  Outcome submit(Command command) {
+    return await(client.coordinators().submit(command));
+  }
+
+  Outcome tryToPin(String word) {
+    return submit(new Command.PinWords(List.of(word), List.of()));
+  }
+
+  /** A write whose survival is easy to check. */
+  void pin(String word) {
+    assertThat(tryToPin(word)).as("seed %d", world.seed()).isInstanceOf(Outcome.Applied.class);
+  }
+
+  /** The leader's map, once there is one. */
+  ClusterMap leadersMap() {
+    await("a leader", () -> coordinators.leader() >= 0);
+    return coordinators.get(coordinators.leader()).map();
+  }
+}
