@@ -123,6 +123,9 @@ record Report(PrintWriter out) {
   }
 
   private static String verdict(Step step) {
+    if (step.offered() == 0) {
+      return "flat out";
+    }
     return step.holds() ? "holds" : String.join(", ", step.breaches());
   }
 

@@ -46,6 +46,11 @@ final class RunOptions {
   @Nullable Double rate;
 
   @Option(
+      names = "--flat-out",
+      description = "Stop after the warm-up, and report its last round: the rate at any latency.")
+  boolean flatOut;
+
+  @Option(
       names = "--guess",
       paramLabel = "N",
       description = "The rate to try first. Default: 70%% of what the warm-up reached.")
@@ -80,8 +85,11 @@ final class RunOptions {
     if (loadOnly) {
       return List.of();
     }
-    if (rate == null && !part.whole()) {
-      throw new CommandException("--part needs --rate or --load-only.");
+    if (flatOut && (rate != null || !(warmUpSeconds > 0))) {
+      throw new CommandException("--flat-out needs a warm-up, and no --rate.");
+    }
+    if (rate == null && !flatOut && !part.whole()) {
+      throw new CommandException("--part needs --rate, --flat-out or --load-only.");
     }
     double least = Math.min(requireNonNullElse(rate, 1.0), requireNonNullElse(guess, 1.0));
     if (!(Math.min(least, Math.min(seconds, stepSeconds)) > 0)) {
@@ -92,6 +100,9 @@ final class RunOptions {
 
   Result.Measurement measure(Driver driver, Workload workload, boolean first, Report report) {
     List<Step> steps = warmUp(driver, workload, first ? warmUpSeconds : warmUpSeconds / 4, report);
+    if (flatOut) {
+      return new Result.Measurement(workload, steps.removeLast(), steps);
+    }
     if (rate != null) {
       Waits.pause(Duration.between(Instant.now(), Instant.ofEpochSecond(startAt)));
       report.line("measuring from %s", Instant.now());
@@ -99,11 +110,11 @@ final class RunOptions {
       report.timeline(step);
       return new Result.Measurement(workload, step, steps);
     }
-    double flatOut = steps.isEmpty() ? 100 : Math.max(10, steps.getLast().correctPerSecond());
+    double reached = steps.isEmpty() ? 100 : Math.max(10, steps.getLast().correctPerSecond());
     boolean found =
         new PeakFinder(stepSeconds, seconds)
             .find(
-                requireNonNullElse(guess, FIRST_GUESS * flatOut),
+                requireNonNullElse(guess, FIRST_GUESS * reached),
                 pace -> steps.add(run(driver, workload, pace, report)) && steps.getLast().holds());
     Step peak = found ? steps.removeLast() : null;
     return new Result.Measurement(workload, peak, steps);

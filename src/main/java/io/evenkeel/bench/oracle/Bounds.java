@@ -90,12 +90,12 @@ final class Bounds {
     if (count < floors.size() || count > ceilings.size()) {
       return Optional.of("%d hits, not %d to %d".formatted(count, floors.size(), ceilings.size()));
     }
-    double kept = 1 - ranking.tolerance(search);
     for (int i = 0; i < count; i++) {
       Candidate hit = identify.apply(answer.hits().get(i));
       double key = ranking.key(search, hit);
       double floor = i < floors.size() ? floors.get(i) : 0;
-      if (key < floor * kept || key * kept > ceilings.get(i)) {
+      if (!ranking.mayPrecede(search, key, floor)
+          || !ranking.mayPrecede(search, ceilings.get(i), key)) {
         return Optional.of(
             "hit %d, %s, ranks by %.2f, where %.2f to %.2f belongs"
                 .formatted(i + 1, hit.job().id(), key, floor, ceilings.get(i)));

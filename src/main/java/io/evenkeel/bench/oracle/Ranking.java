@@ -22,6 +22,9 @@ final class Ranking {
   private static final double RARE_WORD_TOLERANCE = 0.35;
   private static final int RARE_BELOW_LISTINGS = 1_000;
 
+  /** A word that nearly every listing holds weighs almost nothing, and that little is noise. */
+  private static final double NEGLIGIBLE_SCORE = 0.02;
+
   private final Field title = new Field();
   private final Field description = new Field();
 
@@ -43,16 +46,16 @@ final class Ranking {
     };
   }
 
-  /** The fraction by which a hit's key may differ from the key that belongs at its position. */
-  double tolerance(Search search) {
+  /** Whether a hit with the first key could rightly come before one with the second. */
+  boolean mayPrecede(Search search, double first, double second) {
     Text text = search.text();
     if (search.order() != Search.Order.RELEVANCE || text == null) {
-      return 0;
+      return first >= second;
     }
     boolean rare =
         (text.fields() != Fields.DESCRIPTION && title.hasRare(text))
             || (text.fields() != Fields.TITLE && description.hasRare(text));
-    return rare ? RARE_WORD_TOLERANCE : TOLERANCE;
+    return first + NEGLIGIBLE_SCORE >= second * (1 - (rare ? RARE_WORD_TOLERANCE : TOLERANCE));
   }
 
   private double score(Text text, Candidate candidate) {
