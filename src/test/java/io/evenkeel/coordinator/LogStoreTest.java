@@ -1,0 +1,101 @@
+package io.evenkeel.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenkeel.map.MapState;
+import io.evenkeel.sim.SimDisk;
+import io.evenkeel.wire.Hashes;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LogStoreTest {
+  private static final Member SELF = new Member(0, 0);
+  private static final Roster ROSTER = Roster.founding(List.of(SELF));
+
+  private final SimDisk disk = new SimDisk();
+
+  @Test
+  void aFileKeepsVotesEntriesAndTruncations(@TempDir Path folder) {
+    LogStore store = filled(new FileDisk(folder.resolve("new/data")));
+    store.truncateLogEntriesFrom(3);
+    store.persistLogEntries(List.of(entry(3, 2)));
+    store.enterTerm(7);
+
+    LogStore reopened = open(new FileDisk(folder.resolve("new/data")));
+    assertThat(reopened.term()).isEqualTo(7);
+    assertThat(reopened.restored().getLogEntries())
+        .containsExactly(entry(1, 1), entry(2, 1), entry(3, 2));
+  }
+
+  @Test
+  void anyTornOrDamagedByteLeavesAPrefixThatCanGrowAgain() {
+    filled(disk);
+    byte[] whole = disk.read();
+    for (int at = 8; at < whole.length; at++) {
+      byte[] damaged = whole.clone();
+      damaged[at] ^= 0x10;
+      for (byte[] contents : List.of(damaged, Arrays.copyOf(whole, at))) {
+        disk.replace(contents);
+        LogStore store = open(disk);
+        if (store != null) {
+          long next = store.last().index() + 1;
+          assertThat(next).isLessThanOrEqualTo(4);
+          store.persistLogEntries(List.of(entry(next, 9)));
+          assertThat(open(disk).last()).isEqualTo(new Position(9, next));
+        }
+      }
+    }
+  }
+
+  @Test
+  void aCheckpointKeepsLaterEntriesOnlyIfTheyFollowFromIt() {
+    filled(disk).persistSnapshotChunk(checkpoint(new Position(1, 2)).chunk());
+    assertThat(open(disk).last()).isEqualTo(new Position(1, 4));
+
+    filled(disk).persistSnapshotChunk(checkpoint(new Position(2, 2)).chunk());
+    assertThat(open(disk).last()).isEqualTo(new Position(2, 2));
+  }
+
+  @Test
+  void aStoreOfAnotherFormatOrClusterIsRefusedAndLeftAlone() {
+    filled(disk);
+    assertThatThrownBy(() -> LogStore.open(disk, "other", 0)).hasMessageContaining("belongs to");
+    assertThatThrownBy(() -> LogStore.open(disk, "cluster", 1)).hasMessageContaining("belongs to");
+
+    byte[] newer = ByteBuffer.wrap(disk.read()).putInt(4, 99).array();
+    disk.replace(newer);
+    assertThatThrownBy(() -> open(disk)).hasMessageContaining("format 99");
+    assertThat(disk.read()).isEqualTo(newer);
+  }
+
+  @Test
+  void theRecordsChangeOnlyWithTheFormatNumber() {
+    assertThat(RecordFile.FORMAT + ":" + Hashes.of(RecordFile.CODEC.describe()))
+        .as(RecordFile.CODEC.describe())
+        .isEqualTo("1:-6758762420090477139");
+  }
+
+  private static LogStore filled(Disk disk) {
+    LogStore store = LogStore.create(disk, new Stored.Identity("cluster", SELF, ROSTER), List.of());
+    store.persistLogEntries(List.of(entry(1, 1), entry(2, 1), entry(3, 1), entry(4, 1)));
+    store.flush();
+    return store;
+  }
+
+  private static LogStore open(Disk disk) {
+    return LogStore.open(disk, "cluster", 0);
+  }
+
+  private static Stored.Entry entry(long index, int term) {
+    return new Stored.Entry(index, term, Operation.Batch.EMPTY);
+  }
+
+  private static Stored.Checkpoint checkpoint(Position position) {
+    return new Stored.Checkpoint(position, ROSTER, MapState.Snapshot.EMPTY);
+  }
+}

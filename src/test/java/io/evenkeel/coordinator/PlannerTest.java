@@ -1,0 +1,196 @@
+package io.evenkeel.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.Group;
+import io.evenkeel.map.Health;
+import io.evenkeel.map.Layout;
+import io.evenkeel.map.MapState;
+import io.evenkeel.map.Outcome;
+import io.evenkeel.map.Replica;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.sim.SimCoordinators;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The planner against groups that take one step of what it asks in each round. */
+class PlannerTest {
+  private static final Duration GRACE = Duration.ofSeconds(60);
+
+  private MapState state;
+  private Planner planner;
+  private long nowNanos;
+  private int changes;
+  private int mostAtOnce;
+
+  @Test
+  void aServerIsReplacedOnlyAfterTheGracePeriodAndInItsOwnZone() {
+    start(12);
+    lose(server -> server == 4);
+    settle();
+    assertThat(changes).isZero();
+
+    nowNanos += GRACE.toNanos();
+    settle();
+    assertThat(map().groupsOf(4)).isEmpty();
+    assertWholeAcrossZones(3);
+    assertThat(changes).isEqualTo(12);
+  }
+
+  @Test
+  void aGroupWithOneCopyLeftGetsNoGrace() {
+    start(12);
+    List<Integer> members = map().group(0).members();
+    lose(members.subList(1, 3)::contains);
+    settle();
+
+    assertThat(map().group(0).inSync()).hasSizeGreaterThanOrEqualTo(2);
+    assertThat(Health.of(map(), 12).unwritableGroups()).isZero();
+  }
+
+  @Test
+  void aGroupWithNoCopyWaitsForItsMembers() {
+    start(12);
+    List<Integer> members = map().group(0).members();
+    lose(members::contains);
+    settle();
+    nowNanos += GRACE.toNanos();
+    settle();
+
+    assertThat(map().group(0).members()).isEqualTo(members);
+  }
+
+  @Test
+  void withNowhereToCopyToAGroupKeepsItsMemberUntilThatIsDeclaredLost() {
+    start(3);
+    lose(server -> server == 2);
+    settle();
+    nowNanos += GRACE.toNanos();
+    settle();
+    assertThat(changes).isZero();
+
+    apply(List.of(new Command.DeclareLost(2)));
+    settle();
+    assertWholeAcrossZones(2);
+
+    apply(List.of(Layout.exampleServer(5)));
+    settle();
+    assertWholeAcrossZones(3);
+  }
+
+  @Test
+  void aLostZoneIsCopiedToTheOthersAndFilledAgainWhenItReturns() {
+    start(12);
+    lose(server -> server % 3 == 0);
+    settle();
+    nowNanos += GRACE.toNanos();
+    settle();
+    assertWholeAcrossZones(2);
+
+    apply(
+        Stream.of(0, 3, 6, 9)
+            .<Command>map(id -> new Command.MarkServer(new Replica(id, 1), true))
+            .toList());
+    settle();
+    assertWholeAcrossZones(3);
+    assertEven();
+  }
+
+  @Test
+  void aQuarterMoreServersFillAtABoundedRateAndDrainAgain() {
+    start(600);
+    apply(IntStream.range(600, 750).<Command>mapToObj(Layout::exampleServer).toList());
+    settle();
+    assertEven();
+    assertWholeAcrossZones(3);
+    assertThat(mostAtOnce).isLessThanOrEqualTo(2_400 / 8);
+    assertThat(changes).as("a fifth of 7,200 memberships must move").isBetween(1_350, 1_800);
+
+    apply(IntStream.range(600, 750).<Command>mapToObj(Command.Drain::new).toList());
+    settle();
+    assertThat(map().servers().subList(600, 750)).allMatch(s -> s.state() == ServerInfo.State.GONE);
+    assertEven();
+    assertWholeAcrossZones(3);
+  }
+
+  private void start(int servers) {
+    state = new MapState(3, MapState.Snapshot.of(Layout.example(servers, 4 * servers, 3, 1)));
+    var cluster = SimCoordinators.cluster(3, servers, 4 * servers, 3);
+    planner = new Planner(cluster, GRACE, new SplittableRandom(1));
+  }
+
+  private ClusterMap map() {
+    return state.map();
+  }
+
+  private void lose(IntPredicate lost) {
+    apply(
+        map().servers().stream()
+            .filter(server -> lost.test(server.id()))
+            .<Command>map(server -> new Command.MarkServer(server.replica(), false))
+            .toList());
+  }
+
+  private void settle() {
+    for (int round = 0, quiet = 0; quiet < 20; round++) {
+      assertThat(round).as("rounds").isLessThan(1_000);
+      long version = map().version();
+      apply(map().groups().stream().flatMap(this::nextStep).toList());
+      List<Command> plan = planner.plan(new Census(map()), nowNanos);
+      changes += (int) plan.stream().filter(Command.SetMembers.class::isInstance).count();
+      apply(plan);
+      mostAtOnce = Math.max(mostAtOnce, new Traffic(map()).changingGroups());
+      quiet = map().version() == version ? quiet + 1 : 0;
+    }
+  }
+
+  /** Evicts the dead, then brings members in, drops former owners, and lets former members go. */
+  private Stream<Command> nextStep(Group group) {
+    var inSync = new ArrayList<>(group.inSyncServers());
+    inSync.removeIf(server -> !map().server(server).live() || group.mayRetire(server));
+    if (inSync.isEmpty()) {
+      return Stream.empty();
+    }
+    group.members().stream()
+        .filter(member -> map().server(member).live() && !inSync.contains(member))
+        .forEach(inSync::add);
+    if (!inSync.equals(group.inSyncServers())) {
+      List<Replica> replicas = inSync.stream().map(id -> map().server(id).replica()).toList();
+      return Stream.of(
+          new Command.ChangeGroup(group.id(), group.epoch(), inSync.getFirst(), replicas, false));
+    }
+    return group.leavingOwners().stream()
+        .map(id -> new Command.DropOwner(group.id(), group.epoch(), 0, id, map().version()));
+  }
+
+  private void apply(List<Command> commands) {
+    assertThat(state.apply(commands).outcomes()).allMatch(Outcome.Applied.class::isInstance);
+  }
+
+  private void assertWholeAcrossZones(int zones) {
+    assertThat(Health.of(map(), 0).status()).isEqualTo(Health.Status.GREEN);
+    for (Group group : map().groups()) {
+      assertThat(group.owners()).containsExactlyInAnyOrderElementsOf(group.members());
+      assertThat(group.members().stream().map(id -> map().server(id).zone()).distinct())
+          .hasSize(zones);
+    }
+  }
+
+  private void assertEven() {
+    IntSummaryStatistics groups =
+        map().servers().stream()
+            .filter(ServerInfo::live)
+            .mapToInt(server -> map().groupsOf(server.id()).size())
+            .summaryStatistics();
+    assertThat(groups.getMax() - groups.getMin()).isLessThanOrEqualTo(1);
+  }
+}
