@@ -80,8 +80,8 @@ final class InitCommand implements Callable<Integer> {
     System.out.printf(
         """
         Created cluster %s in %s.
-        Copy that folder, without private/, to each machine, and there run:
-          evenkeel start --config FOLDER --dir DATA --host HOST --zone ZONE --servers N --routers N
+        Copy that folder, without private/, to each machine, and there run, the first time:
+          evenkeel start --new-cluster --config FOLDER --dir DATA --host HOST --zone ZONE [--routers 1]
         Clients connect with:
           --url https://%s:9200 --ca %s --credentials %s
         """,

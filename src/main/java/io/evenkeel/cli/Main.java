@@ -1,7 +1,10 @@
 package io.evenkeel.cli;
 
+import io.evenkeel.bench.BenchCommand;
+import io.evenkeel.demo.DemoCommand;
 import io.evenkeel.load.ExportCommand;
 import io.evenkeel.load.LoadCommand;
+import io.evenkeel.simulate.SimulateCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -27,18 +30,22 @@ import picocli.CommandLine.ScopeType;
 public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
+          DemoCommand.class,
           UpCommand.class,
-          StatusCommand.class,
+          DownCommand.class,
+          LoadCommand.class,
           SearchCommand.class,
+          ExportCommand.class,
+          StatusCommand.class,
+          PinCommand.class,
           DrainCommand.class,
           DeclareLostCommand.class,
-          PinCommand.class,
-          LoadCommand.class,
-          ExportCommand.class,
-          DownCommand.class,
           InitCommand.class,
+          CertifyCommand.class,
           StartCommand.class,
-          CertifyCommand.class);
+          CoordinatorCommand.class,
+          BenchCommand.class,
+          SimulateCommand.class);
 
   private Main() {}
 

@@ -3,7 +3,7 @@ package io.evenkeel.cli;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.local.Lifetime;
-import io.evenkeel.local.NodeLaunch;
+import io.evenkeel.local.NodeLog;
 import io.evenkeel.local.SettingsFolder;
 import io.evenkeel.runtime.Address;
 import java.nio.file.Path;
@@ -42,7 +42,7 @@ abstract class NodeCommand implements Callable<Integer> {
     Thread.setDefaultUncaughtExceptionHandler(this::crash);
     AutoCloseable node = start(settings().cluster());
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
-    LOG.info("{}{} as process {}", name, NodeLaunch.STARTED, ProcessHandle.current().pid());
+    LOG.info("{}{} as process {}", name, NodeLog.STARTED, ProcessHandle.current().pid());
     new CountDownLatch(1).await();
     return 0;
   }

@@ -1,6 +1,7 @@
 package io.evenkeel.cli;
 
 import io.evenkeel.client.CommandException;
+import io.evenkeel.local.FirstStart;
 import io.evenkeel.local.Layout;
 import io.evenkeel.local.Lifetime;
 import io.evenkeel.local.NodeFolder;
@@ -51,6 +52,9 @@ final class StartCommand implements Callable<Integer> {
       description = "The first router's port. Servers listen from 110 above it. Default: 9200.")
   private int port = 9200;
 
+  @Option(names = "--new-cluster", description = FirstStart.HELP)
+  private boolean newCluster;
+
   @Override
   public Integer call() throws IOException {
     var settings = new SettingsFolder(config);
@@ -63,7 +67,7 @@ final class StartCommand implements Callable<Integer> {
       if (nodes.isEmpty()) {
         throw new CommandException("Nothing is to start: " + reachedAt + " is no coordinator.");
       }
-      int started = NodeLaunch.startAll(nodes, settings, Lifetime.DETACHED);
+      int started = NodeLaunch.startAll(nodes, settings, Lifetime.DETACHED).size();
       List<String> names = nodes.stream().map(node -> node.folder().name()).toList();
       System.out.printf("Running, %d started just now: %s%n", started, String.join(" ", names));
     }
@@ -77,7 +81,8 @@ final class StartCommand implements Callable<Integer> {
     for (int i = 0; i < coordinators.size(); i++) {
       if (coordinators.get(i).host().equals(reachedAt)) {
         NodeFolder folder = NodeFolder.of(dir, "coordinator-" + i);
-        nodes.add(NodeLaunch.coordinator(folder, coordinators.get(i)));
+        NodeLaunch node = NodeLaunch.coordinator(folder, coordinators.get(i));
+        nodes.add(newCluster ? node.with(List.of("--new-cluster")) : node);
       }
     }
     for (int i = 0; i < servers; i++) {

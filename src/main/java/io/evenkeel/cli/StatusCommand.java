@@ -38,7 +38,7 @@ final class StatusCommand implements Runnable {
       }
       System.out.println("Health:  " + status.path("health").asText());
       status.path("problems").forEach(problem -> System.out.println("  - " + problem.asText()));
-      System.out.println("Index:   " + index(status.path("index")));
+      System.out.println("Index:   " + index(status));
       System.out.println("Balance: " + balance(client.send(Request.get("/_evenkeel/balance"))));
       System.out.println();
       for (JsonNode each : status.path("coordinators")) {
@@ -48,10 +48,14 @@ final class StatusCommand implements Runnable {
     }
   }
 
-  private static String index(JsonNode index) {
-    return index.isObject()
-        ? Terminal.plain(index.path("name").asText(), 255) + ", " + count(index) + " listings"
-        : "none";
+  private static String index(JsonNode status) {
+    if (!status.hasNonNull("index")) {
+      return "none";
+    }
+    long served =
+        status.path("servers").valueStream().mapToLong(s -> s.path("listings").asLong()).sum();
+    return "%s; the servers that answered serve %,d listings"
+        .formatted(Terminal.plain(status.get("index").asText(), 255), served);
   }
 
   private static String balance(Response response) {
@@ -100,7 +104,7 @@ final class StatusCommand implements Runnable {
         && server.path("in_sync_groups").asInt() >= server.path("groups").asInt();
   }
 
-  private static String count(JsonNode holder) {
-    return holder.hasNonNull("listings") ? "%,d".formatted(holder.get("listings").asLong()) : "?";
+  private static String count(JsonNode server) {
+    return server.hasNonNull("listings") ? "%,d".formatted(server.get("listings").asLong()) : "?";
   }
 }

@@ -52,8 +52,7 @@ final class FieldPlan {
     surveyed.forEach(
         (path, field) ->
             fields.put(
-                path,
-                new Converter.Field(types.getOrDefault(path, ""), field.mark(choices.mark()))));
+                path, new Converter.Field(typeToRespellAs(path), field.mark(choices.mark()))));
     return new Converter(fields, dateOrder());
   }
 
@@ -81,6 +80,11 @@ final class FieldPlan {
     types.forEach(
         (path, type) ->
             notes(path, type).forEach(note -> out.println("Note: " + Quote.of(path) + note)));
+  }
+
+  private String typeToRespellAs(String path) {
+    String point = path.replaceFirst("\\.(lat|lon|coordinates)$", "");
+    return types.getOrDefault(path, "geo_point".equals(types.get(point)) ? "double" : "");
   }
 
   private void keep(String path, JsonNode mapping) {

@@ -22,6 +22,8 @@ final class FieldSurvey {
       Pattern.compile(
           "(.*[._ -])?(?i:id|uuid|code|no|zip|zipcode|postcode|phone|sku|url)|.*[a-z](Id|ID|Code)");
   private static final Pattern LEADING_ZERO = Pattern.compile("0\\d+");
+  private static final Pattern AMOUNT =
+      Pattern.compile("\\p{Sc} ?\\d[\\d.,]*|\\d[\\d.,]* ?(\\p{Sc}|%|\\p{L}{1,5})");
   private static final Pattern ONE_TOKEN = Pattern.compile("\\S+");
 
   /** A value, and where it stands. */
@@ -63,6 +65,7 @@ final class FieldSurvey {
   private long values;
   private long longValues;
   private long objects;
+  private long amounts;
   private boolean digitsAreCodes;
   private boolean spaces;
   private boolean pointFractions;
@@ -88,6 +91,7 @@ final class FieldSurvey {
     longValues += text.length() > KEYWORD_LIMIT ? 1 : 0;
     spaces = spaces || !ONE_TOKEN.matcher(text).matches();
     boolean isShort = text.length() <= Values.SHORT;
+    amounts += isShort && AMOUNT.matcher(text).matches() ? 1 : 0;
     booleans.add(isShort && Values.asBoolean(text) != null, example);
     points.add(isShort && Values.isPoint(value), example);
     dates.add(isShort && stillLikely(dates) && addDate(example), example);
@@ -148,17 +152,14 @@ final class FieldSurvey {
     return Optional.ofNullable(placeholder);
   }
 
-  /** The value that kept a field of mostly numbers from being typed so. */
+  /** The value that kept a field of mostly numbers, or amounts with units, from being typed so. */
   Optional<Example> notNumber() {
-    return digitsAreCodes ? Optional.empty() : nearMiss(pointNumbers);
+    boolean mostly = !digitsAreCodes && 2 * (pointNumbers.count + amounts) > values;
+    return Optional.ofNullable(mostly ? pointNumbers.misfit : null);
   }
 
   Optional<Example> notDate() {
-    return nearMiss(dates);
-  }
-
-  private Optional<Example> nearMiss(Fit fit) {
-    return Optional.ofNullable(2 * fit.count > values ? fit.misfit : null);
+    return Optional.ofNullable(2 * dates.count > values ? dates.misfit : null);
   }
 
   /** Trying every spelling is slow, so a field that is plainly something else is left alone. */

@@ -36,8 +36,9 @@ final class Values {
     if (value.isTextual()) {
       return LAT_LON.matcher(value.textValue().strip()).matches();
     }
+    JsonNode coordinates = value.path("coordinates");
     boolean geoJson =
-        value.has("coordinates") && value.path("type").asText().equalsIgnoreCase("point");
+        value.has("type") && coordinates.size() == 2 && coordinates.path(0).isValueNode();
     return value.size() == 2 && (geoJson || (value.has("lat") && value.has("lon")));
   }
 }

@@ -15,6 +15,8 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /**
@@ -31,6 +33,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Path dir;
   private final SettingsFolder settings;
   private final Lifetime lifetime;
+  private final Map<NodeFolder, NodeLog> startedServers = new ConcurrentHashMap<>();
 
   private LocalCluster(Path dir, Lifetime lifetime) {
     this.dir = dir;
@@ -69,6 +72,9 @@ public final class LocalCluster implements AutoCloseable {
       } else {
         cluster.settings.createInsecure(config);
       }
+      for (int i = 0; i < COORDINATORS; i++) {
+        FirstStart.prepare(config, i, NodeFolder.of(dir, "coordinator-" + i).data());
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (GeneralSecurityException e) {
@@ -95,12 +101,20 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts the nodes that are not running, and returns as soon as they listen. */
   public int startAll() {
-    return NodeLaunch.startAll(launches(), settings, lifetime);
+    return start(launches());
   }
 
   /** Starts one node unless it is running, and returns as soon as it listens. */
   public void start(String name) {
-    NodeLaunch.startAll(List.of(launch(name)), settings, lifetime);
+    start(List.of(launch(name)));
+  }
+
+  private int start(List<NodeLaunch> nodes) {
+    List<NodeLog> started = NodeLaunch.startAll(nodes, settings, lifetime);
+    started.stream()
+        .filter(log -> log.node().name().startsWith("server-"))
+        .forEach(log -> startedServers.put(log.node(), log));
+    return started.size();
   }
 
   /** Raises the numbers of servers and routers. The new ones run after the next {@link #up}. */
@@ -116,11 +130,15 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Waits until every running router reports this health, green or yellow, or a better one. */
   public void awaitHealth(String status, Duration limit) {
+    var readiness = new Readiness(limit);
+    startedServers.values().stream()
+        .filter(log -> log.node().isRunning())
+        .forEach(readiness::awaitJoin);
     Endpoint all = endpoint();
     for (int router = 0; router < all.urls().size(); router++) {
       if (node("router-" + router).isRunning()) {
         try (var client = new ClusterClient(all.only(all.urls().get(router)))) {
-          Readiness.await(client, status, limit);
+          readiness.awaitHealth(client, status);
         }
       }
     }

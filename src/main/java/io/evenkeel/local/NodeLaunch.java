@@ -1,12 +1,10 @@
 package io.evenkeel.local;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenkeel.client.CommandException;
 import io.evenkeel.runtime.Address;
 import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.BindException;
@@ -28,9 +26,6 @@ import java.util.stream.Stream;
  */
 public record NodeLaunch(
     NodeFolder folder, String role, List<String> options, List<Integer> ports) {
-  /** A node logs this, after its name, once it is listening. */
-  public static final String STARTED = " has started";
-
   private static final Duration START_LIMIT = Duration.ofMinutes(3);
   private static final Duration PORT_RELEASE = Duration.ofSeconds(3);
 
@@ -53,34 +48,37 @@ public record NodeLaunch(
     return new NodeLaunch(folder, role, all, ports);
   }
 
-  /** Starts those that are not running, a few per core at a time. Returns how many that was. */
-  public static int startAll(List<NodeLaunch> nodes, SettingsFolder settings, Lifetime lifetime) {
+  /** Starts those that are not running, a few per core at a time. Returns their logs. */
+  public static List<NodeLog> startAll(
+      List<NodeLaunch> nodes, SettingsFolder settings, Lifetime lifetime) {
     int atOnce = 2 * Runtime.getRuntime().availableProcessors();
     List<NodeLaunch> stopped = nodes.stream().filter(node -> !node.folder.isRunning()).toList();
     stopped.forEach(node -> requireFree(node.ports));
     return stopped.stream()
         .gather(Gatherers.mapConcurrent(atOnce, node -> node.start(settings, lifetime)))
-        .toList()
-        .size();
+        .toList();
   }
 
-  private Process start(SettingsFolder settings, Lifetime lifetime) {
+  private NodeLog start(SettingsFolder settings, Lifetime lifetime) {
     try {
       Files.createDirectories(folder.dir());
-      File log = folder.log().toFile();
-      long logStart = log.length();
+      File logFile = folder.log().toFile();
+      var log = new NodeLog(folder, logFile.length());
       var builder =
           new ProcessBuilder(command(settings))
               .directory(folder.dir().toFile())
               .redirectInput(new File("/dev/null"))
-              .redirectOutput(Redirect.appendTo(log))
+              .redirectOutput(Redirect.appendTo(logFile))
               .redirectErrorStream(true);
       builder.environment().put("EVENKEEL_NO_BUILD", "1");
       lifetime.applyTo(builder);
       Process process = builder.start();
       Files.writeString(folder.pidFile(), process.pid() + "\n");
-      awaitStart(process, logStart);
-      return process;
+      Wait.until(START_LIMIT, () -> !process.isAlive() || log.hasStarted());
+      if (!process.isAlive() || !log.hasStarted()) {
+        throw new CommandException(log.explain("did not start"));
+      }
+      return log;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -99,26 +97,6 @@ public record NodeLaunch(
     command.add("--name=" + folder.name());
     command.addAll(options);
     return command;
-  }
-
-  private void awaitStart(Process process, long logStart) {
-    String started = folder.name() + STARTED;
-    Wait.until(START_LIMIT, () -> !process.isAlive() || logFrom(logStart).contains(started));
-    String log = logFrom(logStart);
-    if (!process.isAlive() || !log.contains(started)) {
-      String last = log.lines().reduce("", (_, line) -> line).replaceFirst("\\.$", "");
-      throw new CommandException(
-          "%s did not start (%s); see %s.".formatted(folder.name(), last, folder.log()));
-    }
-  }
-
-  private String logFrom(long offset) {
-    try (InputStream in = Files.newInputStream(folder.log())) {
-      in.skipNBytes(offset);
-      return new String(in.readAllBytes(), UTF_8);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   static void requireFree(List<Integer> ports) {

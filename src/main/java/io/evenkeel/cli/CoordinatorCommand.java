@@ -1,0 +1,44 @@
+package io.evenkeel.cli;
+
+import io.evenkeel.client.CommandException;
+import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.config.NodeConfig;
+import io.evenkeel.coordinator.CoordinatorNode;
+import io.evenkeel.local.FirstStart;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "coordinator",
+    description = {
+      "Run one coordinator, which holds the cluster's map.",
+      "The first address given to 'init' is that of coordinator-0, and so on."
+    })
+final class CoordinatorCommand extends NodeCommand {
+  @Option(names = "--new-cluster", description = FirstStart.HELP)
+  private boolean newCluster;
+
+  @Mixin private MetricsOption metrics = new MetricsOption();
+
+  @Override
+  AutoCloseable start(ClusterConfig cluster) throws IOException {
+    int count = cluster.coordinators().size();
+    int number =
+        IntStream.range(0, count)
+            .filter(i -> name().equals("coordinator-" + i))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new CommandException(
+                        "--name must be from coordinator-0 to coordinator-" + (count - 1) + "."));
+    NodeConfig node = node(cluster.coordinators().get(number), name(), Location.NO_ZONE);
+    metrics.serve(node, settings());
+    if (newCluster) {
+      FirstStart.prepare(cluster, number, node.data());
+    }
+    return CoordinatorNode.start(cluster, node);
+  }
+}
