@@ -1,0 +1,114 @@
+package io.evenkeel.replication;
+
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.replication.ClientMessage.Obstacle;
+import io.evenkeel.replication.ClientMessage.Part;
+import io.evenkeel.replication.ClientMessage.Verdict;
+import io.evenkeel.replication.ClientMessage.WriteAttempt;
+import io.evenkeel.replication.ClientMessage.WriteReply;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.store.Receipt;
+import io.evenkeel.store.RequestId;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A server's door for writes: it admits each attempt at most once, and only before its expiry. */
+final class Admissions {
+  /** How long past its expiry an attempt can still be told from a repeat, and so be declined. */
+  private static final long MEMORY = 20 * Timing.SECOND;
+
+  private static final long GROUP_BACKLOG_BYTES = 16 << 20;
+
+  private final Host host;
+  private final Map<Integer, Member> members;
+  private final LinkedHashMap<RequestId, Long> expiries = new LinkedHashMap<>();
+
+  Admissions(Host host, Map<Integer, Member> members) {
+    this.host = host;
+    this.members = members;
+  }
+
+  void receive(Address from, WriteAttempt attempt) {
+    host.parts.maps().heard(from, attempt.mapVersion());
+    boolean remembered =
+        attempt.boot() == host.self.bootId() && host.now() - attempt.expiresNanos() < MEMORY;
+    if (attempt.parts().isEmpty() || !remembered) {
+      reply(from, attempt.attempt(), List.of());
+    } else if (expiries.putIfAbsent(attempt.attempt(), attempt.expiresNanos()) == null) {
+      var declined = new ArrayList<Verdict>();
+      for (Part part : attempt.parts()) {
+        Obstacle obstacle = admit(from, attempt, part);
+        if (obstacle != null) {
+          declined.add(new Verdict.Declined(part.request(), obstacle));
+        }
+      }
+      if (!declined.isEmpty()) {
+        reply(from, attempt.attempt(), declined);
+      }
+    }
+  }
+
+  private @Nullable Obstacle admit(Address from, WriteAttempt attempt, Part part) {
+    Member member = members.get(part.group());
+    Leader leader = member == null ? null : member.leader();
+    if (member == null || leader == null) {
+      return Obstacle.NOT_LEADER;
+    }
+    Receipt receipt = member.log().receipt(part.request());
+    if (host.now() - attempt.expiresNanos() >= 0) {
+      return Obstacle.EXPIRED;
+    }
+    if (receipt == null) {
+      int[] candidates = leader.moves().candidates();
+      Obstacle obstacle = obstacle(member, attempt, part, leader.admits() && candidates.length > 0);
+      if (obstacle != null) {
+        return obstacle;
+      }
+      receipt = Sequencer.log(member, leader, candidates, part);
+    } else if (!leader.writable()) {
+      return Obstacle.TOO_FEW_REPLICAS;
+    }
+    acknowledgeLater(from, attempt.attempt(), leader, receipt);
+    return null;
+  }
+
+  private @Nullable Obstacle obstacle(
+      Member member, WriteAttempt attempt, Part part, boolean canCommit) {
+    if (!hasMapping(part)) {
+      return host.map.version() >= attempt.mapVersion() ? Obstacle.NO_INDEX : Obstacle.NOT_LEADER;
+    }
+    if (!canCommit) {
+      return Obstacle.TOO_FEW_REPLICAS;
+    }
+    return member.log().unappliedBytes() > GROUP_BACKLOG_BYTES || member.releases().lagging()
+        ? Obstacle.OVERLOADED
+        : null;
+  }
+
+  private boolean hasMapping(Part part) {
+    IndexInfo index = host.map.index();
+    return index != null
+        && index.id() == part.indexId()
+        && part.ops().stream().allMatch(op -> op.mappingVersion() <= index.mappingVersion());
+  }
+
+  private void acknowledgeLater(Address to, RequestId attempt, Leader leader, Receipt receipt) {
+    leader.whenAcknowledged(
+        () -> reply(to, attempt, List.of(new Verdict.Done(receipt, leader.needed().size() + 1))));
+  }
+
+  private void reply(Address to, RequestId attempt, List<Verdict> verdicts) {
+    host.parts
+        .network()
+        .send(to, new WriteReply(attempt, host.self, host.now(), host.map.version(), verdicts));
+  }
+
+  void tick() {
+    while (!expiries.isEmpty() && host.now() - expiries.firstEntry().getValue() > MEMORY) {
+      expiries.pollFirstEntry();
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package io.evenkeel.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import io.evenkeel.map.Replica;
+import io.evenkeel.replication.PeerMessage.CopyPiece;
+import io.evenkeel.replication.PeerMessage.CopyTaken;
+import io.evenkeel.store.Disk;
+import io.evenkeel.store.GroupImage;
+import io.evenkeel.store.GroupState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends a whole group to a joiner that the log cannot bring up to date, a piece at a time. */
+final class CopySender {
+  private static final Logger LOG = LoggerFactory.getLogger(CopySender.class);
+  private static final long RESEND = Timing.SECOND;
+
+  private final Member member;
+  private final Host host;
+  private final Replica to;
+  private final long copy;
+  private @Nullable GroupImage image;
+  private @Nullable List<Disk.Row> untaken;
+  private int number;
+  private long sentNanos;
+  private long takenNanos;
+
+  CopySender(Member member, Replica to) {
+    this.member = member;
+    this.to = to;
+    host = member.host;
+    // Later copies from one leader have higher numbers, so a late piece cannot restart an old one.
+    copy = host.now();
+  }
+
+  /** The position that the finished copy is at. */
+  long position() {
+    return requireNonNull(image).state().applied().position();
+  }
+
+  /** Says whether the copy is still worth going on with. */
+  boolean tick() {
+    if (image == null) {
+      if (!host.copies.tryStart(member.group().inSync().size() < 2)) {
+        return true;
+      }
+      LOG.info("Copying group {} to {}", member.id, host.name(to.server()));
+      image = new GroupImage(host.store, member.id);
+      takenNanos = host.now();
+    }
+    if (untaken == null) {
+      sendNext();
+    } else if (host.now() - sentNanos > RESEND) {
+      send(untaken);
+    }
+    return untaken == null || host.now() - takenNanos < Timing.STALL;
+  }
+
+  /** Says whether the copy is complete. */
+  boolean receive(CopyTaken taken) {
+    if (untaken == null || taken.copy() != copy || taken.number() != number) {
+      return false;
+    }
+    if (untaken.isEmpty()) {
+      return true;
+    }
+    untaken = null;
+    number++;
+    sendNext();
+    return false;
+  }
+
+  private void sendNext() {
+    if (host.copies.allows()) {
+      untaken = requireNonNull(image).next(host.parts.limits().copyPieceBytes());
+      host.copies.spend(untaken.stream().mapToLong(row -> row.value().length).sum());
+      takenNanos = host.now();
+      send(untaken);
+    }
+  }
+
+  private void send(List<Disk.Row> rows) {
+    sentNanos = host.now();
+    GroupState end = rows.isEmpty() ? requireNonNull(image).state() : null;
+    long epoch = member.group().epoch();
+    host.send(
+        to.server(),
+        new CopyPiece(
+            member.id, epoch, host.self, to.bootId(), host.map.version(), copy, number, rows, end));
+  }
+
+  void close() {
+    if (image != null) {
+      image.close();
+      host.copies.finished();
+    }
+  }
+}

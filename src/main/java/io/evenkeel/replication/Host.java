@@ -1,0 +1,59 @@
+package io.evenkeel.replication;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.Replica;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Message;
+import io.evenkeel.store.IndexProgress;
+import io.evenkeel.store.RecordStore;
+
+/** What the groups on one server share. Only {@link #map} may be read off the loop. */
+final class Host {
+  final Replica self;
+  final Replication.Parts parts;
+  final Loop loop;
+  final RecordStore store;
+  final IndexProgress index;
+  final Neighbours neighbours;
+  final CopyBudget copies;
+
+  /** The map that this server acts on, which can trail the newest that it has. */
+  volatile ClusterMap map = ClusterMap.EMPTY;
+
+  Host(Replica self, Replication.Parts parts, Loop loop) {
+    this.self = self;
+    this.parts = parts;
+    this.loop = loop;
+    store = parts.store();
+    index = parts.index();
+    neighbours = new Neighbours(self, loop, parts.network());
+    copies = new CopyBudget(loop, parts.limits().copyBytesPerSecond());
+  }
+
+  long now() {
+    return loop.nowNanos();
+  }
+
+  void send(int server, Message message) {
+    if (server < map.servers().size()) {
+      parts.network().send(map.server(server).address(), message);
+    }
+  }
+
+  /** Whether the map says that this run has ended: its server started again, or is gone. */
+  boolean ended(Replica replica) {
+    ServerInfo info = map.server(replica.server());
+    return info.bootId() != replica.bootId() || info.state() == ServerInfo.State.GONE;
+  }
+
+  long indexId() {
+    IndexInfo info = map.index();
+    return info == null ? 0 : info.id();
+  }
+
+  String name(int server) {
+    return map.server(server).name();
+  }
+}

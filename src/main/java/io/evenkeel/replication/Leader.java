@@ -1,0 +1,214 @@
+package io.evenkeel.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import io.evenkeel.map.Replica;
+import io.evenkeel.replication.PeerMessage.GroupMessage;
+import io.evenkeel.replication.PeerMessage.Health;
+import io.evenkeel.store.Edit;
+import io.evenkeel.store.Entry;
+import io.evenkeel.store.GroupLog;
+import io.evenkeel.store.LogPoint;
+import io.evenkeel.store.Marks;
+import io.evenkeel.store.Receipt;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member's time as leader, which can span several epochs. Each epoch begins with an empty entry,
+ * and nothing is committed or acknowledged in it until every peer has synced that entry. By then
+ * they have all dropped any entries that this log lacks, none of which was ever committed.
+ */
+final class Leader {
+  private record Waiter(long position, Runnable acknowledge) {}
+
+  private final Member member;
+  private final Host host;
+  private final GroupLog log;
+  private final Map<Replica, Link> links = new LinkedHashMap<>();
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private final Joins joins;
+  private final Moves moves;
+  private final Upkeep upkeep;
+
+  private List<Link> needed = List.of();
+  private long epochStart;
+  private long epochNanos;
+  private volatile long reign;
+  private boolean flushDue;
+  private boolean closed;
+
+  Leader(Member member) {
+    this.member = member;
+    host = member.host;
+    log = member.log();
+    joins = new Joins(member);
+    moves = new Moves(member, this);
+    upkeep = new Upkeep(member, this);
+  }
+
+  void beginEpoch() {
+    links.values().forEach(Link::beginEpoch);
+    relink();
+    joins.beginEpoch();
+    append(marks(), List.of(), null);
+    epochStart = log.last().position();
+    epochNanos = host.now();
+  }
+
+  /** Keeps a link to each peer, and to each member that could join. */
+  private void relink() {
+    List<Replica> peers = member.peers();
+    var wanted = new LinkedHashSet<>(peers);
+    wanted.addAll(joins.candidates(links.keySet()));
+    links.values().stream().filter(link -> !wanted.contains(link.replica)).forEach(Link::close);
+    links.keySet().retainAll(wanted);
+    wanted.forEach(replica -> links.computeIfAbsent(replica, _ -> new Link(member, replica)));
+    needed = peers.stream().map(peer -> requireNonNull(links.get(peer))).toList();
+  }
+
+  Moves moves() {
+    return moves;
+  }
+
+  /** The links that commits need. */
+  List<Link> needed() {
+    return needed;
+  }
+
+  /** The epoch of this leader's first commit, or 0 before it. Any thread may ask. */
+  long reign() {
+    return reign;
+  }
+
+  /** Whether the in-sync set is on two machines. With fewer, nothing is committed. */
+  boolean writable() {
+    return host.map.machinesOf(member.group().inSyncServers()) >= 2;
+  }
+
+  /** Whether a write admitted now is likely to be committed, which saves it an unknown outcome. */
+  boolean admits() {
+    return writable()
+        && member.group().inSync().stream()
+            .anyMatch(peer -> !peer.equals(host.self) && answers(peer));
+  }
+
+  private boolean answers(Replica peer) {
+    return !host.ended(peer)
+        && host.neighbours.health(peer) != Health.STOPPED
+        && host.neighbours.silenceNanos(peer) < Timing.SILENCE;
+  }
+
+  /** Whether this epoch's first entry is committed. */
+  boolean established() {
+    return log.committed() >= epochStart;
+  }
+
+  boolean waitsFor(Replica peer) {
+    Link link = links.get(peer);
+    return link != null && link.stalled();
+  }
+
+  boolean needsOldEntries() {
+    return links.values().stream().anyMatch(Link::catchingUp);
+  }
+
+  /** The marks for a new entry that changes none of the totals. */
+  Marks marks() {
+    return log.lastMarks().under(host.map.version(), host.indexId());
+  }
+
+  void append(Marks marks, List<Edit> edits, @Nullable Receipt receipt) {
+    var point = new LogPoint(member.group().epoch(), log.last().position() + 1);
+    log.append(new Entry(point, marks, edits, receipt));
+    flushSoon();
+  }
+
+  /** Runs the task once everything logged so far can be acknowledged; never, if deposed first. */
+  void whenAcknowledged(Runnable task) {
+    waiters.add(new Waiter(log.last().position(), task));
+    flushSoon();
+  }
+
+  /** Sends after the tasks that are already waiting, so that what they log travels together. */
+  private void flushSoon() {
+    if (!flushDue) {
+      flushDue = true;
+      host.loop.execute(
+          () -> {
+            flushDue = false;
+            if (!closed) {
+              links.values().forEach(Link::flush);
+              acknowledge();
+            }
+          });
+    }
+  }
+
+  void receive(GroupMessage message) {
+    Link link = links.get(message.from());
+    if (link != null) {
+      link.receive(message);
+      member.advanced();
+      link.flush();
+    }
+  }
+
+  void advance() {
+    long durable = member.fence.holds() || !writable() ? 0 : log.durable();
+    for (Link link : needed) {
+      durable = Math.min(durable, link.fenced ? 0 : link.durable);
+    }
+    if (durable >= epochStart && durable > log.committed()) {
+      log.commit(durable);
+      flushSoon();
+      if (reign == 0) {
+        reign = member.group().epoch();
+        member.publish();
+      }
+    }
+    acknowledge();
+  }
+
+  private void acknowledge() {
+    long released = established() ? member.releases().released() : -1;
+    for (Link link : needed) {
+      released = Math.min(released, link.released);
+    }
+    while (!waiters.isEmpty() && waiters.getFirst().position <= released) {
+      waiters.removeFirst().acknowledge.run();
+    }
+  }
+
+  /** Adds joiners and hands over, when no peer is being evicted. */
+  void tendSet() {
+    joins.tick(links.values(), needed);
+    relink();
+    boolean calm = host.now() - epochNanos > 3 * Timing.SECOND && established();
+    if (calm && links.size() == needed.size() && member.pledge() == null) {
+      joins.stepAside();
+    }
+  }
+
+  void tick() {
+    if (established()) {
+      moves.tick();
+      upkeep.tick();
+    }
+    for (Link link : links.values()) {
+      link.askSearchable(
+          moves.underWay() || member.group().replicaOn(link.replica.server()) == null);
+      link.tick();
+    }
+  }
+
+  void close() {
+    closed = true;
+    links.values().forEach(Link::close);
+    moves.close();
+  }
+}

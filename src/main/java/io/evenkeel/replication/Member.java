@@ -1,0 +1,284 @@
+package io.evenkeel.replication;
+
+import io.evenkeel.map.Group;
+import io.evenkeel.map.Replica;
+import io.evenkeel.replication.PeerMessage.Append;
+import io.evenkeel.replication.PeerMessage.CopyPiece;
+import io.evenkeel.replication.PeerMessage.CopyTaken;
+import io.evenkeel.replication.PeerMessage.GroupMessage;
+import io.evenkeel.replication.PeerMessage.LogReport;
+import io.evenkeel.replication.PeerMessage.Mismatch;
+import io.evenkeel.replication.PeerMessage.Pledge;
+import io.evenkeel.replication.PeerMessage.Progress;
+import io.evenkeel.replication.PeerMessage.Ready;
+import io.evenkeel.store.Change;
+import io.evenkeel.store.GroupLog;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One group on one server. It follows the map, and is at any time one of:
+ *
+ * <ul>
+ *   <li>the <em>leader</em>, when the map names this run as such;
+ *   <li>a <em>follower</em>, in sync or joining, which takes the leader's entries;
+ *   <li><em>receiving a copy</em>, during which it has no log and answers nothing.
+ * </ul>
+ */
+final class Member implements GroupLog.Observer {
+  private static final Logger LOG = LoggerFactory.getLogger(Member.class);
+
+  final Host host;
+  final int id;
+  final Fence fence;
+  final Settling settling;
+  final Proposer proposer;
+  private final Evictions evictions;
+  private final Recovery recovery;
+  private final CopyReceiver copy;
+  private final StallWatch syncs;
+
+  private Group group;
+  private GroupLog log;
+  private Releases releases;
+  private @Nullable Pledge pledge;
+  private volatile @Nullable Leader leader;
+  private Follower follower;
+  private volatile @Nullable Standing standing;
+
+  @SuppressWarnings("NullAway.Init") // The log and its releases are set by use().
+  Member(Host host, Group group, boolean stored) {
+    this.host = host;
+    this.group = group;
+    id = group.id();
+    fence = new Fence(host);
+    settling = new Settling(host);
+    proposer = new Proposer(host);
+    syncs = new StallWatch(host.loop);
+    evictions = new Evictions(this);
+    recovery = new Recovery(this);
+    copy = new CopyReceiver(this);
+    follower = new Follower(this);
+    use(stored);
+  }
+
+  /** Opens what the store holds of the group, or empties it. */
+  void use(boolean stored) {
+    log =
+        stored
+            ? GroupLog.open(host.store, id, host.loop, this)
+            : GroupLog.empty(host.store, id, host.loop, this);
+    releases = new Releases(host, id, log.applied());
+    follower = new Follower(this);
+  }
+
+  Group group() {
+    return group;
+  }
+
+  GroupLog log() {
+    return log;
+  }
+
+  Releases releases() {
+    return releases;
+  }
+
+  @Nullable Leader leader() {
+    return leader;
+  }
+
+  /** Null unless this run is in sync. Any thread may ask. */
+  @Nullable Standing standing() {
+    return standing;
+  }
+
+  @Nullable Pledge pledge() {
+    return pledge;
+  }
+
+  boolean inSync() {
+    return group.inSync().contains(host.self) && !host.ended(host.self);
+  }
+
+  long searchable() {
+    return host.index.searchablePosition(id);
+  }
+
+  /** The other replicas that commits and leases need: those in sync, and a pledged joiner. */
+  List<Replica> peers() {
+    var peers = new ArrayList<>(group.inSync());
+    if (pledge != null) {
+      peers.add(pledge.joiner());
+    }
+    peers.remove(host.self);
+    return peers;
+  }
+
+  /** Binds this member to a joiner until the epoch ends. */
+  void take(Pledge taken) {
+    pledge = taken;
+    if (taken.joiner().equals(host.self)) {
+      releases.owe(taken.floor());
+    }
+    publish();
+  }
+
+  /** Acts on the group as the host's map now shows it. */
+  void adopt(Group next) {
+    Group previous = group;
+    List<Replica> before = peers();
+    group = next;
+    settling.observe(next);
+    boolean newEpoch = next.epoch() != previous.epoch();
+    if (newEpoch) {
+      fenceRemoved(before, next.epoch() == previous.epoch() + 1 ? previous.inSync() : before);
+      pledge = null;
+      follower = new Follower(this);
+      LOG.debug("Group {} is at epoch {} with {}", id, next.epoch(), next.inSyncServers());
+    }
+    takeRole(newEpoch);
+    publish();
+  }
+
+  /** A joiner that was dropped without ever being in sync has held no lease that counts. */
+  private void fenceRemoved(List<Replica> before, List<Replica> possiblyInSync) {
+    for (Replica replica : before) {
+      if (!group.inSync().contains(replica) && possiblyInSync.contains(replica)) {
+        fence.add(replica);
+      }
+    }
+  }
+
+  private void takeRole(boolean newEpoch) {
+    boolean leads = inSync() && group.leader() == host.self.server();
+    if (!leads) {
+      resign();
+      if (newEpoch) {
+        host.send(group.leader(), new Ready(id, group.epoch(), host.self));
+      }
+    } else if (leader == null) {
+      copy.abandon();
+      leader = new Leader(this);
+      leader.beginEpoch();
+    } else if (newEpoch) {
+      leader.beginEpoch();
+    }
+  }
+
+  private void resign() {
+    if (leader != null) {
+      leader.close();
+      leader = null;
+    }
+  }
+
+  /** Tells other threads what they may answer. */
+  void publish() {
+    if (!inSync()) {
+      standing = null;
+      return;
+    }
+    long now = host.now();
+    long left = Timing.LEASE;
+    for (Replica peer : peers()) {
+      left = Math.min(left, host.neighbours.leaseEndsNanos(peer) - now);
+    }
+    standing = new Standing(log, releases, now + left, leader == null ? 0 : leader.reign());
+  }
+
+  void receive(GroupMessage message) {
+    switch (message) {
+      case Append append -> {
+        if (obeys(append, append.toBoot()) && !copy.active()) {
+          follower.receive(append);
+        }
+      }
+      case CopyPiece piece -> {
+        if (obeys(piece, piece.toBoot()) && !inSync()) {
+          copy.receive(piece);
+        }
+      }
+      case LogReport report -> recovery.receive(report);
+      case Progress _, Mismatch _, Ready _, CopyTaken _ -> {
+        if (leader != null) {
+          leader.receive(message);
+        }
+      }
+    }
+  }
+
+  /** After a restart the map here can be older than the log, which must not be led back. */
+  private boolean obeys(GroupMessage message, long toBoot) {
+    return toBoot == host.self.bootId()
+        && message.epoch() == group.epoch()
+        && message.epoch() >= log.last().epoch();
+  }
+
+  /** Stops using the log, whose data is about to be replaced. */
+  void suspend() {
+    standing = null;
+    pledge = null;
+    log.close();
+  }
+
+  void tick() {
+    copy.tick();
+    if (copy.active()) {
+      return;
+    }
+    advanced();
+    publish();
+    log.forgetReceiptsOlderThan(Timing.RECEIPT_LIFE);
+    if (leader == null || !leader.needsOldEntries()) {
+      log.trim(host.parts.limits().keptLogBytes());
+    }
+    if (!inSync()) {
+      recovery.tick();
+    } else if (!evictions.tick() && leader != null) {
+      leader.tendSet();
+    }
+    if (leader != null) {
+      leader.tick();
+    }
+  }
+
+  /** Whether this server's disk or index has held the group up for too long. */
+  boolean stuck() {
+    boolean unsynced = log.durable() < log.last().position();
+    return !copy.active() && (syncs.stalled(unsynced, log.durable()) || releases.stuck());
+  }
+
+  @Override
+  public void opened() {
+    host.parts.listener().reset(id);
+  }
+
+  @Override
+  public void applied(long position, List<Change> changes) {
+    host.parts.listener().applied(id, position, changes);
+  }
+
+  @Override
+  public void advanced() {
+    if (copy.active()) {
+      return;
+    }
+    releases.update(log.applied());
+    if (leader != null) {
+      leader.advance();
+    } else {
+      follower.report(false);
+    }
+    log.apply(host.map.version());
+  }
+
+  void close() {
+    resign();
+    copy.close();
+    suspend();
+  }
+}

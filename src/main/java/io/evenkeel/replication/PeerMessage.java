@@ -1,0 +1,140 @@
+package io.evenkeel.replication;
+
+import io.evenkeel.map.Replica;
+import io.evenkeel.runtime.Message;
+import io.evenkeel.store.Disk;
+import io.evenkeel.store.Entry;
+import io.evenkeel.store.GroupState;
+import io.evenkeel.store.LogPoint;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the members of a group send each other. Any of it may be lost, repeated or overtaken. */
+sealed interface PeerMessage extends Message {
+  /**
+   * Asks a neighbour for a lease, and grants it the one that it last asked for.
+   *
+   * @param mapVersion the sender acts on this map. A grant counts only once its holder does too
+   * @param askedNanos the sender's clock, to be echoed
+   * @param grantedNanos the echo of the receiver's last request, if there was one
+   * @param wantsAnswer the sender has no lease, and would like one at once
+   */
+  record Heartbeat(
+      Replica from,
+      long toBoot,
+      long mapVersion,
+      long askedNanos,
+      @Nullable Long grantedNanos,
+      boolean wantsAnswer,
+      Health health)
+      implements PeerMessage {}
+
+  /** What a server says of itself. */
+  enum Health {
+    WELL,
+    /** Its disk or index is stuck, so it holds up writes. */
+    AILING,
+    /** It has stopped answering for good, and gives up its leases. */
+    STOPPED
+  }
+
+  /** A message about one group, from one run of a server. */
+  sealed interface GroupMessage extends PeerMessage {
+    int group();
+
+    long epoch();
+
+    Replica from();
+  }
+
+  /**
+   * The leader's entries after a point, if any, and what is committed.
+   *
+   * @param round rises whenever the leader goes back, so that it can ignore old complaints
+   */
+  record Append(
+      int group,
+      long epoch,
+      Replica from,
+      long toBoot,
+      long mapVersion,
+      long round,
+      LogPoint previous,
+      List<Entry> entries,
+      long committed,
+      @Nullable Pledge pledge,
+      boolean wantsSearchable)
+      implements GroupMessage {
+    @Override
+    public boolean bulky() {
+      return true;
+    }
+  }
+
+  /**
+   * Makes commits and leases need a joiner, for the rest of the epoch.
+   *
+   * @param floor the joiner answers no search until this position is searchable
+   */
+  record Pledge(Replica joiner, long floor) {}
+
+  /**
+   * How far a follower has got.
+   *
+   * @param durable the last position that is synced and is known to match the leader's log
+   * @param fenced whether a removed member may still hold a lease from it
+   * @param pledged whether it has taken the leader's pledge
+   */
+  record Progress(
+      int group,
+      long epoch,
+      Replica from,
+      long durable,
+      long released,
+      long searchable,
+      boolean fenced,
+      boolean pledged)
+      implements GroupMessage {}
+
+  /**
+   * A follower's log does not hold the point that an append went on from.
+   *
+   * @param retryAfter a position at which it may match, or {@link #NOWHERE}
+   */
+  record Mismatch(int group, long epoch, Replica from, long round, long retryAfter)
+      implements GroupMessage {
+    static final long NOWHERE = -1;
+  }
+
+  /** A follower has just learned of the epoch, and may have dropped what was sent before. */
+  record Ready(int group, long epoch, Replica from) implements GroupMessage {}
+
+  /**
+   * One piece of a copy. Piece 0 starts it.
+   *
+   * @param end on the last piece, the state that the rows amount to
+   */
+  record CopyPiece(
+      int group,
+      long epoch,
+      Replica from,
+      long toBoot,
+      long mapVersion,
+      long copy,
+      int number,
+      List<Disk.Row> rows,
+      @Nullable GroupState end)
+      implements GroupMessage {
+    @Override
+    public boolean bulky() {
+      return true;
+    }
+  }
+
+  /** A piece is written, and if it was the last, the copy is synced. */
+  record CopyTaken(int group, long epoch, Replica from, long copy, int number)
+      implements GroupMessage {}
+
+  /** What a server holds of a group in which no in-sync replica is still running. */
+  record LogReport(int group, long epoch, Replica from, LogPoint last) implements GroupMessage {}
+}

@@ -1,0 +1,138 @@
+package io.evenkeel.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import io.evenkeel.map.Group;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.replication.PeerMessage.LogReport;
+import io.evenkeel.store.LogPoint;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Restarts a group in which no in-sync replica is still running. Any one disk may be old or empty,
+ * so it waits to hear from every holder. The best log then forms a set of one, which the others
+ * join as usual.
+ */
+final class Recovery {
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+  private static final long REPORT_LIFE = 2 * Timing.SECOND;
+
+  /** How long a log that is as good as the best waits for each member that comes before it. */
+  private static final long TURN = 700 * Timing.MILLI;
+
+  private record Heard(LogReport report, long nanos) {}
+
+  private final Member member;
+  private final Host host;
+  private final Map<Integer, Heard> heard = new TreeMap<>();
+  private long reportedNanos;
+  private long ineligibleNanos;
+  private long warnedEpoch;
+
+  Recovery(Member member) {
+    this.member = member;
+    host = member.host;
+    ineligibleNanos = host.now();
+    reportedNanos = host.now() - Timing.HEARTBEAT;
+  }
+
+  void receive(LogReport report) {
+    if (report.from().server() < host.map.servers().size() && !host.ended(report.from())) {
+      heard.put(report.from().server(), new Heard(report, host.now()));
+    }
+  }
+
+  void tick() {
+    Group group = member.group();
+    if (host.ended(host.self) || !group.inSync().stream().allMatch(host::ended)) {
+      heard.clear();
+      ineligibleNanos = host.now();
+      return;
+    }
+    report(group);
+    heard.values().removeIf(each -> outdated(each, group));
+    if (!mayLead(group)) {
+      ineligibleNanos = host.now();
+    } else if (host.now() - ineligibleNanos >= TURN * turn(group)) {
+      // Entries that this disk does not show as applied may have been acknowledged.
+      member.releases().owe(member.log().lastEdited());
+      String why = "recovering from the log here, which ends at " + member.log().last().position();
+      member.proposer.change(group, host.self.server(), List.of(host.self), true, why);
+    }
+  }
+
+  private void report(Group group) {
+    var report = new LogReport(group.id(), group.epoch(), host.self, member.log().last());
+    receive(report);
+    if (host.now() - reportedNanos >= Timing.HEARTBEAT) {
+      reportedNanos = host.now();
+      Stream.concat(awaited(group).stream(), group.members().stream())
+          .distinct()
+          .filter(server -> server != host.self.server())
+          .forEach(server -> host.send(server, report));
+    }
+  }
+
+  private boolean outdated(Heard each, Group group) {
+    return each.report.epoch() != group.epoch()
+        || host.ended(each.report.from())
+        || host.now() - each.nanos > REPORT_LIFE;
+  }
+
+  /** The servers of the last set that could acknowledge writes, and of any later one. */
+  private List<Integer> awaited(Group group) {
+    return present(Stream.concat(group.holders().stream(), group.inSyncServers().stream()));
+  }
+
+  private List<Integer> present(Stream<Integer> servers) {
+    return servers
+        .distinct()
+        .filter(server -> host.map.server(server).state() != ServerInfo.State.GONE)
+        .toList();
+  }
+
+  private boolean mayLead(Group group) {
+    List<Integer> awaited = awaited(group);
+    List<Integer> needed = awaited.isEmpty() ? present(group.members().stream()) : awaited;
+    LogPoint own = member.log().last();
+    return heard.keySet().containsAll(needed)
+        && heard.values().stream().allMatch(each -> each.report.last().compareTo(own) <= 0)
+        && own.epoch() <= group.epoch()
+        && !allLost(group, awaited)
+        && member.searchable() >= member.log().applied();
+  }
+
+  /** Empty disks do not pass for an empty group. Only an operator may give its listings up. */
+  private boolean allLost(Group group, List<Integer> awaited) {
+    boolean lost =
+        host.map.index() != null
+            && !awaited.isEmpty()
+            && awaited.stream().allMatch(this::reportsNothing);
+    if (lost && warnedEpoch != group.epoch()) {
+      warnedEpoch = group.epoch();
+      LOG.error(
+          "Group {} is down: {} came back without its data. Restore a disk, or declare them lost",
+          group.id(),
+          awaited.stream().map(host::name).toList());
+    }
+    return lost;
+  }
+
+  private boolean reportsNothing(int server) {
+    return requireNonNull(heard.get(server)).report.last().position() == 0;
+  }
+
+  /** How many members with an equal log come before this one. */
+  private long turn(Group group) {
+    return group.members().stream()
+        .takeWhile(server -> server != host.self.server())
+        .map(heard::get)
+        .filter(each -> each != null && each.report.last().equals(member.log().last()))
+        .count();
+  }
+}

@@ -1,0 +1,51 @@
+package io.evenkeel.replication;
+
+import io.evenkeel.replication.ClientMessage.AwaitSearchable;
+import io.evenkeel.replication.ClientMessage.Searchable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Waits until what this server has applied is searchable. */
+final class Refreshes {
+  private record Goal(Member member, long position) {
+    boolean met() {
+      return member.standing() == null || member.searchable() >= position;
+    }
+  }
+
+  private record Waiter(List<Goal> goals, long sinceNanos, CompletableFuture<Searchable> done) {}
+
+  /** How long a router waits for the reply. */
+  static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private final Host host;
+  private final Collection<Member> members;
+  private final List<Waiter> waiters = new ArrayList<>();
+
+  Refreshes(Host host, Collection<Member> members) {
+    this.host = host;
+    this.members = members;
+  }
+
+  CompletableFuture<Searchable> await(AwaitSearchable request) {
+    List<Goal> goals = members.stream().map(each -> new Goal(each, each.log().applied())).toList();
+    var waiter = new Waiter(goals, host.now(), new CompletableFuture<>());
+    waiters.add(waiter);
+    check();
+    if (request.hurry() && !waiter.done.isDone()) {
+      host.index.hurry();
+    }
+    return waiter.done;
+  }
+
+  void check() {
+    waiters.removeIf(
+        waiter ->
+            waiter.goals.stream().allMatch(Goal::met)
+                ? waiter.done.complete(new Searchable())
+                : host.now() - waiter.sinceNanos > TIMEOUT.toNanos());
+  }
+}

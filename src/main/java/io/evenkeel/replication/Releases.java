@@ -1,0 +1,98 @@
+package io.evenkeel.replication;
+
+import io.evenkeel.store.IndexProgress;
+import java.util.ArrayDeque;
+
+/**
+ * Decides when this member lets writes be acknowledged, and knows which of those its index may
+ * still lack. A write is acknowledged only after every member has released it, so counting the 2
+ * seconds from the release errs on the safe side.
+ */
+final class Releases {
+  /**
+   * What the index must show for a search to be right. Immutable.
+   *
+   * @param due the position that must be searchable already
+   * @param released the position that must be searchable from {@code dueNanos} on
+   */
+  record Debt(long due, long released, long dueNanos) {
+    boolean isMet(long searchable, long nowNanos) {
+      return searchable >= due && (searchable >= released || nowNanos - dueNanos < 0);
+    }
+  }
+
+  private record Release(long position, long dueNanos) {}
+
+  private final Host host;
+  private final int group;
+  private final ArrayDeque<Release> unsearchable = new ArrayDeque<>();
+  private long due;
+  private long released;
+  private long movedNanos;
+  private volatile Debt debt;
+
+  /** Starts with what is already applied, which may have been acknowledged long ago. */
+  Releases(Host host, int group, long applied) {
+    this.host = host;
+    this.group = group;
+    due = applied;
+    released = applied;
+    movedNanos = host.now();
+    debt = new Debt(due, released, movedNanos);
+  }
+
+  /** Any thread may ask. */
+  Debt debt() {
+    return debt;
+  }
+
+  long released() {
+    return released;
+  }
+
+  /** Notes that entries up to the position may have been acknowledged without this member. */
+  void owe(long position) {
+    due = Math.max(due, position);
+    publish();
+  }
+
+  /** Releases what the index can take. One that is being rebuilt holds nothing up: others cover. */
+  void update(long applied) {
+    long now = host.now();
+    long searchable = host.index.searchablePosition(group);
+    boolean free = searchable == IndexProgress.NOT_READY || host.index.keepsUp();
+    long target = free ? applied : Math.min(applied, searchable);
+    if (target > released) {
+      released = target;
+      unsearchable.add(new Release(target, now + Timing.VISIBILITY));
+      movedNanos = now;
+    } else if (released == applied) {
+      movedNanos = now;
+    }
+    while (!unsearchable.isEmpty() && isSettled(unsearchable.getFirst(), searchable, now)) {
+      due = Math.max(due, unsearchable.removeFirst().position);
+    }
+    publish();
+  }
+
+  /** Whether the index has held a release back for so long that more writes would only pile up. */
+  boolean lagging() {
+    return host.now() - movedNanos > Timing.VISIBILITY;
+  }
+
+  /** Whether the index has held a release back for too long. */
+  boolean stuck() {
+    return host.now() - movedNanos > Timing.STALL;
+  }
+
+  private static boolean isSettled(Release release, long searchable, long now) {
+    return release.position <= searchable || now - release.dueNanos >= 0;
+  }
+
+  private void publish() {
+    if (due != debt.due || released != debt.released) {
+      long dueNanos = unsearchable.isEmpty() ? host.now() : unsearchable.getFirst().dueNanos;
+      debt = new Debt(due, released, dueNanos);
+    }
+  }
+}

@@ -1,0 +1,237 @@
+package io.evenkeel.replication;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.CoordinatorClient;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.map.Replica;
+import io.evenkeel.replication.ClientMessage.AwaitSearchable;
+import io.evenkeel.replication.ClientMessage.ReadIds;
+import io.evenkeel.replication.ClientMessage.ScanGroup;
+import io.evenkeel.replication.ClientMessage.WriteAttempt;
+import io.evenkeel.replication.PeerMessage.Append;
+import io.evenkeel.replication.PeerMessage.GroupMessage;
+import io.evenkeel.replication.PeerMessage.Heartbeat;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Network;
+import io.evenkeel.store.ChangeListener;
+import io.evenkeel.store.IndexProgress;
+import io.evenkeel.store.RecordStore;
+import io.evenkeel.store.StoreException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A server's part in all of its groups. Its public methods may be called from any thread. */
+public final class Replication implements ShareGuard, Mover {
+  /**
+   * What replication works with.
+   *
+   * @param loop should do little else, since heartbeats share it
+   * @param readers runs reads by id and scans, which can wait for the disk
+   */
+  public record Parts(
+      Loop loop,
+      Network network,
+      Calls calls,
+      MapSource maps,
+      CoordinatorClient coordinators,
+      RecordStore store,
+      ChangeListener listener,
+      IndexProgress index,
+      Placer placer,
+      Executor readers,
+      Limits limits) {}
+
+  /**
+   * Sizes that trade the time to catch up against the load of doing so.
+   *
+   * @param keptLogBytes how far a member can fall behind in a group and still need no copy
+   * @param copyBytesPerSecond how fast one server sends copies, in all
+   */
+  public record Limits(long keptLogBytes, long copyBytesPerSecond, long copyPieceBytes) {
+    public static final Limits DEFAULT = new Limits(8 << 20, 48 << 20, 512 << 10);
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Replication.class);
+
+  private final Parts parts;
+  private final GuardedLoop loop;
+  private final Host host;
+  private final Groups groups;
+  private final Map<Integer, Member> members;
+  private final Reads reads;
+  private final Admissions admissions;
+  private final Refreshes refreshes;
+  private final AtomicBoolean progressDue = new AtomicBoolean();
+  private final CompletableFuture<StoreException> failure = new CompletableFuture<>();
+  private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+
+  /** Builds it idle, so that the listener and the placer can be given it before it starts. */
+  public Replication(Replica self, Parts parts) {
+    this.parts = parts;
+    loop = new GuardedLoop(parts.loop, this::fail);
+    host = new Host(self, parts, loop);
+    members = new ConcurrentSkipListMap<>();
+    groups = new Groups(host, members);
+    reads = new Reads(host, members);
+    admissions = new Admissions(host, members);
+    refreshes = new Refreshes(host, members.values());
+  }
+
+  /** Opens this server's groups and starts to take part in them. The run must be registered. */
+  public void start() {
+    parts.store.failure().thenAcceptAsync(this::fail, loop);
+    parts.maps.subscribe(loop, groups::adopt);
+    parts.network.listen(PeerMessage.class, loop, this::receive);
+    parts.network.listen(WriteAttempt.class, loop, admissions::receive);
+    parts.network.listen(ReadIds.class, parts.readers, this::read);
+    parts.calls.serve(ScanGroup.class, parts.readers, ask -> completedFuture(reads.scan(ask)));
+    parts.calls.serve(AwaitSearchable.class, loop, refreshes::await);
+    parts.index.onProgress(this::indexProgressed);
+    loop.execute(this::tick);
+  }
+
+  /**
+   * Completes when the record store fails. This run has then left its groups for good; the server
+   * can rejoin them only as a new run, with the store opened again.
+   */
+  public CompletableFuture<StoreException> failure() {
+    return failure;
+  }
+
+  /** Leaves every group and tells the neighbours, which then need not wait for a lease to end. */
+  public CompletableFuture<Void> stop() {
+    parts.loop.execute(this::halt);
+    return stopped;
+  }
+
+  /** Whether this run is in sync in every group that it is a member of, and can answer for each. */
+  public boolean ready() {
+    ClusterMap map = host.map;
+    return map.laidOut()
+        && !stopped.isDone()
+        && map.groupsOf(host.self.server()).stream()
+            .filter(group -> group.members().contains(host.self.server()))
+            .allMatch(group -> canAnswer(group.id(), map.version()));
+  }
+
+  @Override
+  public boolean canAnswer(int group, long mapVersion) {
+    return reads.canAnswer(group, mapVersion);
+  }
+
+  @Override
+  public boolean leads(int group) {
+    return offer(group).candidates().length > 0;
+  }
+
+  @Override
+  public int[] candidates(int group) {
+    return offer(group).candidates().clone();
+  }
+
+  @Override
+  public long settledGeneration(int group) {
+    return offer(group).settledGeneration();
+  }
+
+  @Override
+  public long moved(int group) {
+    Member member = members.get(group);
+    Standing standing = member == null ? null : member.standing();
+    return standing == null ? 0 : standing.log().state().moved();
+  }
+
+  @Override
+  public CompletableFuture<Integer> move(int group, List<Move> moves) {
+    return completedFuture(moves)
+        .thenComposeAsync(_ -> moveNow(group, moves), parts.loop)
+        .exceptionally(_ -> 0);
+  }
+
+  private CompletableFuture<Integer> moveNow(int group, List<Move> moves) {
+    Leader leader = leader(group);
+    return leader == null ? completedFuture(0) : leader.moves().move(moves);
+  }
+
+  private Moves.Offer offer(int group) {
+    Leader leader = leader(group);
+    return leader == null ? Moves.Offer.NONE : leader.moves().offer();
+  }
+
+  private @Nullable Leader leader(int group) {
+    Member member = members.get(group);
+    return member == null ? null : member.leader();
+  }
+
+  private void receive(Address from, PeerMessage message) {
+    switch (message) {
+      case Heartbeat beat -> {
+        parts.maps.heard(from, beat.mapVersion());
+        host.neighbours.receive(beat);
+      }
+      case GroupMessage about -> {
+        if (about instanceof Append append) {
+          parts.maps.heard(from, append.mapVersion());
+        }
+        Member member = members.get(about.group());
+        if (member != null) {
+          member.receive(about);
+        }
+      }
+    }
+  }
+
+  private void read(Address from, ReadIds request) {
+    try {
+      parts.network.send(from, reads.read(request));
+    } catch (StoreException e) {
+      loop.execute(() -> fail(e));
+    }
+  }
+
+  private void indexProgressed() {
+    if (progressDue.compareAndSet(false, true)) {
+      loop.execute(
+          () -> {
+            progressDue.set(false);
+            members.values().forEach(Member::advanced);
+            refreshes.check();
+          });
+    }
+  }
+
+  private void tick() {
+    groups.tick();
+    admissions.tick();
+    refreshes.check();
+    loop.schedule(Timing.TICK, this::tick);
+  }
+
+  private void fail(StoreException cause) {
+    if (!stopped.isDone()) {
+      LOG.error("This server is leaving its groups, because {}", cause.getMessage());
+      halt();
+      failure.complete(cause);
+    }
+  }
+
+  private void halt() {
+    if (!stopped.isDone()) {
+      loop.stop();
+      groups.close();
+      host.neighbours.stop();
+      stopped.complete(null);
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package io.evenkeel.replication;
+
+import io.evenkeel.runtime.Clock;
+
+/** Notices a position that stays put while it has somewhere to go. */
+final class StallWatch {
+  private final Clock clock;
+  private long position;
+  private long movedNanos;
+  private long askedNanos;
+
+  StallWatch(Clock clock) {
+    this.clock = clock;
+    movedNanos = clock.nowNanos();
+    askedNanos = movedNanos;
+  }
+
+  /** Ask on every tick. A long gap between two calls starts the time again. */
+  boolean stalled(boolean behind, long newPosition) {
+    long now = clock.nowNanos();
+    if (!behind || newPosition != position || now - askedNanos > Timing.SECOND) {
+      position = newPosition;
+      movedNanos = now;
+    }
+    askedNanos = now;
+    return now - movedNanos > Timing.STALL;
+  }
+}

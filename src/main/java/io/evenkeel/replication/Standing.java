@@ -1,0 +1,21 @@
+package io.evenkeel.replication;
+
+import io.evenkeel.store.GroupLog;
+
+/**
+ * What a member may tell readers, published for other threads. Immutable.
+ *
+ * @param leaseEndsNanos when the first of its leases ends
+ * @param reign not 0 while it leads and nobody can know of a later commit than it does
+ */
+record Standing(GroupLog log, Releases releases, long leaseEndsNanos, long reign) {
+  boolean leased(long nowNanos) {
+    return leaseEndsNanos - nowNanos > 0;
+  }
+
+  /** Whether what was read under an earlier standing can be shown, now that the read is over. */
+  @SuppressWarnings("ReferenceEquality") // A copy replaces the log with a new object.
+  boolean confirms(Standing earlier, long nowNanos) {
+    return leased(nowNanos) && log == earlier.log && (earlier.reign == 0 || reign == earlier.reign);
+  }
+}

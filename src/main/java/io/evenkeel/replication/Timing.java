@@ -1,0 +1,48 @@
+package io.evenkeel.replication;
+
+import io.evenkeel.map.MapSource;
+import java.time.Duration;
+
+/** The times that the protocol rests on, in nanoseconds. All nodes must agree on the lease. */
+final class Timing {
+  static final long MILLI = 1_000_000;
+  static final long SECOND = 1000 * MILLI;
+
+  static final Duration TICK = Duration.ofMillis(50);
+  static final long HEARTBEAT = 250 * MILLI;
+
+  /** How long a lease lasts, from when its holder asked for it. */
+  static final long LEASE = 2500 * MILLI;
+
+  /** How long its grantor honours it, allowing for clocks whose rates differ by 2%. */
+  static final long PROMISE = LEASE + LEASE / 50;
+
+  /** A peer is evicted when the last request that it answered is this old. */
+  static final long SILENCE = 1500 * MILLI;
+
+  /** The same, when no majority of the set would be left. So a majority gets there first. */
+  static final long MINORITY_SILENCE = 2000 * MILLI;
+
+  /** How long after its acknowledgement a write may be missing from searches. */
+  static final long VISIBILITY = 2 * SECOND;
+
+  /** How long a disk, index or follower may make no progress before its server is evicted. */
+  static final long STALL = 8 * SECOND;
+
+  /** How long a leader may admit a write after the router sent it. */
+  static final long ADMISSION = 2 * SECOND;
+
+  /** How long a router retries a write whose outcome it does not know. */
+  static final long WRITE_DEADLINE = 20 * SECOND;
+
+  /** How long a receipt is kept. It must be well above the deadline plus the admission time. */
+  static final long RECEIPT_LIFE = 60 * SECOND;
+
+  /** The least time for which the tombstone of an internally versioned id is kept. */
+  static final long TOMBSTONE_LIFE = 120 * SECOND;
+
+  /** After this long, no search should name a map version that has been replaced. */
+  static final long SETTLING = MapSource.KEPT.toNanos() + SECOND;
+
+  private Timing() {}
+}

@@ -1,0 +1,96 @@
+package io.evenkeel.replication;
+
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.Receipt;
+import org.jspecify.annotations.Nullable;
+
+/** OpenSearch's rules for versions, and its words for a conflict. */
+final class Versions {
+  private Versions() {}
+
+  /** Whether the write may follow what is stored, which may be a tombstone or nothing. */
+  static boolean allow(WriteOp op, @Nullable Listing stored) {
+    if (op.kind() == WriteOp.Kind.CREATE && exists(stored)) {
+      return false;
+    }
+    return switch (op.condition()) {
+      case Condition.None _ -> canRise(stored);
+      case Condition.IfSeqNo(long seqNo, long term) ->
+          stored != null
+              && !stored.deleted()
+              && stored.seqNo() == seqNo
+              && stored.term() == term
+              && canRise(stored);
+      case Condition.External(long version, boolean orEqual) ->
+          stored == null || version > stored.version() || (orEqual && version == stored.version());
+    };
+  }
+
+  static long next(WriteOp op, @Nullable Listing stored) {
+    if (op.condition() instanceof Condition.External external) {
+      return external.version();
+    }
+    return stored == null ? 1 : stored.version() + 1;
+  }
+
+  static Receipt.Fate fate(WriteOp op, @Nullable Listing stored) {
+    if (op.kind() == WriteOp.Kind.DELETE) {
+      return exists(stored) ? Receipt.Fate.DELETED : Receipt.Fate.NOT_FOUND;
+    }
+    return exists(stored) ? Receipt.Fate.UPDATED : Receipt.Fate.CREATED;
+  }
+
+  static Receipt.Item conflict(@Nullable Listing stored) {
+    Receipt.Fate fate = exists(stored) ? Receipt.Fate.CONFLICT : Receipt.Fate.CONFLICT_ABSENT;
+    return stored == null
+        ? new Receipt.Item(fate, 0, 0, 0)
+        : new Receipt.Item(fate, stored.version(), stored.seqNo(), stored.term());
+  }
+
+  /** What to tell the client of a write that was logged. */
+  static WriteResult result(WriteOp op, Receipt.Item item, int copies) {
+    return switch (item.fate()) {
+      case CREATED -> written(WriteResult.Effect.CREATED, item, copies);
+      case UPDATED -> written(WriteResult.Effect.UPDATED, item, copies);
+      case DELETED -> written(WriteResult.Effect.DELETED, item, copies);
+      case NOT_FOUND -> written(WriteResult.Effect.NOT_FOUND, item, copies);
+      case CONFLICT, CONFLICT_ABSENT ->
+          new WriteResult.Failed(
+              409,
+              "version_conflict_engine_exception",
+              "[" + op.id() + "]: version conflict, " + explain(op, item));
+    };
+  }
+
+  private static WriteResult written(WriteResult.Effect effect, Receipt.Item item, int copies) {
+    return new WriteResult.Written(effect, item.version(), item.seqNo(), item.term(), copies);
+  }
+
+  private static String explain(WriteOp op, Receipt.Item stored) {
+    boolean exists = stored.fate() == Receipt.Fate.CONFLICT;
+    String current = "current version [" + stored.version() + "]";
+    if (op.kind() == WriteOp.Kind.CREATE && exists) {
+      return "document already exists (" + current + ")";
+    }
+    return switch (op.condition()) {
+      case Condition.None _ -> current + " is the highest possible";
+      case Condition.External(long version, boolean orEqual) ->
+          "%s is higher %s the one provided [%s]"
+              .formatted(current, orEqual ? "than" : "or equal to", version);
+      case Condition.IfSeqNo(long seqNo, long term) ->
+          "required seqNo [%s], primary term [%s]. ".formatted(seqNo, term)
+              + (exists
+                  ? "current document has seqNo [%s] and primary term [%s]"
+                      .formatted(stored.seqNo(), stored.term())
+                  : "but no document was found");
+    };
+  }
+
+  private static boolean exists(@Nullable Listing stored) {
+    return stored != null && !stored.deleted();
+  }
+
+  private static boolean canRise(@Nullable Listing stored) {
+    return stored == null || stored.version() < Long.MAX_VALUE;
+  }
+}

@@ -1,0 +1,34 @@
+package io.evenkeel.replication;
+
+import io.evenkeel.replication.ClientMessage.Obstacle;
+
+/** The ways in which a write can fail without being logged, or without a known outcome. */
+final class WriteErrors {
+  private WriteErrors() {}
+
+  static WriteResult.Failed unavailable(String reason) {
+    return new WriteResult.Failed(503, "unavailable_shards_exception", reason);
+  }
+
+  static WriteResult.Failed refused(int group, Obstacle obstacle) {
+    String suffix = "; the write was not applied";
+    return switch (obstacle) {
+      case NOT_LEADER ->
+          unavailable("the leader of group " + group + " cannot be reached" + suffix);
+      case TOO_FEW_REPLICAS ->
+          unavailable("group " + group + " is in sync on fewer than two machines" + suffix);
+      case OVERLOADED, EXPIRED ->
+          new WriteResult.Failed(
+              429, "rejected_execution_exception", "too many writes are waiting" + suffix);
+      case NO_INDEX ->
+          new WriteResult.Failed(404, "index_not_found_exception", "the index was deleted");
+    };
+  }
+
+  static WriteResult.Failed unknown(int group) {
+    return new WriteResult.Failed(
+        504,
+        "write_outcome_unknown_exception",
+        "group " + group + " did not confirm the write in time; it may or may not be applied");
+  }
+}

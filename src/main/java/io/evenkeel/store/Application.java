@@ -1,0 +1,108 @@
+package io.evenkeel.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a run of committed entries into one batch for the disk, and the changes that it makes. */
+final class Application {
+  private final RecordStore store;
+  private final int group;
+  private final List<Disk.Step> steps = new ArrayList<>();
+  private final Map<String, Change> latest = new HashMap<>();
+  private final TreeMap<Integer, Long> shares;
+  private LogPoint applied;
+  private Marks marks;
+  private long moved;
+
+  /** The store must show exactly that state. */
+  Application(RecordStore store, int group, GroupState state) {
+    this.store = store;
+    this.group = group;
+    applied = state.applied();
+    marks = state.marks();
+    moved = state.moved();
+    shares = new TreeMap<>(state.shares());
+  }
+
+  List<Change> add(Entry entry) {
+    if (entry.marks().indexId() != marks.indexId()) {
+      discardListings();
+    }
+    applied = entry.point();
+    marks = entry.marks();
+    Receipt receipt = entry.receipt();
+    if (receipt != null) {
+      byte[] key = Keys.receipt(group, receipt.request());
+      steps.add(RecordStore.put(key, RecordStore.RECEIPT.encode(receipt)));
+    }
+    return entry.edits().stream().map(this::apply).toList();
+  }
+
+  GroupState state() {
+    return new GroupState(applied, marks, moved, Collections.unmodifiableMap(shares));
+  }
+
+  List<Disk.Step> finish() {
+    steps.add(RecordStore.put(Keys.of(group, Keys.STATE), RecordStore.STATE.encode(state())));
+    return steps;
+  }
+
+  private void discardListings() {
+    if (!shares.isEmpty()) {
+      steps.add(
+          new Disk.Step.DeleteRange(
+              Disk.Table.RECORDS, Keys.of(group, Keys.LISTING), Keys.of(group, Keys.RECEIPT)));
+    }
+    shares.clear();
+    latest.clear();
+  }
+
+  private Change apply(Edit edit) {
+    byte[] key = Keys.listing(group, marks.indexId(), edit.hash(), edit.id());
+    Listing before = before(edit, key);
+    Listing after = edit.applyTo(before);
+    if (before != null) {
+      count(before, -1);
+      if (before.deleted()) {
+        steps.add(RecordStore.delete(Keys.tombstone(group, before)));
+      }
+    }
+    if (after == null) {
+      steps.add(RecordStore.delete(key));
+    } else {
+      count(after, 1);
+      steps.add(RecordStore.put(key, RecordStore.LISTING.encode(after)));
+      if (after.deleted()) {
+        steps.add(RecordStore.put(Keys.tombstone(group, after), edit.id().getBytes(UTF_8)));
+      } else if (edit instanceof Edit.Reown) {
+        moved++;
+      }
+    }
+    var change = new Change(before, after);
+    latest.put(edit.id(), change);
+    return change;
+  }
+
+  private @Nullable Listing before(Edit edit, byte[] key) {
+    if (edit instanceof Edit.Write write && write.first()) {
+      return null;
+    }
+    Change earlier = latest.get(edit.id());
+    Listing before = earlier != null ? earlier.after() : store.read(key, RecordStore.LISTING);
+    if (before == null) {
+      throw new StoreException("group " + group + " lacks a listing that its log edits", null);
+    }
+    return before;
+  }
+
+  private void count(Listing listing, long step) {
+    shares.merge(listing.owner().server(), step, (a, b) -> a + b == 0 ? null : a + b);
+  }
+}

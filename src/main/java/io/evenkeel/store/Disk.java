@@ -1,0 +1,58 @@
+package io.evenkeel.store;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sorted keys and values, written in atomic batches. Batches take effect in the order given, and a
+ * crash keeps a prefix of them that includes every synced one. Any thread may use it.
+ */
+public interface Disk extends AutoCloseable {
+  /** A space of keys. Log entries are short-lived, so they are kept apart from the rest. */
+  enum Table {
+    RECORDS,
+    LOG
+  }
+
+  /** One key and its value. */
+  record Row(byte[] key, byte[] value) {}
+
+  /** Reads a table as it was when the cursor was opened, in order of unsigned bytes. */
+  interface Cursor extends AutoCloseable {
+    /** Makes {@link #next} go on from the first key at or after this one. */
+    void seek(byte[] key);
+
+    @Nullable Row next();
+
+    @Override
+    void close();
+  }
+
+  /** One step of a batch. */
+  sealed interface Step {
+    record Put(Table table, byte[] key, byte[] value) implements Step {}
+
+    record Delete(Table table, byte[] key) implements Step {}
+
+    /** Deletes from one key up to, and not including, another. */
+    record DeleteRange(Table table, byte[] from, byte[] to) implements Step {}
+  }
+
+  byte @Nullable [] get(Table table, byte[] key);
+
+  /** Opens a cursor from one key up to, and not including, another. */
+  Cursor cursor(Table table, byte[] from, byte[] to);
+
+  /** Writes without blocking, and runs the task on some thread once reads show the batch. */
+  void write(List<Step> batch, Runnable whenVisible);
+
+  /** Writes without blocking, and runs the task once the batch would survive a power loss. */
+  void writeAndSync(List<Step> batch, Runnable whenDurable);
+
+  /** Completes when a read or write fails. No write is finished after that. */
+  CompletableFuture<StoreException> failure();
+
+  @Override
+  void close();
+}

@@ -1,0 +1,51 @@
+package io.evenkeel.store;
+
+import org.jspecify.annotations.Nullable;
+
+/** What an entry does to one id. The leader has decided it, so applying it cannot fail. */
+public sealed interface Edit {
+  long hash();
+
+  String id();
+
+  /** The listing after this edit. Applying a run of edits twice gives the same as once. */
+  @Nullable Listing applyTo(@Nullable Listing before);
+
+  /**
+   * A write.
+   *
+   * @param first whether the id is not stored, which spares each member a read
+   */
+  record Write(Listing listing, boolean first) implements Edit {
+    @Override
+    public long hash() {
+      return listing.hash();
+    }
+
+    @Override
+    public String id() {
+      return listing.id();
+    }
+
+    @Override
+    public Listing applyTo(@Nullable Listing before) {
+      return listing;
+    }
+  }
+
+  /** A move. */
+  record Reown(long hash, String id, Owner owner) implements Edit {
+    @Override
+    public @Nullable Listing applyTo(@Nullable Listing before) {
+      return before == null ? null : before.withOwner(owner);
+    }
+  }
+
+  /** The end of a tombstone. */
+  record Forget(long hash, String id) implements Edit {
+    @Override
+    public @Nullable Listing applyTo(@Nullable Listing before) {
+      return null;
+    }
+  }
+}

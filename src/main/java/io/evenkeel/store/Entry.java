@@ -1,0 +1,21 @@
+package io.evenkeel.store;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One step of a group's log, applied whole or not at all. */
+public record Entry(LogPoint point, Marks marks, List<Edit> edits, @Nullable Receipt receipt) {
+  public long position() {
+    return point.position();
+  }
+
+  /** Roughly its encoded size. */
+  public long bytes() {
+    long bytes = 128;
+    for (Edit edit : edits) {
+      byte[] source = edit instanceof Edit.Write write ? write.listing().source() : null;
+      bytes += 48 + edit.id().length() + (source == null ? 0 : source.length);
+    }
+    return bytes;
+  }
+}

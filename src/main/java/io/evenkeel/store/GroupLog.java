@@ -1,0 +1,300 @@
+package io.evenkeel.store;
+
+import static java.util.Objects.requireNonNull;
+
+import io.evenkeel.runtime.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group's log on one server, and the applying of it. It is confined to a loop, except where a
+ * method says otherwise.
+ *
+ * <p>Invariant: start &le; applied &le; committed &le; last. The entries after {@code applied} are
+ * also held in memory. Those up to it stay on disk for a while, for members that fall behind.
+ */
+public final class GroupLog {
+  /** Hears, on the loop, what the disk has finished. */
+  public interface Observer {
+    void applied(long position, List<Change> changes);
+
+    /** The store shows the group as it was opened or emptied. It comes before all other calls. */
+    void opened();
+
+    /** More of the log is durable, or applied. */
+    void advanced();
+  }
+
+  private static final long APPLIED_AT_ONCE_BYTES = 2 << 20;
+
+  private final RecordStore store;
+  private final int group;
+  private final Loop loop;
+  private final Observer observer;
+  private final PendingEdits pending = new PendingEdits();
+  private final Receipts receipts;
+  private final List<Entry> tail = new ArrayList<>();
+  private volatile GroupState state;
+  private volatile long committed;
+  private LogPoint start;
+  private long durable;
+  private long tailBytes;
+  private int truncations;
+  private boolean applying;
+  private boolean closed;
+  private LogPoint nextStart;
+  private long bytesAfterNextStart;
+
+  private GroupLog(RecordStore store, int group, Loop loop, Observer observer, GroupState state) {
+    this.store = store;
+    this.group = group;
+    this.loop = loop;
+    this.observer = observer;
+    this.state = state;
+    receipts = new Receipts(store, group, loop);
+    start = state.applied();
+    nextStart = start;
+    committed = start.position();
+    durable = committed;
+  }
+
+  /** Reads the group from the store, where no write to it may be under way. */
+  public static GroupLog open(RecordStore store, int group, Loop loop, Observer observer) {
+    GroupState state = store.read(Keys.of(group, Keys.STATE), RecordStore.STATE);
+    if (state == null) {
+      return empty(store, group, loop, observer);
+    }
+    var log = new GroupLog(store, group, loop, observer, state);
+    log.load();
+    observer.opened();
+    return log;
+  }
+
+  /** Discards what is stored of the group. */
+  public static GroupLog empty(RecordStore store, int group, Loop loop, Observer observer) {
+    store.drop(group, () -> {});
+    var log = new GroupLog(store, group, loop, observer, GroupState.EMPTY);
+    store.disk().write(RecordStore.begin(group, GroupState.EMPTY), log.onLoop(observer::opened));
+    return log;
+  }
+
+  private void load() {
+    start = requireNonNull(store.read(Keys.of(group, Keys.LOG_START), RecordStore.POINT));
+    receipts.load();
+    byte[] from = Keys.entry(group, applied() + 1);
+    try (Disk.Cursor cursor = store.disk().cursor(Disk.Table.LOG, from, Keys.group(group + 1))) {
+      for (Disk.Row row; (row = cursor.next()) != null; ) {
+        hold(RecordStore.ENTRY.decode(row.value()));
+      }
+    }
+    durable = last().position();
+  }
+
+  /** Any thread may ask. */
+  public GroupState state() {
+    return state;
+  }
+
+  /** The position before the first entry that can still be read. */
+  public long start() {
+    return start.position();
+  }
+
+  public long applied() {
+    return state.applied().position();
+  }
+
+  /** The last position known here to be committed. Any thread may ask. */
+  public long committed() {
+    return committed;
+  }
+
+  public long durable() {
+    return durable;
+  }
+
+  public LogPoint last() {
+    return tail.isEmpty() ? state.applied() : tail.getLast().point();
+  }
+
+  public Marks lastMarks() {
+    return tail.isEmpty() ? state.marks() : tail.getLast().marks();
+  }
+
+  /** The last position that is applied, or that has edits waiting to be. */
+  public long lastEdited() {
+    return tail.reversed().stream()
+        .filter(entry -> !entry.edits().isEmpty())
+        .mapToLong(Entry::position)
+        .findFirst()
+        .orElse(applied());
+  }
+
+  public long unappliedBytes() {
+    return tailBytes;
+  }
+
+  /** The point at a position from the start to the last. */
+  public LogPoint pointAt(long position) {
+    if (position == applied()) {
+      return state.applied();
+    }
+    return position == start.position() ? start : entry(position).point();
+  }
+
+  /** The entry at a position after the start, up to the last. */
+  public Entry entry(long position) {
+    if (position > applied()) {
+      return tail.get((int) (position - applied() - 1));
+    }
+    byte[] bytes = store.disk().get(Disk.Table.LOG, Keys.entry(group, position));
+    if (bytes == null) {
+      throw new StoreException("group " + group + " lacks log entry " + position, null);
+    }
+    return RecordStore.ENTRY.decode(bytes);
+  }
+
+  /** The listing as of a position that is not before the applied one. Any thread may ask. */
+  public @Nullable Listing listingAt(long position, long indexId, long hash, String id) {
+    // An edit leaves the pending ones only after the store shows it, so ask in this order.
+    List<Edit> edits = pending.upTo(indexId, id, position);
+    boolean replaced = !edits.isEmpty() && edits.getFirst() instanceof Edit.Write;
+    Listing listing = replaced ? null : store.get(group, indexId, hash, id);
+    for (Edit edit : edits) {
+      listing = edit.applyTo(listing);
+    }
+    return listing;
+  }
+
+  /** Whether a write to the id is logged after a position and not applied. Any thread may ask. */
+  public boolean writtenAfter(String id, long position) {
+    return pending.writtenAfter(id, position);
+  }
+
+  /** The receipt of a request anywhere in the log, committed or not. */
+  public @Nullable Receipt receipt(RequestId request) {
+    return receipts.find(request);
+  }
+
+  /** Adds an entry after the committed ones, in place of any at its position or later. */
+  public void append(Entry entry) {
+    long position = entry.position();
+    if (position <= committed || position > last().position() + 1) {
+      throw new IllegalStateException(
+          "group " + group + " committed " + committed + " and cannot take " + entry.point());
+    }
+    var steps = new ArrayList<Disk.Step>(2);
+    if (position <= last().position()) {
+      steps.add(truncateFrom(position));
+    }
+    hold(entry);
+    byte[] bytes = RecordStore.ENTRY.encode(entry);
+    steps.add(new Disk.Step.Put(Disk.Table.LOG, Keys.entry(group, position), bytes));
+    int truncationsThen = truncations;
+    store.disk().writeAndSync(steps, onLoop(() -> synced(position, truncationsThen)));
+  }
+
+  private void synced(long position, int truncationsThen) {
+    if (truncations == truncationsThen) {
+      durable = position;
+      observer.advanced();
+    }
+  }
+
+  private Disk.Step truncateFrom(long position) {
+    while (last().position() >= position) {
+      release(tail.removeLast(), false);
+    }
+    truncations++;
+    durable = Math.min(durable, position - 1);
+    return new Disk.Step.DeleteRange(
+        Disk.Table.LOG, Keys.entry(group, position), Keys.group(group + 1));
+  }
+
+  public void commit(long position) {
+    committed = Math.max(committed, position);
+  }
+
+  /** Starts to apply the committed entries that need no later map than this version. */
+  public void apply(long mapVersion) {
+    if (applying || closed || committed == applied()) {
+      return;
+    }
+    var application = new Application(store, group, state);
+    var changes = new ArrayList<List<Change>>();
+    long bytes = 0;
+    for (Entry entry : tail.subList(0, (int) (committed - applied()))) {
+      if (entry.marks().mapVersion() > mapVersion || bytes > APPLIED_AT_ONCE_BYTES) {
+        break;
+      }
+      changes.add(application.add(entry));
+      bytes += entry.bytes();
+    }
+    if (!changes.isEmpty()) {
+      applying = true;
+      bytesAfterNextStart += bytes;
+      store.disk().write(application.finish(), onLoop(() -> finish(application.state(), changes)));
+    }
+  }
+
+  private void finish(GroupState newState, List<List<Change>> changes) {
+    long position = applied();
+    List<Entry> done = tail.subList(0, changes.size());
+    done.forEach(entry -> release(entry, true));
+    done.clear();
+    state = newState;
+    applying = false;
+    for (List<Change> each : changes) {
+      observer.applied(++position, each);
+    }
+    observer.advanced();
+  }
+
+  /** Drops old entries, leaving from one to two times that many bytes of applied ones. */
+  public void trim(long keptBytes) {
+    if (bytesAfterNextStart < keptBytes) {
+      return;
+    }
+    start = nextStart;
+    nextStart = state.applied();
+    bytesAfterNextStart = 0;
+    var dropped =
+        new Disk.Step.DeleteRange(
+            Disk.Table.LOG, Keys.group(group), Keys.entry(group, start.position() + 1));
+    var mark = RecordStore.put(Keys.of(group, Keys.LOG_START), RecordStore.POINT.encode(start));
+    store.disk().write(List.of(dropped, mark), () -> {});
+  }
+
+  public void forgetReceiptsOlderThan(long ageNanos) {
+    receipts.forgetOlderThan(ageNanos);
+  }
+
+  /** Makes the log deaf to the disk, before the group is dropped or replaced. */
+  public void close() {
+    closed = true;
+  }
+
+  private void hold(Entry entry) {
+    tail.add(entry);
+    tailBytes += entry.bytes();
+    pending.add(entry);
+    receipts.logged(entry);
+  }
+
+  private void release(Entry entry, boolean applied) {
+    tailBytes -= entry.bytes();
+    pending.remove(entry, applied);
+    receipts.unlogged(entry, applied);
+  }
+
+  private Runnable onLoop(Runnable task) {
+    return () ->
+        loop.execute(
+            () -> {
+              if (!closed) {
+                task.run();
+              }
+            });
+  }
+}

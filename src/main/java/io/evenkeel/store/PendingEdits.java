@@ -1,0 +1,81 @@
+package io.evenkeel.store;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The edits that are logged and not yet applied, by id. One thread changes it, and any may read.
+ */
+final class PendingEdits {
+  record Pending(long position, long indexId, Edit edit) {}
+
+  /** A hot id has many pending edits, so adding one must not copy the others. */
+  private static final class Chain {
+    final ArrayDeque<Pending> edits = new ArrayDeque<>(2);
+  }
+
+  private final Map<String, Chain> byId = new ConcurrentHashMap<>();
+
+  void add(Entry entry) {
+    for (Edit edit : entry.edits()) {
+      Chain chain = byId.computeIfAbsent(edit.id(), _ -> new Chain());
+      synchronized (chain) {
+        chain.edits.add(new Pending(entry.position(), entry.marks().indexId(), edit));
+      }
+    }
+  }
+
+  /** Removes the oldest entry's edits, or the newest's. */
+  void remove(Entry entry, boolean oldest) {
+    for (Edit edit : entry.edits()) {
+      Chain chain = requireNonNull(byId.get(edit.id()));
+      synchronized (chain) {
+        if (oldest) {
+          chain.edits.removeFirst();
+        } else {
+          chain.edits.removeLast();
+        }
+        if (chain.edits.isEmpty()) {
+          byId.remove(edit.id());
+        }
+      }
+    }
+  }
+
+  /** Whether a write to the id is logged after that position. */
+  boolean writtenAfter(String id, long position) {
+    Chain chain = byId.get(id);
+    if (chain == null) {
+      return false;
+    }
+    synchronized (chain) {
+      return chain.edits.stream()
+          .anyMatch(each -> each.position > position && each.edit instanceof Edit.Write);
+    }
+  }
+
+  /** The id's edits up to a position, in order, starting from the last write among them. */
+  List<Edit> upTo(long indexId, String id, long position) {
+    Chain chain = byId.get(id);
+    if (chain == null) {
+      return List.of();
+    }
+    var edits = new ArrayList<Edit>(2);
+    synchronized (chain) {
+      for (Pending each : chain.edits.reversed()) {
+        if (each.position <= position && each.indexId == indexId) {
+          edits.add(each.edit);
+          if (each.edit instanceof Edit.Write) {
+            break;
+          }
+        }
+      }
+    }
+    return edits.reversed();
+  }
+}

@@ -1,0 +1,21 @@
+package io.evenkeel.store;
+
+import java.util.List;
+
+/** What became of each write of a request, kept so that a retry gets the same answer. */
+public record Receipt(RequestId request, List<Item> items) {
+  /** One write's fate. For a conflict the numbers are those of the version that was in the way. */
+  public record Item(Fate fate, long version, long seqNo, long term) {}
+
+  /** What a write did. */
+  public enum Fate {
+    CREATED,
+    UPDATED,
+    DELETED,
+    NOT_FOUND,
+    /** The condition failed against a listing. */
+    CONFLICT,
+    /** The condition failed against a tombstone, or against nothing. */
+    CONFLICT_ABSENT
+  }
+}

@@ -1,0 +1,179 @@
+package io.evenkeel.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.evenkeel.wire.ByteReader;
+import io.evenkeel.wire.ByteWriter;
+import io.evenkeel.wire.Codec;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Groups, listings and logs, laid out on a {@link Disk}. Any thread may read. */
+public final class RecordStore implements RecordReader, AutoCloseable {
+  /** Raised with any change to the keys or to the layout of a stored record. */
+  public static final int FORMAT = 1;
+
+  static final Codec<Listing> LISTING = Codec.of(Listing.class);
+  static final Codec<Entry> ENTRY = Codec.of(Entry.class);
+  static final Codec<GroupState> STATE = Codec.of(GroupState.class);
+  static final Codec<Receipt> RECEIPT = Codec.of(Receipt.class);
+  static final Codec<LogPoint> POINT = Codec.of(LogPoint.class);
+
+  private final Disk disk;
+
+  /** Takes over the disk. It refuses one of another format or another cluster. */
+  public RecordStore(Disk disk, String clusterId) {
+    this.disk = disk;
+    byte[] stamp = disk.get(Disk.Table.RECORDS, Keys.STAMP);
+    if (stamp == null) {
+      var out = new ByteWriter();
+      out.writeInt(FORMAT);
+      out.writeString(clusterId);
+      disk.writeAndSync(List.of(put(Keys.STAMP, out.toByteArray())), () -> {});
+    } else {
+      check(new ByteReader(stamp), clusterId);
+    }
+  }
+
+  /** Opens or creates a real store in the folder. */
+  public static RecordStore open(Path folder, String clusterId) {
+    return new RecordStore(RocksDisk.open(folder), clusterId);
+  }
+
+  private void check(ByteReader stamp, String clusterId) {
+    int format = stamp.readInt();
+    if (format != FORMAT) {
+      throw refusal("has format " + format + ", and this release reads only format " + FORMAT);
+    }
+    String owner = stamp.readString();
+    if (!owner.equals(clusterId)) {
+      throw refusal("belongs to cluster " + owner + ", not to " + clusterId);
+    }
+  }
+
+  private StoreException refusal(String why) {
+    disk.close();
+    return new StoreException("the record store " + why, null);
+  }
+
+  @Override
+  public @Nullable Listing get(int group, long indexId, long hash, String id) {
+    return read(Keys.listing(group, indexId, hash, id), LISTING);
+  }
+
+  @Override
+  public Scan scanFrom(int group, long indexId, long firstHash) {
+    Disk.Cursor cursor = cursor(Keys.group(group), Keys.of(group, Keys.LISTING, indexId + 1));
+    GroupState state = stateAt(cursor, group);
+    cursor.seek(Keys.of(group, Keys.LISTING, indexId, firstHash));
+    return new Scan() {
+      @Override
+      public long position() {
+        return state == null ? 0 : state.applied().position();
+      }
+
+      @Override
+      public @Nullable Listing next() {
+        Disk.Row row = state == null ? null : cursor.next();
+        return row == null ? null : LISTING.decode(row.value());
+      }
+
+      @Override
+      public void close() {
+        cursor.close();
+      }
+    };
+  }
+
+  /**
+   * The ids of up to {@code limit} tombstones by their sequence numbers, from one number on.
+   *
+   * @param lasting whether to list those of externally versioned ids, or the others
+   */
+  public NavigableMap<Long, String> tombstones(int group, boolean lasting, long from, int limit) {
+    int kind = lasting ? Keys.LASTING_TOMBSTONE : Keys.TOMBSTONE;
+    var ids = new TreeMap<Long, String>();
+    try (Disk.Cursor cursor = cursor(Keys.of(group, kind, from), Keys.of(group, kind + 1))) {
+      for (Disk.Row row; ids.size() < limit && (row = cursor.next()) != null; ) {
+        ids.put(Keys.number(row.key(), 0), new String(row.value(), UTF_8));
+      }
+    }
+    return ids;
+  }
+
+  /** The groups of which anything is stored. */
+  public List<Integer> groups() {
+    var groups = new ArrayList<Integer>();
+    try (Disk.Cursor cursor = cursor(Keys.group(0), Keys.STAMP)) {
+      for (Disk.Row row; (row = cursor.next()) != null; ) {
+        groups.add(Keys.groupOf(row.key()));
+        cursor.seek(Keys.group(groups.getLast() + 1));
+      }
+    }
+    return groups;
+  }
+
+  /** Deletes everything of a group. */
+  public void drop(int group, Runnable whenGone) {
+    disk.write(wipe(group), whenGone);
+  }
+
+  /** Completes when the disk fails. */
+  public CompletableFuture<StoreException> failure() {
+    return disk.failure();
+  }
+
+  @Override
+  public void close() {
+    disk.close();
+  }
+
+  Disk disk() {
+    return disk;
+  }
+
+  <T> @Nullable T read(byte[] key, Codec<T> codec) {
+    byte[] value = disk.get(Disk.Table.RECORDS, key);
+    return value == null ? null : codec.decode(value);
+  }
+
+  Disk.Cursor cursor(byte[] from, byte[] to) {
+    return disk.cursor(Disk.Table.RECORDS, from, to);
+  }
+
+  /** Reads a group's state from a cursor at its start. A half-made copy has none. */
+  static @Nullable GroupState stateAt(Disk.Cursor cursor, int group) {
+    Disk.Row row = cursor.next();
+    boolean found = row != null && Arrays.equals(row.key(), Keys.of(group, Keys.STATE));
+    return row != null && found ? STATE.decode(row.value()) : null;
+  }
+
+  static Disk.Step put(byte[] key, byte[] value) {
+    return new Disk.Step.Put(Disk.Table.RECORDS, key, value);
+  }
+
+  static Disk.Step delete(byte[] key) {
+    return new Disk.Step.Delete(Disk.Table.RECORDS, key);
+  }
+
+  static List<Disk.Step> wipe(int group) {
+    return Stream.of(Disk.Table.values())
+        .<Disk.Step>map(
+            table -> new Disk.Step.DeleteRange(table, Keys.group(group), Keys.group(group + 1)))
+        .toList();
+  }
+
+  /** The steps that make a group's listings count as being in that state, with an empty log. */
+  static List<Disk.Step> begin(int group, GroupState state) {
+    return List.of(
+        put(Keys.of(group, Keys.STATE), STATE.encode(state)),
+        put(Keys.of(group, Keys.LOG_START), POINT.encode(state.applied())));
+  }
+}

@@ -1,0 +1,227 @@
+package io.evenkeel.store;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The disk of a real server: one RocksDB, in a folder of its own. */
+public final class RocksDisk implements Disk {
+  private static final Logger LOG = LoggerFactory.getLogger(RocksDisk.class);
+  private static final String DAMAGE_MARK = "DAMAGED";
+
+  private interface Reading<T extends @Nullable Object> {
+    T read() throws RocksDBException;
+  }
+
+  private final Path folder;
+  private final RocksSettings settings;
+  private final RocksDB db;
+  private final RocksTables tables = new RocksTables(new ArrayList<>());
+  private final RocksWriter writer;
+  private final CompletableFuture<StoreException> failure = new CompletableFuture<>();
+  private final Set<RocksCursor> cursors = ConcurrentHashMap.newKeySet();
+
+  // Using the database after it is closed crashes the process, so reads hold this shared.
+  private final StampedLock closing = new StampedLock();
+  private boolean closed;
+
+  private RocksDisk(Path folder) throws RocksDBException {
+    this.folder = folder;
+    settings = new RocksSettings();
+    try {
+      db =
+          RocksDB.open(settings.database(), folder.toString(), settings.tables(), tables.handles());
+    } catch (RocksDBException e) {
+      settings.close();
+      throw e;
+    }
+    writer = new RocksWriter(db, tables, this::failed);
+  }
+
+  /**
+   * Opens or creates the store. A damaged one is moved to a folder beside it, and an empty one
+   * takes its place, to be filled from the other servers.
+   */
+  public static RocksDisk open(Path folder) {
+    try {
+      RocksSettings.loadLibrary();
+      Files.createDirectories(folder);
+      if (Files.exists(folder.resolve(DAMAGE_MARK))) {
+        setAside(folder, "a read found it damaged");
+      }
+      try {
+        return new RocksDisk(folder);
+      } catch (RocksDBException e) {
+        if (!isDamage(e)) {
+          throw e;
+        }
+        setAside(folder, String.valueOf(e.getMessage()));
+        return new RocksDisk(folder);
+      }
+    } catch (IOException | RocksDBException e) {
+      throw new StoreException("cannot open the record store in " + folder + ": " + e, e);
+    }
+  }
+
+  private static void setAside(Path folder, String why) throws IOException {
+    Path aside;
+    int number = 1;
+    do {
+      aside = folder.resolveSibling(folder.getFileName() + ".damaged-" + number++);
+    } while (Files.exists(aside));
+    LOG.error("The record store is damaged ({}). Moving it to {} and starting empty", why, aside);
+    Files.move(folder, aside);
+    Files.createDirectories(folder);
+  }
+
+  private static boolean isDamage(RocksDBException e) {
+    Status status = e.getStatus();
+    return status != null
+        && (status.getCode() == Status.Code.Corruption
+            || String.valueOf(e.getMessage()).contains("No such file"));
+  }
+
+  @Override
+  public byte @Nullable [] get(Table table, byte[] key) {
+    return this.<byte @Nullable []>whileOpen(() -> db.get(tables.of(table), key));
+  }
+
+  @Override
+  public Cursor cursor(Table table, byte[] from, byte[] to) {
+    Cursor cursor = whileOpen(() -> new RocksCursor(table, to));
+    cursor.seek(from);
+    return cursor;
+  }
+
+  @Override
+  public void write(List<Step> batch, Runnable whenVisible) {
+    writer.add(batch, false, whenVisible);
+  }
+
+  @Override
+  public void writeAndSync(List<Step> batch, Runnable whenDurable) {
+    writer.add(batch, true, whenDurable);
+  }
+
+  @Override
+  public CompletableFuture<StoreException> failure() {
+    return failure;
+  }
+
+  @Override
+  public void close() {
+    writer.close();
+    long stamp = closing.writeLock();
+    try {
+      if (!closed) {
+        closed = true;
+        cursors.forEach(RocksCursor::release);
+        tables.handles().forEach(ColumnFamilyHandle::close);
+        db.close();
+        settings.close();
+      }
+    } finally {
+      closing.unlockWrite(stamp);
+    }
+  }
+
+  private <T extends @Nullable Object> T whileOpen(Reading<T> reading) {
+    RocksDBException cause;
+    long stamp = closing.readLock();
+    try {
+      if (closed) {
+        throw new StoreException("the record store is closed", null);
+      }
+      return reading.read();
+    } catch (RocksDBException e) {
+      cause = e;
+    } finally {
+      closing.unlockRead(stamp);
+    }
+    throw failed(cause);
+  }
+
+  private StoreException failed(RocksDBException cause) {
+    var problem = new StoreException("the record store failed: " + cause.getMessage(), cause);
+    if (isDamage(cause)) {
+      try {
+        Files.writeString(folder.resolve(DAMAGE_MARK), cause + "\n");
+      } catch (IOException e) {
+        problem.addSuppressed(e);
+      }
+    }
+    failure.complete(problem);
+    return problem;
+  }
+
+  private final class RocksCursor implements Cursor {
+    private final Slice end;
+    private final ReadOptions options;
+    private final RocksIterator iterator;
+
+    RocksCursor(Table table, byte[] to) {
+      end = new Slice(to);
+      options = new ReadOptions().setIterateUpperBound(end).setFillCache(false);
+      iterator = db.newIterator(tables.of(table), options);
+      cursors.add(this);
+    }
+
+    @Override
+    public void seek(byte[] key) {
+      whileOpen(
+          () -> {
+            iterator.seek(key);
+            return this;
+          });
+    }
+
+    @Override
+    public @Nullable Row next() {
+      return RocksDisk.this.<@Nullable Row>whileOpen(this::advance);
+    }
+
+    private @Nullable Row advance() throws RocksDBException {
+      if (!iterator.isValid()) {
+        iterator.status();
+        return null;
+      }
+      var row = new Row(iterator.key(), iterator.value());
+      iterator.next();
+      return row;
+    }
+
+    @Override
+    public void close() {
+      long stamp = closing.readLock();
+      try {
+        release();
+      } finally {
+        closing.unlockRead(stamp);
+      }
+    }
+
+    void release() {
+      if (cursors.remove(this)) {
+        iterator.close();
+        options.close();
+        end.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package io.evenkeel.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.RocksDB;
+
+/** RocksDB's native library and options, sized so that an idle server stays small. */
+final class RocksSettings implements AutoCloseable {
+  private static final long MIB = 1 << 20;
+  private static boolean loaded;
+
+  private final LRUCache cache = new LRUCache(32 * MIB, 2);
+  private final BloomFilter filter = new BloomFilter(10);
+  private final ColumnFamilyOptions records =
+      table().setBlobCompressionType(CompressionType.LZ4_COMPRESSION);
+  private final ColumnFamilyOptions log = table();
+  private final DBOptions database =
+      new DBOptions()
+          .setCreateIfMissing(true)
+          .setCreateMissingColumnFamilies(true)
+          .setMaxBackgroundJobs(2)
+          .setMaxFileOpeningThreads(1)
+          .setMaxTotalWalSize(64 * MIB)
+          // RocksDB reserves about a write buffer of disk for each file that it starts.
+          .setAllowFAllocate(false)
+          .setBytesPerSync(MIB)
+          .setStatsDumpPeriodSec(0)
+          .setStatsPersistPeriodSec(0)
+          .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+          .setKeepLogFileNum(2);
+
+  /**
+   * Loads the library from a folder that is deleted at once. RocksDB's own way deletes its copy
+   * only at a clean exit, which leaves 17 MB behind for each killed process.
+   */
+  static synchronized void loadLibrary() throws IOException {
+    if (loaded) {
+      return;
+    }
+    Path folder = Files.createTempDirectory("evenkeel-rocksdb");
+    try {
+      NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
+      RocksDB.loadLibrary();
+      loaded = true;
+    } finally {
+      try (Stream<Path> files = Files.list(folder)) {
+        for (Path file : files.toList()) {
+          Files.delete(file);
+        }
+      }
+      Files.delete(folder);
+    }
+  }
+
+  DBOptions database() {
+    return database;
+  }
+
+  /** In the order of {@link RocksTables}. */
+  List<ColumnFamilyDescriptor> tables() {
+    return List.of(
+        new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, records),
+        new ColumnFamilyDescriptor("log".getBytes(UTF_8), log));
+  }
+
+  /**
+   * Keys are random hashes and values are kilobytes, so values go to blob files: compaction then
+   * rewrites only keys, and a read unpacks only its own listing.
+   */
+  private ColumnFamilyOptions table() {
+    return new ColumnFamilyOptions()
+        .setWriteBufferSize(16 * MIB)
+        .setMaxWriteBufferNumber(3)
+        .setCompressionType(CompressionType.NO_COMPRESSION)
+        .setMaxBytesForLevelBase(32 * MIB)
+        .setTargetFileSizeBase(16 * MIB)
+        .setEnableBlobFiles(true)
+        .setMinBlobSize(256)
+        .setEnableBlobGarbageCollection(true)
+        .setBlobGarbageCollectionAgeCutoff(0.1)
+        .setTableFormatConfig(
+            new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(filter));
+  }
+
+  @Override
+  public void close() {
+    List.of(database, records, log, filter, cache).forEach(AbstractNativeReference::close);
+  }
+}

@@ -1,0 +1,132 @@
+package io.evenkeel.replication;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.store.Change;
+import io.evenkeel.store.ChangeListener;
+import io.evenkeel.store.IndexProgress;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.RecordReader;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A stand-in for the search index: it makes changes searchable a little after they are applied. */
+public final class SimIndex implements ChangeListener, IndexProgress {
+  private static final Duration REFRESH = Duration.ofMillis(400);
+
+  private static final class Held {
+    final Map<String, Listing> listings = new TreeMap<>();
+    final List<Change> waiting = new ArrayList<>();
+    boolean reset = true;
+    long applied;
+    long searchable = NOT_READY;
+  }
+
+  private final Loop loop;
+  private final RecordReader store;
+  private final MapSource maps;
+  private final Map<Integer, Held> groups = new TreeMap<>();
+  private final List<Runnable> watchers = new ArrayList<>();
+  private boolean stalled;
+  private boolean admitsStall;
+
+  public SimIndex(Loop loop, RecordReader store, MapSource maps) {
+    this.loop = loop;
+    this.store = store;
+    this.maps = maps;
+    loop.every(REFRESH, this::refresh);
+  }
+
+  /** What a search of the group would find now, in either role, without tombstones. */
+  public List<Listing> searchable(int group) {
+    Held held = groups.get(group);
+    return held == null
+        ? List.of()
+        : held.listings.values().stream()
+            .filter(listing -> !listing.deleted() && listing.indexId() == indexId())
+            .toList();
+  }
+
+  /** Stops making changes searchable, and says so through {@link #keepsUp} or else hides it. */
+  public void stall(boolean admitted) {
+    stalled = true;
+    admitsStall = admitted;
+  }
+
+  public void resume() {
+    stalled = false;
+  }
+
+  @Override
+  public void applied(int group, long position, List<Change> changes) {
+    Held held = requireNonNull(groups.get(group));
+    if (!held.reset && position > held.applied) {
+      assertThat(position).as("the next position of group " + group).isEqualTo(held.applied + 1);
+      held.applied = position;
+      held.waiting.addAll(changes);
+    }
+  }
+
+  @Override
+  public void reset(int group) {
+    groups.put(group, new Held());
+    hurry();
+  }
+
+  private void refresh() {
+    if (!stalled) {
+      groups.forEach(this::refresh);
+      watchers.forEach(Runnable::run);
+    }
+  }
+
+  private void refresh(int group, Held held) {
+    if (held.reset) {
+      held.reset = false;
+      try (var scan = store.scan(group, indexId())) {
+        held.applied = scan.position();
+        for (Listing listing; (listing = scan.next()) != null; ) {
+          held.listings.put(listing.id(), listing);
+        }
+      }
+    }
+    for (Change change : held.waiting) {
+      held.listings.compute(change.latest().id(), (_, _) -> change.after());
+    }
+    held.waiting.clear();
+    held.searchable = held.applied;
+  }
+
+  private long indexId() {
+    IndexInfo index = maps.current().index();
+    return index != null ? index.id() : 0;
+  }
+
+  @Override
+  public long searchablePosition(int group) {
+    Held held = groups.get(group);
+    return held == null ? NOT_READY : held.searchable;
+  }
+
+  @Override
+  public boolean keepsUp() {
+    return !stalled || !admitsStall;
+  }
+
+  @Override
+  public void hurry() {
+    loop.schedule(Duration.ofMillis(10), this::refresh);
+  }
+
+  @Override
+  public void onProgress(Runnable task) {
+    watchers.add(task);
+  }
+}

@@ -1,0 +1,40 @@
+package io.evenkeel.replication;
+
+import io.evenkeel.map.CoordinatorClient;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.map.Replica;
+import io.evenkeel.sim.SimNode;
+import io.evenkeel.store.MemoryDisk;
+import io.evenkeel.store.RecordStore;
+
+/** One run of a simulated server: the real replication and record store, on a simulated disk. */
+public record SimServer(
+    SimNode node, Replica self, RecordStore store, SimIndex index, Replication replication) {
+
+  /** Small, so that a few writes are enough to need a copy of several pieces. */
+  public static final Replication.Limits LIMITS = new Replication.Limits(8 << 10, 1 << 20, 1 << 10);
+
+  /** Starts a run that has been registered as {@code self}. */
+  public static SimServer start(
+      SimNode node, Replica self, MemoryDisk disk, MapSource maps, CoordinatorClient coordinators) {
+    var store = new RecordStore(disk.mount(node), "simulated");
+    var index = new SimIndex(node, store, maps);
+    var replication =
+        new Replication(
+            self,
+            new Replication.Parts(
+                node,
+                node,
+                node.calls(),
+                maps,
+                coordinators,
+                store,
+                index,
+                index,
+                Placer.BY_HASH,
+                node,
+                LIMITS));
+    replication.start();
+    return new SimServer(node, self, store, index, replication);
+  }
+}

@@ -1,0 +1,221 @@
+package io.evenkeel.store;
+
+import static java.util.Objects.requireNonNull;
+
+import io.evenkeel.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A simulated disk. It outlives the process that uses it: each boot {@linkplain #mount mounts} it.
+ * Writes and syncs take a random time, and a power loss keeps a random prefix of what is unsynced.
+ */
+public final class MemoryDisk {
+  private final Map<Disk.Table, NavigableMap<byte[], byte[]>> visible = tables();
+  private final Map<Disk.Table, NavigableMap<byte[], byte[]>> durable = tables();
+  private final ArrayDeque<List<Disk.Step>> unsynced = new ArrayDeque<>();
+  private Duration syncTime = Duration.ofMillis(3);
+  private boolean failing;
+  private boolean stalled;
+  private @Nullable Mount current;
+
+  /** Opens the disk for a new process. Like a real store, it first syncs what it finds. */
+  public Disk mount(Loop loop) {
+    syncAll();
+    current = new Mount(loop);
+    return current;
+  }
+
+  /** Loses a random suffix of the unsynced batches, and ends the mount. */
+  public void losePower(RandomGenerator random) {
+    for (int lost = random.nextInt(unsynced.size() + 1); lost > 0; lost--) {
+      unsynced.removeLast();
+    }
+    syncAll();
+    copy(durable, visible);
+    current = null;
+  }
+
+  /** A disk with what is synced now: a backup, to come back with later as an old disk. */
+  public MemoryDisk backup() {
+    var backup = new MemoryDisk();
+    copy(durable, backup.durable);
+    copy(durable, backup.visible);
+    return backup;
+  }
+
+  /** The longest that a sync takes. */
+  public void syncTime(Duration time) {
+    syncTime = time;
+  }
+
+  /** Makes writes fail, as on a full disk, or work again for the next mount. */
+  public void failWrites(boolean fail) {
+    failing = fail;
+  }
+
+  /** Makes syncs hang, or go on. */
+  public void stallSyncs(boolean stall) {
+    stalled = stall;
+  }
+
+  private void syncAll() {
+    while (!unsynced.isEmpty()) {
+      apply(unsynced.remove(), durable);
+    }
+  }
+
+  private static Map<Disk.Table, NavigableMap<byte[], byte[]>> tables() {
+    var tables = new EnumMap<Disk.Table, NavigableMap<byte[], byte[]>>(Disk.Table.class);
+    for (Disk.Table table : Disk.Table.values()) {
+      tables.put(table, new TreeMap<>(Arrays::compareUnsigned));
+    }
+    return tables;
+  }
+
+  private static void copy(
+      Map<Disk.Table, NavigableMap<byte[], byte[]>> from,
+      Map<Disk.Table, NavigableMap<byte[], byte[]>> to) {
+    from.forEach((table, rows) -> to.put(table, new TreeMap<>(rows)));
+  }
+
+  private static NavigableMap<byte[], byte[]> rows(
+      Map<Disk.Table, NavigableMap<byte[], byte[]>> tables, Disk.Table table) {
+    return requireNonNull(tables.get(table));
+  }
+
+  private static void apply(
+      List<Disk.Step> batch, Map<Disk.Table, NavigableMap<byte[], byte[]>> to) {
+    for (Disk.Step step : batch) {
+      switch (step) {
+        case Disk.Step.Put(var table, var key, var value) -> rows(to, table).put(key, value);
+        case Disk.Step.Delete(var table, var key) -> rows(to, table).remove(key);
+        case Disk.Step.DeleteRange(var table, var from, var end) ->
+            rows(to, table).subMap(from, end).clear();
+      }
+    }
+  }
+
+  private final class Mount implements Disk {
+    private final Loop loop;
+    private final CompletableFuture<StoreException> failure = new CompletableFuture<>();
+    private final ArrayDeque<Runnable> toWrite = new ArrayDeque<>();
+    private final List<Runnable> toSync = new ArrayList<>();
+
+    Mount(Loop loop) {
+      this.loop = loop;
+    }
+
+    @Override
+    public byte @Nullable [] get(Table table, byte[] key) {
+      return rows(visible, table).get(key);
+    }
+
+    @Override
+    public Cursor cursor(Table table, byte[] from, byte[] to) {
+      return new MemoryCursor(new TreeMap<>(rows(visible, table).subMap(from, to)));
+    }
+
+    @Override
+    public void write(List<Step> batch, Runnable whenVisible) {
+      toWrite.add(
+          () -> {
+            apply(batch, visible);
+            unsynced.add(batch);
+            whenVisible.run();
+          });
+      after(Duration.ofNanos(200_000), this::writeNext);
+    }
+
+    private void writeNext() {
+      if (failing) {
+        failure.complete(new StoreException("no space left on the simulated disk", null));
+      } else {
+        toWrite.remove().run();
+      }
+    }
+
+    @Override
+    public void writeAndSync(List<Step> batch, Runnable whenDurable) {
+      write(
+          batch,
+          () -> {
+            toSync.add(whenDurable);
+            if (toSync.size() == 1) {
+              after(syncTime, this::sync);
+            }
+          });
+    }
+
+    private void sync() {
+      if (stalled) {
+        after(Duration.ofMillis(100), this::sync);
+        return;
+      }
+      syncAll();
+      List<Runnable> done = List.copyOf(toSync);
+      toSync.clear();
+      done.forEach(Runnable::run);
+    }
+
+    private void after(Duration longest, Runnable task) {
+      loop.schedule(
+          Duration.ofNanos(loop.random().nextLong(longest.toNanos() + 1)),
+          () -> {
+            if (equals(current) && !failure.isDone()) {
+              task.run();
+            }
+          });
+    }
+
+    @Override
+    public CompletableFuture<StoreException> failure() {
+      return failure;
+    }
+
+    @Override
+    public void close() {
+      if (equals(current)) {
+        current = null;
+      }
+    }
+  }
+
+  private static final class MemoryCursor implements Disk.Cursor {
+    private final NavigableMap<byte[], byte[]> rows;
+    private Iterator<Map.Entry<byte[], byte[]>> rest;
+
+    MemoryCursor(NavigableMap<byte[], byte[]> rows) {
+      this.rows = rows;
+      rest = rows.entrySet().iterator();
+    }
+
+    @Override
+    public void seek(byte[] key) {
+      rest = rows.tailMap(key).entrySet().iterator();
+    }
+
+    @Override
+    public Disk.@Nullable Row next() {
+      if (!rest.hasNext()) {
+        return null;
+      }
+      Map.Entry<byte[], byte[]> row = rest.next();
+      return new Disk.Row(row.getKey(), row.getValue());
+    }
+
+    @Override
+    public void close() {}
+  }
+}
