@@ -49,9 +49,9 @@ function indexFigures({ index, servers }, balance) {
   const worst = balance?.worst;
   const listings = servers.reduce((sum, server) => sum + (server.listings ?? 0), 0);
   return [
-    figure("Listings", index ? listings : null, whole, index ? `of ${index}, on the servers that answer` : "no index"),
+    figure("Listings", index ? listings : null, whole, index ? `served from ${index}` : "no index"),
     figure("Worst word", worst?.ratio, times, worst ? `${worst.word} on ${worst.server}` : "none is tracked"),
-    figure("Tracked words", balance?.tracked, whole, "each kept within 1.3x"),
+    figure("Tracked words", balance?.tracked, whole, "the limit is 1.3x"),
     figure("Listings moved", balance?.moved, whole, "so far"),
   ];
 }
