@@ -1,0 +1,159 @@
+package io.evenkeel.rest.cluster;
+
+import io.evenkeel.http.Params;
+import io.evenkeel.http.RestResponse;
+import io.evenkeel.http.Role;
+import io.evenkeel.http.Route;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
+import io.evenkeel.map.Health;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.rest.Coordination;
+import io.evenkeel.rest.index.IndexExpression;
+import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.rest.search.Searcher;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** The {@code _cat} tables. They leave out OpenSearch's columns that mean nothing here. */
+public record Cat(Coordination coordination, Searcher searcher) {
+  private static final DateTimeFormatter TIME =
+      DateTimeFormatter.ofPattern("HH:mm:ss").withZone(ZoneOffset.UTC);
+
+  public List<Route> routes() {
+    return List.of(
+        Route.immediate(
+                "cat",
+                Role.READ,
+                _ ->
+                    RestResponse.text(
+                        200,
+                        "/_cat/count\n/_cat/health\n/_cat/indices\n/_cat/nodes\n/_cat/shards\n"))
+            .on("GET", "/_cat"),
+        table("cat_health", _ -> health()).on("GET", "/_cat/health"),
+        table("cat_nodes", _ -> nodes()).on("GET", "/_cat/nodes"),
+        table("cat_count", this::count).on("GET", "/_cat/count", "/_cat/count/{index}"),
+        table("cat_indices", this::indices).on("GET", "/_cat/indices", "/_cat/indices/{index}"),
+        table("cat_shards", this::shards).on("GET", "/_cat/shards", "/_cat/shards/{index}"));
+  }
+
+  private static Route table(String name, Function<Params, Table> table) {
+    return Route.blocking(
+            name, Role.READ, request -> table.apply(request.params()).render(request.params()))
+        .params(Table.PARAMETERS);
+  }
+
+  private Table health() {
+    ClusterMap map = coordination.map();
+    Health health = coordination.health(map);
+    Copies copies = Copies.of(map);
+    Instant now = searcher.clock().instant();
+    long servers = map.servers().stream().filter(ServerInfo::live).count();
+    return new Table(
+            "epoch",
+            "timestamp",
+            "cluster",
+            "status",
+            "node.total",
+            "node.data",
+            "discovered_cluster_manager",
+            "shards",
+            "pri",
+            "relo",
+            "init",
+            "unassign",
+            "pending_tasks",
+            "max_task_wait_time",
+            "active_shards_percent")
+        .add(
+            now.getEpochSecond(),
+            TIME.format(now),
+            Identity.CLUSTER_NAME,
+            health.status(),
+            servers,
+            servers,
+            map.version() > 0,
+            copies.active(),
+            health.groups() - health.unreadableGroups(),
+            copies.relocating(),
+            copies.initializing(),
+            copies.unassigned(),
+            0,
+            "-",
+            Math.round(copies.activePercent() * 10) / 10.0 + "%");
+  }
+
+  private Table nodes() {
+    var table =
+        new Table("ip", "port", "name", "machine", "zone", "state", "groups", "in_sync", "leads");
+    for (ServerRow row : ServerRow.all(coordination.map())) {
+      ServerInfo server = row.server();
+      table.add(
+          server.address().host(),
+          server.address().port(),
+          server.name(),
+          server.machine(),
+          server.zone(),
+          row.state(),
+          row.groups(),
+          row.inSyncGroups(),
+          row.leads());
+    }
+    return table;
+  }
+
+  private Table count(Params params) {
+    Instant now = searcher.clock().instant();
+    long count = select(params).map(index -> searcher.count(index).join()).orElse(0L);
+    return new Table("epoch", "timestamp", "count")
+        .add(now.getEpochSecond(), TIME.format(now), count);
+  }
+
+  private Table indices(Params params) {
+    var table = new Table("health", "status", "index", "uuid", "pri", "rep", "docs.count");
+    ClusterMap map = coordination.map();
+    select(params)
+        .ifPresent(
+            index ->
+                table.add(
+                    coordination.health(map).status(),
+                    "open",
+                    index.name(),
+                    index.uuid(),
+                    map.groups().size(),
+                    coordination.cluster().groupSize() - 1,
+                    searcher.count(index).handle((count, _) -> count == null ? "" : count).join()));
+    return table;
+  }
+
+  private Table shards(Params params) {
+    var table = new Table("index", "shard", "prirep", "state", "ip", "node");
+    select(params).ifPresent(index -> addShards(table, index.name(), coordination.map()));
+    return table;
+  }
+
+  private static void addShards(Table table, String index, ClusterMap map) {
+    for (Group group : map.groups()) {
+      for (int member : group.members()) {
+        ServerInfo server = map.server(member);
+        String state =
+            map.serves(member, group) ? "STARTED" : server.live() ? "INITIALIZING" : "UNASSIGNED";
+        table.add(
+            index,
+            group.id(),
+            member == group.leader() ? "p" : "r",
+            state,
+            server.address().host(),
+            server.name());
+      }
+    }
+  }
+
+  private Optional<OpenIndex> select(Params params) {
+    return searcher.indexes().select(IndexExpression.of(params)).join();
+  }
+}

@@ -1,0 +1,97 @@
+package io.evenkeel.rest.cluster;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Json;
+import io.evenkeel.http.RestResponse;
+import io.evenkeel.http.Role;
+import io.evenkeel.http.Route;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Health;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.RemoteCoordinators;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.placement.BalanceClient;
+import io.evenkeel.rest.Coordination;
+import io.evenkeel.rest.Traffic;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** {@code GET /_evenkeel/status}, for the {@code status} command and the status page. */
+public record Status(
+    String routerName,
+    Coordination coordination,
+    RemoteCoordinators coordinators,
+    BalanceClient balance,
+    Traffic searches,
+    Traffic writes) {
+  public List<Route> routes() {
+    return List.of(
+        Route.blocking("status", Role.READ, _ -> RestResponse.ok(status()))
+            .on("GET", "/_evenkeel/status"));
+  }
+
+  private ObjectNode status() {
+    var standings = coordinators.standings();
+    Map<String, Integer> listings = balance.listings().join();
+    ClusterMap map = coordination.map();
+    Health health = coordination.health(map);
+    IndexInfo index = map.index();
+    ObjectNode status =
+        Json.object()
+            .put("cluster", coordination.cluster().clusterId())
+            .put("router", routerName)
+            .put("map_version", map.version())
+            .put("health", health.status().toString())
+            .putPOJO("problems", health.problems())
+            .put(
+                "placement",
+                coordination
+                    .cluster()
+                    .placement()
+                    .name()
+                    .toLowerCase(Locale.ROOT)
+                    .replace('_', '-'))
+            .put("index", index == null ? null : index.name());
+    status
+        .putObject("groups")
+        .put("total", health.groups())
+        .put("whole", health.wholeGroups())
+        .put("unwritable", health.unwritableGroups())
+        .put("unreadable", health.unreadableGroups());
+    status
+        .putArray("servers")
+        .addAll(
+            ServerRow.all(map).stream()
+                .map(row -> describe(row, listings.get(row.server().name())))
+                .toList());
+    status.putPOJO("coordinators", standings.join());
+    putTraffic(status, "searches", "search", searches);
+    putTraffic(status, "writes", "write", writes);
+    return status;
+  }
+
+  private static ObjectNode describe(ServerRow row, @Nullable Integer listings) {
+    ServerInfo server = row.server();
+    return Json.object()
+        .put("name", server.name())
+        .put("machine", server.machine())
+        .put("zone", server.zone())
+        .put("state", row.state())
+        .put("address", server.address().toString())
+        .put("groups", row.groups())
+        .put("in_sync_groups", row.inSyncGroups())
+        .put("leads", row.leads())
+        .put("listings", listings);
+  }
+
+  private static void putTraffic(
+      ObjectNode status, String plural, String singular, Traffic traffic) {
+    status
+        .put(plural + "_total", traffic.total())
+        .put(plural + "_failed", traffic.failures())
+        .put(singular + "_p50_ms", traffic.recentMillis(50))
+        .put(singular + "_p99_ms", traffic.recentMillis(99));
+  }
+}

@@ -1,0 +1,207 @@
+package io.evenkeel.rest.document;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.http.Errors;
+import io.evenkeel.query.render.SourceFilter;
+import io.evenkeel.replication.Condition;
+import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.WriteOp;
+import io.evenkeel.replication.WriteResult;
+import io.evenkeel.rest.Bytes;
+import io.evenkeel.rest.Invalid;
+import io.evenkeel.rest.Limits;
+import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.store.Listing;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An action on its way to an outcome. It is parsed; if an update, based on the stored listing;
+ * checked against the mapping; and written. Any step may end it. One thread at a time.
+ */
+final class Job {
+  private final Action action;
+  private @Nullable Update update;
+  private int retriesLeft;
+  private WriteOp.Kind kind;
+  private Condition condition;
+  private byte @Nullable [] source;
+  private @Nullable WriteOp checked;
+  private @Nullable JsonNode newFields;
+  private @Nullable Outcome outcome;
+
+  Job(Action action, @Nullable SourceFilter shownByDefault) {
+    this.action = action;
+    retriesLeft = action.retries();
+    condition = action.condition();
+    kind =
+        switch (action.type()) {
+          case INDEX, UPDATE -> WriteOp.Kind.INDEX;
+          case CREATE -> WriteOp.Kind.CREATE;
+          case DELETE -> WriteOp.Kind.DELETE;
+        };
+    step(() -> parse(shownByDefault));
+  }
+
+  private void parse(@Nullable SourceFilter shownByDefault) {
+    action.checkId();
+    switch (action.type()) {
+      case INDEX, CREATE -> source = storable(action.body());
+      case UPDATE -> update = parseUpdate(shownByDefault);
+      case DELETE -> {}
+    }
+  }
+
+  private Update parseUpdate(@Nullable SourceFilter shownByDefault) {
+    Update parsed = Update.parse(action.body().json(), shownByDefault);
+    if (parsed.upsert() != null && condition instanceof Condition.IfSeqNo) {
+      throw Invalid.request("compare and write operations can not be used with upsert");
+    }
+    return parsed;
+  }
+
+  /** Listings are spliced into responses as they are, so they must be UTF-8 with no mark. */
+  private static byte[] storable(Bytes body) {
+    byte[] source = body.trimmed().atMost(Limits.LISTING_BYTES, "a listing").toArray();
+    if (source.length < 2
+        || source[0] != '{'
+        || source[1] == 0
+        || !ByteBufUtil.isText(Unpooled.wrappedBuffer(source), UTF_8)) {
+      throw new ApiException(
+          400,
+          "mapper_parsing_exception",
+          "failed to parse: a listing must be a JSON object in UTF-8");
+    }
+    return source;
+  }
+
+  /** Runs a step unless the job has ended. A step that throws ends it. */
+  void step(Runnable step) {
+    try {
+      if (outcome == null) {
+        step.run();
+      }
+    } catch (RuntimeException e) {
+      outcome = new Outcome.Failed(Errors.explain(e));
+    }
+  }
+
+  /** Turns an update into a write that holds only if the listing is still as it was read. */
+  void baseOn(ReadResult stored) {
+    Update changes = Objects.requireNonNull(update);
+    switch (stored) {
+      case ReadResult.Unconfirmed _ -> throw Reads.unconfirmed(action.id());
+      case ReadResult.Found(Listing listing) -> change(changes, listing);
+      case ReadResult.Absent _ -> {
+        source = changes.upsertSource();
+        if (source == null) {
+          throw new ApiException(
+              404, "document_missing_exception", "[" + action.id() + "]: document missing");
+        }
+        kind = WriteOp.Kind.CREATE;
+        condition = Condition.NONE;
+      }
+    }
+  }
+
+  private void change(Update changes, Listing listing) {
+    kind = WriteOp.Kind.INDEX;
+    condition = new Condition.IfSeqNo(listing.seqNo(), listing.term());
+    if (action.condition() instanceof Condition.IfSeqNo wanted && !wanted.equals(condition)) {
+      throw new ApiException(
+          409,
+          "version_conflict_engine_exception",
+          "[%s]: version conflict, required seqNo [%d], primary term [%d]. current document has seqNo [%d] and primary term [%d]"
+              .formatted(
+                  action.id(), wanted.seqNo(), wanted.term(), listing.seqNo(), listing.term()));
+    }
+    byte[] before = Objects.requireNonNull(listing.source());
+    byte[] after = changes.applyTo(before);
+    if (after == null) {
+      outcome =
+          new Outcome.Done(
+              200,
+              "noop",
+              listing.version(),
+              listing.seqNo(),
+              listing.term(),
+              0,
+              changes.show(before));
+    } else {
+      source = Bytes.of(after).atMost(Limits.LISTING_BYTES, "the updated listing").toArray();
+    }
+  }
+
+  /** Checks the listing against the mapping. It may be written once it has no new fields. */
+  void check(OpenIndex index) {
+    if (source == null) {
+      checked = WriteOp.delete(index.id(), action.id(), condition);
+      return;
+    }
+    Schema.Checked result = index.schema().check(source);
+    newFields = result.newFields();
+    checked =
+        new WriteOp(
+            kind,
+            index.id(),
+            index.info().mappingVersion(),
+            action.id(),
+            source,
+            result.words(),
+            condition);
+  }
+
+  /** Ends the job, unless it is an update that lost a race and may start again. */
+  void finish(WriteResult result) {
+    if (update != null
+        && retriesLeft > 0
+        && result instanceof WriteResult.Failed failed
+        && failed.status() == 409) {
+      retriesLeft--;
+    } else {
+      outcome =
+          Outcome.of(result, update == null ? null : update.show(Objects.requireNonNull(source)));
+    }
+  }
+
+  void fail(ApiException error) {
+    outcome = new Outcome.Failed(error);
+  }
+
+  /** As in OpenSearch, an external delete does, so that its tombstone bars older versions. */
+  boolean createsIndex() {
+    return source != null
+        || (update != null && update.upsert() != null)
+        || condition instanceof Condition.External;
+  }
+
+  Action action() {
+    return action;
+  }
+
+  boolean isUpdate() {
+    return action.type() == Action.Type.UPDATE;
+  }
+
+  boolean isOpen() {
+    return outcome == null;
+  }
+
+  @Nullable JsonNode newFields() {
+    return newFields;
+  }
+
+  WriteOp op() {
+    return Objects.requireNonNull(checked);
+  }
+
+  Outcome outcome() {
+    return Objects.requireNonNull(outcome);
+  }
+}

@@ -1,0 +1,109 @@
+package io.evenkeel.rest.document;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Errors;
+import io.evenkeel.http.Json;
+import io.evenkeel.http.RestRequest;
+import io.evenkeel.http.RestResponse;
+import io.evenkeel.query.render.SourceFilter;
+import io.evenkeel.replication.ReadResult;
+import io.evenkeel.rest.Invalid;
+import io.evenkeel.rest.Limits;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.store.Listing;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One {@code _mget}. Each listing is found, absent or an error on its own. */
+final class MultiGet {
+  /** The {@code position} is that of the id among those asked of its index. */
+  private record Wanted(String index, String id, int position, SourceFilter filter) {}
+
+  private final List<Wanted> wanted = new ArrayList<>();
+  private final Map<String, List<String>> idsByIndex = new HashMap<>();
+
+  private MultiGet() {}
+
+  static MultiGet parse(RestRequest request) {
+    ObjectNode body = Json.parseObject(request.requiredBody());
+    Invalid.refuseUnknownFields("[mget]", body, Set.of("docs", "ids"));
+    String index = request.params().get("index");
+    SourceFilter filter = SourceFilter.fromParameters(request.params().values());
+    var get = new MultiGet();
+    for (JsonNode doc : array(body, "docs")) {
+      Invalid.refuseUnknownFields("[docs]", doc, Set.of("_index", "_id", "_source"));
+      get.add(
+          doc.hasNonNull("_index") ? doc.get("_index").asText() : index,
+          doc.path("_id"),
+          doc.has("_source") ? SourceFilter.parse(doc.get("_source")) : filter);
+    }
+    array(body, "ids").forEach(id -> get.add(index, id, filter));
+    if (get.wanted.isEmpty()) {
+      throw Invalid.request("no documents to get");
+    }
+    return get;
+  }
+
+  private static JsonNode array(ObjectNode body, String field) {
+    if (body.has(field) && !body.get(field).isArray()) {
+      throw ApiException.badRequest("[" + field + "] must be an array");
+    }
+    return body.path(field);
+  }
+
+  private void add(@Nullable String index, JsonNode id, SourceFilter filter) {
+    if (index == null || !id.isValueNode() || id.isNull()) {
+      throw Invalid.request(
+          (index == null ? "index" : "id") + " is missing for doc " + wanted.size());
+    }
+    if (wanted.size() == Limits.MULTI_GET_ITEMS) {
+      throw ApiException.badRequest(
+          "an _mget may ask for at most " + Limits.MULTI_GET_ITEMS + " listings");
+    }
+    List<String> ids = idsByIndex.computeIfAbsent(index, _ -> new ArrayList<>());
+    wanted.add(new Wanted(index, id.asText(), ids.size(), filter));
+    ids.add(id.asText());
+  }
+
+  CompletableFuture<RestResponse> answer(Reads reads) {
+    var results = new HashMap<String, CompletableFuture<List<ReadResult>>>();
+    idsByIndex.forEach((index, ids) -> results.put(index, reads.read(index, ids)));
+    return CompletableFuture.allOf(results.values().toArray(CompletableFuture[]::new))
+        .handle((_, _) -> RestResponse.object(200, json -> write(json, results)));
+  }
+
+  private void write(JsonGenerator json, Map<String, CompletableFuture<List<ReadResult>>> results)
+      throws IOException {
+    json.writeArrayFieldStart("docs");
+    for (Wanted one : wanted) {
+      json.writeStartObject();
+      json.writeStringField("_index", one.index());
+      json.writeStringField("_id", one.id());
+      writeResult(json, one, Objects.requireNonNull(results.get(one.index())));
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  private static void writeResult(
+      JsonGenerator json, Wanted one, CompletableFuture<List<ReadResult>> finished)
+      throws IOException {
+    Listing listing;
+    try {
+      listing = Reads.listing(finished.join().get(one.position()), one.id());
+    } catch (RuntimeException e) {
+      Errors.writeErrorField(json, Errors.explain(e));
+      return;
+    }
+    Reads.writeListing(json, listing, one.filter());
+  }
+}

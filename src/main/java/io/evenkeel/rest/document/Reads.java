@@ -1,0 +1,168 @@
+package io.evenkeel.rest.document;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.evenkeel.http.Params;
+import io.evenkeel.http.RestRequest;
+import io.evenkeel.http.RestResponse;
+import io.evenkeel.http.Role;
+import io.evenkeel.http.Route;
+import io.evenkeel.query.render.SourceFilter;
+import io.evenkeel.replication.DocumentClient;
+import io.evenkeel.replication.ReadResult;
+import io.evenkeel.rest.Invalid;
+import io.evenkeel.rest.Limits;
+import io.evenkeel.rest.RawJson;
+import io.evenkeel.rest.Refresher;
+import io.evenkeel.rest.Shards;
+import io.evenkeel.rest.index.Indexes;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.store.Listing;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The endpoints that read listings by id. They see every acknowledged write. */
+public final class Reads {
+  /** Longer than a change of leader takes. */
+  static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private final Indexes indexes;
+  private final DocumentClient documents;
+  private final Refresher refresher;
+
+  public Reads(Indexes indexes, DocumentClient documents, Refresher refresher) {
+    this.refresher = refresher;
+    this.indexes = indexes;
+    this.documents = documents;
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        route("get", this::get).on("GET", "/{index}/_doc/{id}").params("version", "version_type"),
+        route("get_source", this::source)
+            .on("GET", "/{index}/_source/{id}")
+            .params("version", "version_type"),
+        route("mget", request -> MultiGet.parse(request).answer(this))
+            .on("GET POST", "/_mget", "/{index}/_mget")
+            .body(Limits.JSON_BODY_BYTES));
+  }
+
+  private Route route(String name, Route.Handler handler) {
+    return Route.of(
+            name,
+            Role.READ,
+            request -> refreshIfAsked(request.params()).thenCompose(_ -> handler.handle(request)))
+        .params("preference", "realtime", "refresh")
+        .params(SourceFilter.PARAMETERS);
+  }
+
+  private CompletableFuture<Shards> refreshIfAsked(Params params) {
+    params.flag("realtime", true); // Turning it off permits a stale answer, but needs none.
+    if (params.get("preference", "").startsWith("_only_nodes")
+        || params.get("preference", "").startsWith("_shards")) {
+      throw ApiException.badRequest(
+          "preference [" + params.get("preference") + "] is not supported for reads by id");
+    }
+    return params.flag("refresh", false) ? refresher.all() : completedFuture(Shards.NONE);
+  }
+
+  private CompletableFuture<RestResponse> get(RestRequest request) {
+    Params params = request.params();
+    SourceFilter filter = SourceFilter.fromParameters(params.values());
+    return readOne(params)
+        .thenApply(
+            result -> {
+              Listing listing = listing(result, params);
+              return RestResponse.object(
+                  listing == null ? 404 : 200,
+                  json -> {
+                    json.writeStringField("_index", params.require("index"));
+                    json.writeStringField("_id", params.require("id"));
+                    writeListing(json, listing, filter);
+                  });
+            });
+  }
+
+  private CompletableFuture<RestResponse> source(RestRequest request) {
+    Params params = request.params();
+    SourceFilter filter = SourceFilter.fromParameters(params.values());
+    if (!filter.enabled()) {
+      throw Invalid.request("fetching source can not be disabled");
+    }
+    return readOne(params)
+        .thenApply(
+            result -> {
+              Listing listing = listing(result, params);
+              if (listing == null) {
+                throw new ApiException(
+                    404,
+                    "resource_not_found_exception",
+                    "Document not found [%s]/[%s]"
+                        .formatted(params.get("index"), params.get("id")));
+              }
+              return RestResponse.json(
+                  200,
+                  json ->
+                      RawJson.write(json, filter.apply(Objects.requireNonNull(listing.source()))));
+            });
+  }
+
+  private CompletableFuture<ReadResult> readOne(Params params) {
+    params.choice("version_type", "internal", "external", "external_gt", "external_gte");
+    return read(params.require("index"), List.of(params.require("id"))).thenApply(List::getFirst);
+  }
+
+  CompletableFuture<List<ReadResult>> read(String index, List<String> ids) {
+    return indexes.named(index).thenCompose(open -> documents.read(open.id(), ids, TIMEOUT));
+  }
+
+  private static @Nullable Listing listing(ReadResult result, Params params) {
+    Listing listing = listing(result, params.require("id"));
+    if (listing != null && params.number("version", listing.version()) != listing.version()) {
+      throw new ApiException(
+          409,
+          "version_conflict_engine_exception",
+          "[%s]: version conflict, current version [%d] is different than the one provided [%s]"
+              .formatted(listing.id(), listing.version(), params.get("version")));
+    }
+    return listing;
+  }
+
+  /** The listing, or null if there is none. Throws a 503 if that is not known. */
+  static @Nullable Listing listing(ReadResult result, String id) {
+    return switch (result) {
+      case ReadResult.Found(Listing listing) -> listing;
+      case ReadResult.Absent _ -> null;
+      case ReadResult.Unconfirmed _ -> throw unconfirmed(id);
+    };
+  }
+
+  static ApiException unconfirmed(String id) {
+    return new ApiException(
+        503,
+        "no_shard_available_action_exception",
+        "[" + id + "]: no server that holds this id could answer for it in time");
+  }
+
+  static void writeListing(JsonGenerator json, @Nullable Listing listing, SourceFilter filter)
+      throws IOException {
+    if (listing != null) {
+      json.writeNumberField("_version", listing.version());
+      writePosition(json, listing.seqNo(), listing.term());
+    }
+    json.writeBooleanField("found", listing != null);
+    if (listing != null && filter.enabled()) {
+      RawJson.writeField(json, "_source", filter.apply(Objects.requireNonNull(listing.source())));
+    }
+  }
+
+  static void writePosition(JsonGenerator json, long seqNo, long term) throws IOException {
+    json.writeNumberField("_seq_no", seqNo);
+    json.writeNumberField("_primary_term", term);
+  }
+}

@@ -1,0 +1,163 @@
+package io.evenkeel.rest.document;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.http.Errors;
+import io.evenkeel.query.render.SourceFilter;
+import io.evenkeel.replication.DocumentClient;
+import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.WriteResult;
+import io.evenkeel.rest.index.Indexes;
+import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.runtime.ApiException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out actions, with the same result as one after another. It blocks. */
+final class Writer {
+  /** A large bulk goes in slices, so that its copies and word lists never all exist at once. */
+  private static final int SLICE_BYTES = 4 << 20;
+
+  private static final int SLICE_ACTIONS = 5_000;
+
+  /** An update's size does not tell how large the listing that it reads is. */
+  private static final int UPDATE_BYTES = 8 << 10;
+
+  private static final int PARALLEL_FROM_JOBS = 32;
+
+  private final Indexes indexes;
+  private final DocumentClient documents;
+
+  Writer(Indexes indexes, DocumentClient documents) {
+    this.indexes = indexes;
+    this.documents = documents;
+  }
+
+  /** Returns one outcome per action, in order. */
+  List<Outcome> apply(List<Action> actions, @Nullable SourceFilter shown) {
+    var outcomes = new ArrayList<Outcome>(actions.size());
+    var slice = new ArrayList<Job>();
+    long sliceBytes = 0;
+    for (Action action : actions) {
+      slice.add(new Job(action, shown));
+      sliceBytes +=
+          action.body().length() + (action.type() == Action.Type.UPDATE ? UPDATE_BYTES : 0);
+      if (sliceBytes >= SLICE_BYTES
+          || slice.size() == SLICE_ACTIONS
+          || outcomes.size() + slice.size() == actions.size()) {
+        byIndex(slice).forEach(this::applyToIndex);
+        slice.forEach(job -> outcomes.add(job.outcome()));
+        slice.clear();
+        sliceBytes = 0;
+      }
+    }
+    return outcomes;
+  }
+
+  private static Map<String, List<Job>> byIndex(List<Job> jobs) {
+    return jobs.stream()
+        .filter(Job::isOpen)
+        .collect(
+            Collectors.groupingBy(
+                job -> job.action().index(), LinkedHashMap::new, Collectors.toList()));
+  }
+
+  private void applyToIndex(String name, List<Job> jobs) {
+    try {
+      OpenIndex index =
+          jobs.stream().anyMatch(Job::createsIndex)
+              ? indexes.namedOrCreated(name)
+              : indexes.named(name).join();
+      for (List<Job> round : rounds(jobs)) {
+        for (List<Job> open = round; !open.isEmpty(); open = stillOpen(open)) {
+          attempt(indexes.reopen(index), open);
+        }
+      }
+    } catch (RuntimeException e) {
+      ApiException error = Errors.explain(e);
+      stillOpen(jobs).forEach(job -> job.fail(error));
+    }
+  }
+
+  /**
+   * Groups the jobs that can be sent together. Plain writes to one id keep their order within a
+   * batch. An update reads first and may retry, so it shares a round with no other job of its id.
+   */
+  private static List<List<Job>> rounds(List<Job> jobs) {
+    if (jobs.stream().noneMatch(Job::isUpdate)) {
+      return List.of(jobs);
+    }
+    record Placed(int round, boolean update) {}
+    var rounds = new ArrayList<List<Job>>();
+    var lastById = new HashMap<String, Placed>();
+    for (Job job : jobs) {
+      Placed last = lastById.get(job.action().id());
+      int round = last == null ? 0 : last.round() + (last.update() || job.isUpdate() ? 1 : 0);
+      lastById.put(job.action().id(), new Placed(round, job.isUpdate()));
+      if (round == rounds.size()) {
+        rounds.add(new ArrayList<>());
+      }
+      rounds.get(round).add(job);
+    }
+    return rounds;
+  }
+
+  private void attempt(OpenIndex index, List<Job> jobs) {
+    readForUpdates(index, jobs.stream().filter(Job::isUpdate).toList());
+    (jobs.size() >= PARALLEL_FROM_JOBS ? jobs.parallelStream() : jobs.stream())
+        .forEach(job -> job.step(() -> job.check(index)));
+    jobs.forEach(job -> job.step(() -> mapNewFields(index, job)));
+    List<Job> ready = stillOpen(jobs);
+    if (!ready.isEmpty()) {
+      List<WriteResult> results = documents.write(ready.stream().map(Job::op).toList()).join();
+      for (int i = 0; i < ready.size(); i++) {
+        ready.get(i).finish(results.get(i));
+      }
+    }
+  }
+
+  private void readForUpdates(OpenIndex index, List<Job> updates) {
+    if (updates.isEmpty()) {
+      return;
+    }
+    List<String> ids = updates.stream().map(job -> job.action().id()).toList();
+    List<ReadResult> stored = documents.read(index.id(), ids, Reads.TIMEOUT).join();
+    for (int i = 0; i < updates.size(); i++) {
+      Job job = updates.get(i);
+      ReadResult listing = stored.get(i);
+      job.step(() -> job.baseOn(listing));
+    }
+  }
+
+  /** The first listing to bring a field decides its type, so this goes in the actions' order. */
+  private void mapNewFields(OpenIndex checkedAgainst, Job job) {
+    if (job.newFields() == null) {
+      return;
+    }
+    OpenIndex index = indexes.reopen(checkedAgainst);
+    job.check(index);
+    for (JsonNode fields = job.newFields(); fields != null; fields = job.newFields()) {
+      try {
+        index = indexes.proposeMappings(index, fields);
+      } catch (ApiException e) {
+        throw e.status() == 504 ? notApplied(e) : e;
+      }
+      job.check(index);
+    }
+  }
+
+  private static ApiException notApplied(ApiException mappingFailure) {
+    return new ApiException(
+        503,
+        mappingFailure.type(),
+        "the listing was not written: it has new fields, and the coordinators did not answer");
+  }
+
+  private static List<Job> stillOpen(List<Job> jobs) {
+    return jobs.stream().filter(Job::isOpen).toList();
+  }
+}

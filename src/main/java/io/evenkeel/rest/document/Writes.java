@@ -1,0 +1,117 @@
+package io.evenkeel.rest.document;
+
+import io.evenkeel.http.Params;
+import io.evenkeel.http.RestRequest;
+import io.evenkeel.http.RestResponse;
+import io.evenkeel.http.Role;
+import io.evenkeel.http.Route;
+import io.evenkeel.query.render.SourceFilter;
+import io.evenkeel.replication.DocumentClient;
+import io.evenkeel.rest.Bytes;
+import io.evenkeel.rest.Limits;
+import io.evenkeel.rest.Refresher;
+import io.evenkeel.rest.Traffic;
+import io.evenkeel.rest.index.Indexes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** The endpoints that write listings by id. */
+public final class Writes {
+  private static final List<String> COMMON =
+      List.of("refresh", "timeout", "wait_for_active_shards");
+  private static final List<String> CONDITIONS =
+      List.of("if_seq_no", "if_primary_term", "version", "version_type");
+
+  private final Writer writer;
+
+  private final Refresher refresher;
+  private final Traffic traffic;
+
+  public Writes(Indexes indexes, DocumentClient documents, Refresher refresher, Traffic traffic) {
+    this.writer = new Writer(indexes, documents);
+
+    this.refresher = refresher;
+    this.traffic = traffic;
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        route("index", this::index)
+            .on("PUT POST", "/{index}/_doc/{id}")
+            .on("POST", "/{index}/_doc")
+            .params("op_type")
+            .params(CONDITIONS)
+            .body(Limits.LISTING_BYTES),
+        route("create", request -> single(Action.Type.CREATE, request))
+            .on("PUT POST", "/{index}/_create/{id}")
+            .params(CONDITIONS)
+            .body(Limits.LISTING_BYTES),
+        route("update", request -> single(Action.Type.UPDATE, request))
+            .on("POST", "/{index}/_update/{id}")
+            .params("retry_on_conflict")
+            .params(CONDITIONS)
+            .params(SourceFilter.PARAMETERS)
+            .body(Limits.LISTING_BYTES),
+        route("delete", request -> single(Action.Type.DELETE, request))
+            .on("DELETE", "/{index}/_doc/{id}")
+            .params(CONDITIONS),
+        route("bulk", this::bulk)
+            .on("PUT POST", "/_bulk", "/{index}/_bulk")
+            .params(SourceFilter.PARAMETERS)
+            .body(Limits.BULK_BYTES));
+  }
+
+  private static Route route(String name, Function<RestRequest, RestResponse> handler) {
+    return Route.blocking(name, Role.WRITE, handler).params(COMMON);
+  }
+
+  private RestResponse index(RestRequest request) {
+    boolean create = request.params().choice("op_type", "index", "create").equals("create");
+    return single(create ? Action.Type.CREATE : Action.Type.INDEX, request);
+  }
+
+  private RestResponse single(Action.Type type, RestRequest request) {
+    Params params = request.params();
+    Bytes body = type == Action.Type.DELETE ? Action.NO_BODY : Bytes.of(request.requiredBody());
+    return write(
+            List.of(Action.of(type, params.get("index"), params.get("id"), params, body)), request)
+        .single();
+  }
+
+  private RestResponse bulk(RestRequest request) {
+    return write(BulkParser.parse(request), request).bulk(request.elapsedMillis());
+  }
+
+  private Receipt write(List<Action> actions, RestRequest request) {
+    Params params = request.params();
+    String refresh = params.choice("refresh", "false", "true", "", "wait_for");
+    params.choice("wait_for_active_shards", "1", "2"); // No write is acknowledged with fewer.
+    params.duration("timeout", Duration.ZERO);
+    SourceFilter shown =
+        SourceFilter.PARAMETERS.stream().anyMatch(params::has)
+            ? SourceFilter.fromParameters(params.values())
+            : null;
+
+    List<Outcome> outcomes = writer.apply(actions, shown);
+    List<String> done = idsDone(actions, outcomes);
+    traffic.record(done.size(), actions.size() - done.size(), request.startNanos());
+    if (refresh.equals("false") || done.isEmpty()) {
+      return new Receipt(actions, outcomes, false, List.of());
+    }
+    boolean forced = !refresh.equals("wait_for");
+
+    return new Receipt(actions, outcomes, forced, refresher.ids(done, forced).join().failures());
+  }
+
+  private static List<String> idsDone(List<Action> actions, List<Outcome> outcomes) {
+    var ids = new ArrayList<String>();
+    for (int i = 0; i < actions.size(); i++) {
+      if (outcomes.get(i) instanceof Outcome.Done) {
+        ids.add(actions.get(i).id());
+      }
+    }
+    return ids;
+  }
+}

@@ -1,0 +1,140 @@
+package io.evenkeel.rest.index;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Json;
+import io.evenkeel.http.Params;
+import io.evenkeel.http.RestRequest;
+import io.evenkeel.http.RestResponse;
+import io.evenkeel.http.Role;
+import io.evenkeel.http.Route;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Health;
+import io.evenkeel.rest.Coordination;
+import io.evenkeel.rest.Invalid;
+import io.evenkeel.rest.Limits;
+import io.evenkeel.rest.Refresher;
+import io.evenkeel.rest.Shards;
+import io.evenkeel.runtime.ApiException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** The endpoints that create, change, refresh and delete the index. */
+public final class Admin {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+  private final Indexes indexes;
+  private final Coordination coordination;
+  private final Refresher refresher;
+
+  public Admin(Indexes indexes, Coordination coordination, Refresher refresher) {
+    this.indexes = indexes;
+    this.coordination = coordination;
+    this.refresher = refresher;
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        change("create_index", this::create)
+            .on("PUT", "/{index}")
+            .params("wait_for_active_shards")
+            .body(Limits.JSON_BODY_BYTES),
+        change("delete_index", this::delete)
+            .on("DELETE", "/{index}")
+            .params(IndexExpression.PARAMETERS),
+        change("put_mapping", this::putMapping)
+            .on("PUT POST", "/{index}/_mapping", "/{index}/_mappings")
+            .params(IndexExpression.PARAMETERS)
+            .body(Limits.JSON_BODY_BYTES),
+        change("put_settings", this::putSettings)
+            .on("PUT", "/_settings", "/{index}/_settings")
+            .params(IndexExpression.PARAMETERS)
+            .body(Limits.JSON_BODY_BYTES),
+        Route.blocking("refresh", Role.WRITE, this::refresh)
+            .on("GET POST", "/_refresh", "/{index}/_refresh")
+            .params(IndexExpression.PARAMETERS));
+  }
+
+  private static Route change(String name, Function<RestRequest, RestResponse> handler) {
+    return Route.blocking(name, Role.ADMIN, handler)
+        .params("timeout")
+        .params(Coordination.TIMEOUT_PARAMETERS);
+  }
+
+  private RestResponse create(RestRequest request) {
+    Params params = request.params();
+    String name = params.require("index");
+    Duration timeout = params.duration("timeout", DEFAULT_TIMEOUT);
+    Health.Status wanted = wantedHealth(params);
+    indexes.create(name, request.body());
+    ClusterMap map =
+        coordination.await(next -> coordination.health(next).status().atLeast(wanted), timeout);
+    boolean ready = coordination.health(map).status().atLeast(wanted);
+    return RestResponse.ok(acknowledged().put("shards_acknowledged", ready).put("index", name));
+  }
+
+  private static Health.Status wantedHealth(Params params) {
+    if (params.get("wait_for_active_shards", "").equals("all")) {
+      return Health.Status.GREEN;
+    }
+    return switch (params.count("wait_for_active_shards", 1, Integer.MAX_VALUE)) {
+      case 0 -> Health.Status.RED;
+      case 1 -> Health.Status.YELLOW;
+      default -> Health.Status.GREEN;
+    };
+  }
+
+  private RestResponse delete(RestRequest request) {
+    selectLatest(request).ifPresent(indexes::delete);
+    return RestResponse.ok(acknowledged());
+  }
+
+  private RestResponse putMapping(RestRequest request) {
+    ObjectNode mappings = Json.parseObject(request.requiredBody());
+    indexes.addMappings(requireLatest(request), mappings);
+    return RestResponse.ok(acknowledged());
+  }
+
+  /** Load scripts turn refreshes and replicas off and on again. Only such settings are taken. */
+  private RestResponse putSettings(RestRequest request) {
+    ObjectNode body = Json.parseObject(request.requiredBody());
+    ObjectNode settings =
+        Settings.flatten(body.size() == 1 && body.has("settings") ? body.get("settings") : body);
+    if (settings.isEmpty()) {
+      throw Invalid.request("no settings to update");
+    }
+    settings.fieldNames().forEachRemaining(Admin::refuseUnlessSizing);
+    requireLatest(request);
+    return RestResponse.ok(acknowledged());
+  }
+
+  private static void refuseUnlessSizing(String setting) {
+    if (!setting.matches(
+        "(index\\.)?(number_of_replicas|auto_expand_replicas|refresh_interval|translog\\..+)")) {
+      throw ApiException.badRequest(
+          "setting [" + setting + "] is unsupported, or cannot be changed once the index exists");
+    }
+  }
+
+  private RestResponse refresh(RestRequest request) {
+    Optional<OpenIndex> index = indexes.select(IndexExpression.of(request.params())).join();
+    Shards shards = index.isEmpty() ? Shards.NONE : refresher.all().join();
+    return RestResponse.object(
+        200, json -> shards.write(json, index.map(OpenIndex::name).orElse(""), false));
+  }
+
+  private Optional<OpenIndex> selectLatest(RestRequest request) {
+    indexes.catchUp();
+    return indexes.select(IndexExpression.of(request.params())).join();
+  }
+
+  private OpenIndex requireLatest(RestRequest request) {
+    return selectLatest(request)
+        .orElseThrow(() -> Indexes.notFound(request.params().get("index", "_all")));
+  }
+
+  private static ObjectNode acknowledged() {
+    return Json.object().put("acknowledged", true);
+  }
+}

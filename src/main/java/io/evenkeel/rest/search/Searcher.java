@@ -1,0 +1,82 @@
+package io.evenkeel.rest.search;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.http.Params;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.query.SearchParser;
+import io.evenkeel.query.SearchRequest;
+import io.evenkeel.rest.Coordination;
+import io.evenkeel.rest.index.IndexExpression;
+import io.evenkeel.rest.index.Indexes;
+import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.search.SearchResult;
+import io.evenkeel.search.SearchService;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one search, with the parameters that say where it looks and whether it may be partial. */
+public record Searcher(
+    Indexes indexes, SearchService service, Coordination coordination, InstantSource clock) {
+  /** The URL parameters read here. */
+  static final List<String> PARAMETERS =
+      Stream.concat(
+              IndexExpression.PARAMETERS.stream(),
+              Stream.of(
+                  "preference", "allow_partial_search_results", "search_type", "request_cache"))
+          .toList();
+
+  CompletableFuture<Answer> search(Params params, Function<SearchParser, SearchRequest> parse) {
+    boolean partialAllowed = params.flag("allow_partial_search_results", true);
+    Set<Integer> only = Preference.servers(params.get("preference", ""), coordination.map());
+    params.choice("search_type", "query_then_fetch", "dfs_query_then_fetch"); // Both get DFS.
+    params.flag("request_cache", false); // No cache changes an answer.
+    return indexes
+        .select(IndexExpression.of(params))
+        .thenCompose(
+            index ->
+                index.isEmpty()
+                    ? completedFuture(Answer.NO_INDEX)
+                    : search(index.get(), clock.millis(), only, parse)
+                        .thenApply(result -> answer(index.get(), result, partialAllowed)));
+  }
+
+  CompletableFuture<SearchResult> search(
+      OpenIndex index,
+      long nowMillis,
+      @Nullable Set<Integer> only,
+      Function<SearchParser, SearchRequest> parse) {
+    return service.search(
+        index.info(),
+        statistics -> parse.apply(new SearchParser(index.schema(), statistics, nowMillis)),
+        only);
+  }
+
+  private static Answer answer(OpenIndex index, SearchResult result, boolean partialAllowed) {
+    if (!partialAllowed && !result.missing().isEmpty()) {
+      throw incomplete(result);
+    }
+    return new Answer(index.name(), result);
+  }
+
+  static ApiException incomplete(SearchResult result) {
+    return new ApiException(
+        503,
+        "search_phase_execution_exception",
+        "Partial shards failure: no answer for the listings of "
+            + result.missing().stream().map(ServerInfo::name).toList());
+  }
+
+  /** How many listings there are. Fails unless every server is answered for. */
+  public CompletableFuture<Long> count(OpenIndex index) {
+    return search(index, clock.millis(), null, parser -> parser.count(new byte[0], Map.of()))
+        .thenApply(result -> answer(index, result, false).total());
+  }
+}

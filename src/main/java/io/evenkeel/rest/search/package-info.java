@@ -1,0 +1,8 @@
+/**
+ * The endpoints that run queries. Searches are parsed and rendered on the connection's I/O thread
+ * and block nothing. Thread-safe.
+ */
+@NullMarked
+package io.evenkeel.rest.search;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,120 @@
+package io.evenkeel.router;
+
+import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.config.NodeConfig;
+import io.evenkeel.http.HttpServer;
+import io.evenkeel.http.HttpSettings;
+import io.evenkeel.http.Route;
+import io.evenkeel.map.MapFollower;
+import io.evenkeel.map.RemoteCoordinators;
+import io.evenkeel.net.NettyNetwork;
+import io.evenkeel.placement.TreeBalanceClient;
+import io.evenkeel.replication.RemoteDocuments;
+import io.evenkeel.rest.Coordination;
+import io.evenkeel.rest.Refresher;
+import io.evenkeel.rest.Traffic;
+import io.evenkeel.rest.cluster.Balances;
+import io.evenkeel.rest.cluster.Cat;
+import io.evenkeel.rest.cluster.ClusterHealth;
+import io.evenkeel.rest.cluster.Identity;
+import io.evenkeel.rest.cluster.Monitoring;
+import io.evenkeel.rest.cluster.Operations;
+import io.evenkeel.rest.cluster.Status;
+import io.evenkeel.rest.document.Export;
+import io.evenkeel.rest.document.Reads;
+import io.evenkeel.rest.document.Writes;
+import io.evenkeel.rest.index.Admin;
+import io.evenkeel.rest.index.Analyze;
+import io.evenkeel.rest.index.Indexes;
+import io.evenkeel.rest.index.Inspection;
+import io.evenkeel.rest.search.DeleteByQuery;
+import io.evenkeel.rest.search.Searcher;
+import io.evenkeel.rest.search.Searches;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.ThreadLoop;
+import io.evenkeel.search.SearchService;
+import io.evenkeel.tree.Tree;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+
+/** A running router. */
+public final class RouterNode implements AutoCloseable {
+  private static final Duration LATENCY_WINDOW = Duration.ofSeconds(2);
+
+  private final NettyNetwork network;
+  private final ThreadLoop loop;
+  private final HttpServer http;
+
+  private RouterNode(NettyNetwork network, ThreadLoop loop, HttpServer http) {
+    this.network = network;
+    this.loop = loop;
+    this.http = http;
+  }
+
+  /** Returns once it listens. Until it has a map, requests that need one get a 503. */
+  public static RouterNode start(ClusterConfig cluster, NodeConfig node, HttpSettings settings)
+      throws IOException {
+    Files.createDirectories(node.data());
+    NettyNetwork network = NettyNetwork.open(cluster.clusterId(), node);
+    var loop = new ThreadLoop("router");
+    Executor workers = Thread::startVirtualThread;
+    try {
+      return new RouterNode(
+          network, loop, HttpServer.start(settings, routes(cluster, node, loop, network), workers));
+    } catch (IOException | RuntimeException e) {
+      network.close();
+      loop.close();
+      throw e;
+    }
+  }
+
+  private static List<Route> routes(
+      ClusterConfig cluster, NodeConfig node, ThreadLoop loop, NettyNetwork network) {
+    var calls = new Calls(network, loop);
+    var maps = MapFollower.forRouter(cluster, node.data(), loop, network);
+    var coordinators = new RemoteCoordinators(cluster, maps, loop, calls);
+    var tree = new Tree(network.self(), maps, calls);
+    var balance = new TreeBalanceClient(tree, maps);
+    var documents = new RemoteDocuments(loop, network, calls, maps);
+    var searchService = new SearchService(loop, calls, maps, tree, documents);
+
+    var coordination = new Coordination(cluster, maps, coordinators);
+    var indexes = new Indexes(coordination, InstantSource.system());
+    var searcher = new Searcher(indexes, searchService, coordination, InstantSource.system());
+    var refresher = new Refresher(documents, searchService, coordination);
+    var searches = new Traffic("search");
+    var writes = new Traffic("write");
+    loop.every(LATENCY_WINDOW, searches::closeWindow);
+    loop.every(LATENCY_WINDOW, writes::closeWindow);
+    return Stream.of(
+            Identity.routes(cluster, node.name()),
+            new Admin(indexes, coordination, refresher).routes(),
+            new Inspection(indexes).routes(),
+            new Analyze(indexes).routes(),
+            new Writes(indexes, documents, refresher, writes).routes(),
+            new Reads(indexes, documents, refresher).routes(),
+            new Export(indexes, documents).routes(),
+            new Searches(searcher, searches).routes(),
+            DeleteByQuery.routes(searcher, refresher),
+            new ClusterHealth(coordination).routes(),
+            new Cat(coordination, searcher).routes(),
+            new Status(node.name(), coordination, coordinators, balance, searches, writes).routes(),
+            new Balances(balance).routes(),
+            new Operations(coordination, coordinators).routes(),
+            Monitoring.routes())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    http.close();
+    network.close();
+    loop.close();
+  }
+}
