@@ -5,10 +5,10 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.util.DefaultIndenter;
 import com.fasterxml.jackson.core.util.DefaultPrettyPrinter;
+import io.evenkeel.runtime.ApiException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufInputStream;
-import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -33,6 +33,7 @@ record Renderer(boolean pretty, List<String> filterPath) {
   private static final AsciiString JSON_TYPE =
       AsciiString.cached("application/json; charset=UTF-8");
   private static final int FIRST_BUFFER_BYTES = 2048;
+  private static final int MAX_RESPONSE_BYTES = 200 << 20;
 
   static Renderer of(Params params) {
     if (!params.has("pretty") && !params.has("filter_path")) {
@@ -89,11 +90,10 @@ record Renderer(boolean pretty, List<String> filterPath) {
   }
 
   private static ByteBuf write(JsonBody body, ByteBufAllocator allocator) {
-    ByteBuf buffer = allocator.ioBuffer(FIRST_BUFFER_BYTES);
+    ByteBuf buffer = allocator.ioBuffer(FIRST_BUFFER_BYTES, MAX_RESPONSE_BYTES);
     boolean written = false;
     try {
-      try (JsonGenerator json =
-          FACTORY.createGenerator((OutputStream) new ByteBufOutputStream(buffer))) {
+      try (JsonGenerator json = FACTORY.createGenerator(new Bounded(buffer))) {
         json.setCodec(Json.MAPPER);
         body.writeTo(json);
       }
@@ -133,5 +133,30 @@ record Renderer(boolean pretty, List<String> filterPath) {
             "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'")
         .add("x-content-type-options", "nosniff");
     return message;
+  }
+
+  /** Fills a buffer, and refuses the request when it is full. */
+  private static final class Bounded extends OutputStream {
+    private final ByteBuf buffer;
+
+    Bounded(ByteBuf buffer) {
+      this.buffer = buffer;
+    }
+
+    @Override
+    public void write(int value) {
+      write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+      if (length > buffer.maxWritableBytes()) {
+        throw ApiException.badRequest(
+            "the response would be larger than "
+                + MAX_RESPONSE_BYTES
+                + " bytes; ask for fewer listings or fields");
+      }
+      buffer.writeBytes(bytes, offset, length);
+    }
   }
 }
