@@ -11,10 +11,14 @@ import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.lucene.document.KeywordField;
 import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.index.memory.MemoryIndex;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +32,7 @@ public final class Recheck {
       return null;
     }
     IndexReader reader =
-        MemoryIndex.fromDocument(ListingFields.of(schema, 0, listing), LuceneLayout.ANALYZER)
+        MemoryIndex.fromDocument(fields(schema, listing), LuceneLayout.ANALYZER)
             .createSearcher()
             .getIndexReader();
     var owner = new Selection.Owners(Long.MAX_VALUE, Set.of(listing.owner().server()));
@@ -49,5 +53,13 @@ public final class Recheck {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** A memory index would count a repeated keyword twice, where an index on disk counts it once. */
+  private static List<IndexableField> fields(Schema schema, Listing listing) {
+    Set<Term> seen = new HashSet<>();
+    return ListingFields.of(schema, 0, listing).stream()
+        .filter(f -> !(f instanceof KeywordField) || seen.add(new Term(f.name(), f.binaryValue())))
+        .toList();
   }
 }

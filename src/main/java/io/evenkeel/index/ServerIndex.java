@@ -14,6 +14,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import org.apache.lucene.index.IndexReader;
 
 /** One server's search index. It knows a group from the first time that the group is reset. */
 public final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable {
@@ -66,13 +68,13 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
     }
   }
 
-  /** The serving index's counts, for the terms that at least {@code minDocFreq} listings have. */
-  public List<FieldCounts> termCounts(int minDocFreq) {
+  /**
+   * Reads the serving index, which is empty if the cluster has none. The reader must not escape.
+   */
+  public <T> T readServing(Function<IndexReader, T> reading) {
     Snapshot acquired = acquire();
     try {
-      return FieldCounts.of(acquired.serving().reader(), minDocFreq);
-    } catch (IOException e) {
-      throw unreadable(e);
+      return reading.apply(acquired.serving().reader());
     } finally {
       acquired.release();
     }

@@ -1,0 +1,268 @@
+package io.evenkeel.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.map.Replica;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.Partial;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.store.Change;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.Owner;
+import io.evenkeel.store.RecordReader;
+import io.evenkeel.wire.Hashes;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Server 0's index, with a stand-in for its record store, its log and its map. */
+final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
+  static final int GROUPS = 4;
+  static final List<Integer> SERVERS = List.of(0, 1, 2);
+
+  private final Path folder;
+  private final Map<String, Listing> listings = new HashMap<>();
+  private final long[] positions = new long[GROUPS];
+  private volatile ClusterMap map;
+  private volatile long skippedNanos;
+  private Consumer<ClusterMap> mapListener = _ -> {};
+  private long backlogLimitBytes = 1 << 26;
+  private ServerIndex index;
+
+  IndexedServer(Path folder, String mappings) {
+    this.folder = folder;
+    var inSync = SERVERS.stream().map(server -> new Replica(server, 1)).toList();
+    var groups =
+        IntStream.range(0, GROUPS)
+            .mapToObj(id -> new Group(id, 1, 0, SERVERS, inSync, SERVERS, SERVERS, 0))
+            .toList();
+    map = new ClusterMap(1, List.of(), groups, indexInfo(1, mappings), List.of());
+  }
+
+  static IndexInfo indexInfo(long id, String mappings) {
+    String definition = Schema.define(("{\"mappings\":" + mappings + "}").getBytes(UTF_8));
+    return new IndexInfo(id, "jobs", definition, 1, 0);
+  }
+
+  IndexedServer limitBacklog(long bytes) {
+    backlogLimitBytes = bytes;
+    return this;
+  }
+
+  IndexedServer start() {
+    var backlog = new Backlog(backlogLimitBytes);
+    index =
+        ServerIndex.start(
+            new Indexer.Parts(
+                folder, 0, this, this, backlog, () -> System.nanoTime() + skippedNanos));
+    IntStream.range(0, GROUPS).forEach(index::reset);
+    return this;
+  }
+
+  /** Stops the index. Writes go on reaching the store. */
+  @Override
+  public void close() {
+    if (index != null) {
+      index.close();
+      index = null;
+    }
+  }
+
+  ServerIndex index() {
+    return index;
+  }
+
+  Schema schema() {
+    return Schema.parse(map.index().definition());
+  }
+
+  synchronized List<Listing> live() {
+    return listings.values().stream().filter(listing -> !listing.deleted()).toList();
+  }
+
+  synchronized Listing listing(String id) {
+    return listings.get(id);
+  }
+
+  static int groupOf(String id) {
+    return ClusterMap.groupIndex(Hashes.of(id), GROUPS);
+  }
+
+  /** Writes a listing, or deletes it if the source is null. An edit stays with its owner. */
+  synchronized void write(String id, byte[] source, int ownerIfNew) {
+    Listing before = listings.get(id);
+    Owner owner = before == null ? Owner.of(ownerIfNew) : before.owner();
+    long seqNo = positions[groupOf(id)] + 1;
+    var after =
+        new Listing(map.index().id(), Hashes.of(id), id, source, 1, false, seqNo, 1, 1, owner);
+    commit(groupOf(id), List.of(new Change(before, after)));
+  }
+
+  /** Logs a batch of moves, by id and target, for the group's next generation. */
+  synchronized void move(int group, Map<String, Integer> targets) {
+    long generation = map.group(group).generation() + 1;
+    List<Change> changes = new ArrayList<>();
+    targets.forEach(
+        (id, target) -> {
+          Listing before = listings.get(id);
+          changes.add(
+              new Change(before, before.withOwner(before.owner().movedTo(target, generation))));
+        });
+    commit(group, changes);
+  }
+
+  private void commit(int group, List<Change> changes) {
+    changes.forEach(change -> listings.put(change.after().id(), change.after()));
+    positions[group]++;
+    if (index != null) {
+      index.applied(group, positions[group], changes);
+    }
+  }
+
+  /** Replaces a group's listings whole, as a copy or a drop does. */
+  synchronized void replaceGroup(int group, List<Listing> copied, long position) {
+    listings.keySet().removeIf(id -> groupOf(id) == group);
+    copied.forEach(listing -> listings.put(listing.id(), listing));
+    positions[group] = position;
+    index.reset(group);
+  }
+
+  void publishNextGeneration(int group) {
+    var groups = new ArrayList<>(map.groups());
+    groups.set(group, map.group(group).withGeneration(map.group(group).generation() + 1));
+    publish(new ClusterMap(map.version() + 1, List.of(), groups, map.index(), List.of()));
+  }
+
+  synchronized void replaceIndex(IndexInfo info) {
+    listings.clear();
+    publishIndex(info);
+  }
+
+  void publishIndex(IndexInfo info) {
+    publish(new ClusterMap(map.version() + 1, List.of(), map.groups(), info, List.of()));
+  }
+
+  private void publish(ClusterMap newer) {
+    map = newer;
+    mapListener.accept(newer);
+  }
+
+  /** Moves the index's clock forward. */
+  synchronized void skip(Duration time) {
+    skippedNanos += time.toNanos();
+    index.hurry();
+  }
+
+  /** Makes every write so far searchable. */
+  void refresh() {
+    await(
+        () -> {
+          index.hurry();
+          return allSearchable();
+        });
+  }
+
+  synchronized boolean allSearchable() {
+    return IntStream.range(0, GROUPS).allMatch(g -> index.searchablePosition(g) == positions[g]);
+  }
+
+  static void await(BooleanSupplier condition) {
+    long started = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - started > Duration.ofMinutes(2).toNanos()) {
+        throw new AssertionError("the index never got there");
+      }
+      LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
+    }
+  }
+
+  static Shares sharesOf(List<Integer> owners) {
+    List<Share> shares = new ArrayList<>();
+    for (int group = 0; group < GROUPS; group++) {
+      for (int owner : owners) {
+        shares.add(new Share(group, owner));
+      }
+    }
+    return new Shares.Cover(shares);
+  }
+
+  /** Searches the current map, and fails if a group is refused. */
+  Partial search(Shares shares, Plan plan) {
+    try (View view = index.open(map, shares)) {
+      if (!view.refused().isEmpty()) {
+        throw new AssertionError("refused " + view.refused());
+      }
+      return view.search(plan);
+    }
+  }
+
+  @Override
+  public synchronized Listing get(int group, long indexId, long hash, String id) {
+    return listings.get(id);
+  }
+
+  @Override
+  public synchronized Scan scanFrom(int group, long indexId, long firstHash) {
+    long position = positions[group];
+    Iterator<Listing> rest =
+        listings.values().stream()
+            .filter(listing -> listing.indexId() == indexId && groupOf(listing.id()) == group)
+            .sorted((a, b) -> Long.compareUnsigned(a.hash(), b.hash()))
+            .toList()
+            .iterator();
+    return new Scan() {
+      @Override
+      public long position() {
+        return position;
+      }
+
+      @Override
+      public Listing next() {
+        return rest.hasNext() ? rest.next() : null;
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
+  public ClusterMap current() {
+    return map;
+  }
+
+  @Override
+  public ClusterMap at(long version) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<ClusterMap> atLeast(long version) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void subscribe(Executor executor, Consumer<ClusterMap> listener) {
+    mapListener = listener;
+  }
+
+  @Override
+  public void heard(Address from, long version) {
+    throw new UnsupportedOperationException();
+  }
+}

@@ -1,0 +1,178 @@
+package io.evenkeel.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.Hit;
+import io.evenkeel.store.Listing;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class MoveVisibilityTest {
+  private static final int IDS = 120;
+  private static final byte[] SOURCE = "{\"title\":\"nurse\"}".getBytes(UTF_8);
+  private static final Plan ALL = Plan.of(Node.ALL, 2 * IDS);
+  private static final Shares EVERYTHING = IndexedServer.sharesOf(IndexedServer.SERVERS);
+
+  @TempDir Path folder;
+  private IndexedServer server;
+
+  /** Each id's owner from each generation on, which is more than the store remembers. */
+  private final Map<String, TreeMap<Long, Integer>> owners = new HashMap<>();
+
+  @BeforeEach
+  void fill() {
+    server = new IndexedServer(folder, Sample.MAPPINGS).start();
+    for (int i = 0; i < IDS; i++) {
+      server.write("id" + i, SOURCE, i % 3);
+      owners.put("id" + i, new TreeMap<>(Map.of(0L, i % 3)));
+    }
+    server.refresh();
+  }
+
+  @AfterEach
+  void stop() {
+    server.close();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource(Seeds.SOURCE)
+  void everyAcceptedVersionShowsEachListingOnceWithItsOwnerThen(long seed) {
+    var random = new Random(seed);
+    List<ClusterMap> versions = new ArrayList<>(List.of(server.current()));
+    for (int round = 0; round < 40; round++) {
+      int group = random.nextInt(IndexedServer.GROUPS);
+      moveSome(group, random);
+      editAndDelete(random);
+      disturb(random);
+      server.refresh();
+      assertThat(check(server.current())).as("refused before publication").isEmpty();
+      server.publishNextGeneration(group);
+      versions.add(server.current());
+      editAndDelete(random);
+      server.refresh();
+      assertThat(check(server.current())).as("refused after publication").isEmpty();
+      versions.subList(Math.max(0, versions.size() - 8), versions.size()).forEach(this::check);
+    }
+  }
+
+  @Test
+  void noViewIsTornBetweenTheTwoIndexes() {
+    var done = new AtomicBoolean();
+    var searches =
+        CompletableFuture.supplyAsync(
+            () -> {
+              int complete = 0;
+              while (!done.get() || complete == 0) {
+                try (View view = server.index().open(server.current(), EVERYTHING)) {
+                  if (view.refused().isEmpty()) {
+                    assertThat(view.search(ALL).hits().stream().map(Hit::id))
+                        .hasSize(IDS)
+                        .doesNotHaveDuplicates();
+                    complete++;
+                  }
+                }
+              }
+              return complete;
+            },
+            task -> Thread.ofPlatform().daemon().start(task));
+    var random = new Random(1);
+    for (int round = 0; round < 60; round++) {
+      moveSome(round % IndexedServer.GROUPS, random);
+      server.write("id" + random.nextInt(IDS), SOURCE, 0);
+      server.refresh();
+      server.publishNextGeneration(round % IndexedServer.GROUPS);
+    }
+    done.set(true);
+
+    assertThat(searches.join()).isPositive();
+  }
+
+  @Test
+  void aMovedListingLeavesTheServingIndexOnceNoVersionNeedsIt() {
+    int group = IndexedServer.groupOf("id0");
+    ClusterMap before = server.current();
+    server.move(group, Map.of("id0", 1));
+    server.refresh();
+    server.publishNextGeneration(group);
+    assertThat(check(before)).isEmpty();
+
+    IndexedServer.await(
+        () -> {
+          server.skip(Duration.ofSeconds(7));
+          try (View view = server.index().open(before, Shares.OWN)) {
+            return view.refused().equals(List.of(group));
+          }
+        });
+
+    int served = server.index().readServing(reader -> reader.numDocs());
+    assertThat(served).isEqualTo(IDS / 3 - 1);
+  }
+
+  private void moveSome(int group, Random random) {
+    Map<String, Integer> targets = new TreeMap<>();
+    for (int i = 0; i < IDS; i++) {
+      String id = "id" + i;
+      if (IndexedServer.groupOf(id) == group && random.nextInt(8) == 0) {
+        int target = (server.listing(id).owner().server() + 1 + random.nextInt(2)) % 3;
+        targets.put(id, target);
+        owners.get(id).put(server.current().group(group).generation() + 1, target);
+      }
+    }
+    server.move(group, targets);
+  }
+
+  private void editAndDelete(Random random) {
+    for (int i = 0; i < 15; i++) {
+      server.write("id" + random.nextInt(IDS), random.nextInt(4) == 0 ? null : SOURCE, 0);
+    }
+  }
+
+  private void disturb(Random random) {
+    switch (random.nextInt(8)) {
+      case 0 -> {
+        server.close();
+        editAndDelete(random);
+        server.start();
+      }
+      case 1 -> server.index().reset(random.nextInt(IndexedServer.GROUPS));
+      case 2, 3 -> server.skip(Duration.ofSeconds(7));
+      default -> {}
+    }
+  }
+
+  /** Checks every share that is answered at that version, and returns the groups that are not. */
+  private List<Integer> check(ClusterMap asOf) {
+    try (View view = server.index().open(asOf, EVERYTHING)) {
+      List<List<?>> expected = new ArrayList<>();
+      for (Listing listing : server.live()) {
+        int group = IndexedServer.groupOf(listing.id());
+        if (!view.refused().contains(group)) {
+          var owner = owners.get(listing.id()).floorEntry(asOf.group(group).generation());
+          expected.add(List.of(listing.id(), listing.seqNo(), owner.getValue()));
+        }
+      }
+      assertThat(view.search(ALL).hits())
+          .<List<?>>extracting(hit -> List.of(hit.id(), hit.seqNo(), hit.server()))
+          .containsExactlyInAnyOrderElementsOf(expected);
+      return view.refused();
+    }
+  }
+}

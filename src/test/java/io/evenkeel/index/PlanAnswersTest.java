@@ -1,0 +1,127 @@
+package io.evenkeel.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.Hit;
+import io.evenkeel.query.result.Partial;
+import io.evenkeel.store.Listing;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class PlanAnswersTest {
+  private static final int IDS = 900;
+
+  @TempDir Path folder;
+  private final Map<String, Sample> samples = new HashMap<>();
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource(Seeds.SOURCE)
+  void everyPlanIsAnsweredAsAPlainScanWould(long seed) {
+    var random = new Random(seed);
+    var plans = new RandomPlans(random);
+    try (var server = new IndexedServer(folder, Sample.MAPPINGS).start()) {
+      for (int round = 0; round < 8; round++) {
+        write(server, random, round == 0 ? IDS : 1 + random.nextInt(150));
+        for (int search = 0; search < 60; search++) {
+          List<Integer> owners = List.of(List.of(0), List.of(1), List.of(1, 2)).get(search % 3);
+          check(server, owners, plans.plan());
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource(Seeds.SOURCE)
+  void recheckingAListingGivesTheHitThatTheIndexGives(long seed) {
+    var random = new Random(seed);
+    var plans = new RandomPlans(random);
+    try (var server = new IndexedServer(folder, Sample.MAPPINGS).start()) {
+      write(server, random, 20);
+      for (int search = 0; search < 150; search++) {
+        Plan plan = plans.plan();
+        if (plan.topN() > 0) {
+          Shares all = IndexedServer.sharesOf(IndexedServer.SERVERS);
+          assertThat(server.live().stream().map(each -> Recheck.hit(server.schema(), plan, each)))
+              .as("%s", plan)
+              .filteredOn(hit -> hit != null)
+              .containsExactlyInAnyOrderElementsOf(server.search(all, plan.withTopN(IDS)).hits());
+        }
+      }
+    }
+  }
+
+  private void write(IndexedServer server, Random random, int count) {
+    for (int i = 0; i < count; i++) {
+      String id = "id" + random.nextInt(IDS);
+      samples.put(id, Sample.random(random));
+      server.write(id, random.nextInt(6) == 0 ? null : samples.get(id).json(), random.nextInt(3));
+    }
+    server.refresh();
+  }
+
+  private void check(IndexedServer server, List<Integer> owners, Plan plan) {
+    Shares shares = IndexedServer.sharesOf(owners);
+    List<Listing> matches =
+        server.live().stream()
+            .filter(listing -> owners.contains(listing.owner().server()))
+            .filter(listing -> PlainScan.matches(plan.query(), samples.get(listing.id())))
+            .toList();
+    Map<String, Float> scores =
+        checkedScores(server.search(shares, Plan.of(plan.query(), IDS)), plan);
+    assertThat(scores.keySet())
+        .as("%s", plan)
+        .containsExactlyInAnyOrderElementsOf(matches.stream().map(Listing::id).toList());
+
+    List<Hit> hits = new ArrayList<>();
+    for (Listing listing : matches) {
+      Sample sample = samples.get(listing.id());
+      if (plan.postFilter() == null || PlainScan.matches(plan.postFilter(), sample)) {
+        hits.add(hit(plan, listing, scores.get(listing.id())));
+      }
+    }
+    Partial answer = server.search(shares, plan);
+    assertThat(answer.total()).as("%s", plan).isEqualTo(hits.size());
+    hits.removeIf(hit -> !plan.isPastCursor(hit.sort()));
+    assertThat(answer.hits())
+        .as("%s", plan)
+        .isEqualTo(hits.stream().sorted(Hit.order(plan)).limit(plan.topN()).toList());
+    List<Sample> matched = matches.stream().map(listing -> samples.get(listing.id())).toList();
+    assertThat(PlainScan.comparable(answer.aggs()))
+        .as("%s", plan)
+        .isEqualTo(PlainScan.aggregate(plan.aggs(), matched));
+  }
+
+  /** The index's own scores decide the expected order, as the scan rounds at other points. */
+  private Map<String, Float> checkedScores(Partial all, Plan plan) {
+    Map<String, Float> scores = new HashMap<>();
+    for (Hit hit : all.hits()) {
+      scores.put(hit.id(), hit.score());
+      assertThat(PlainScan.score(plan.query(), samples.get(hit.id())))
+          .as(plan::toString)
+          .isCloseTo(hit.score(), within(1e-4));
+    }
+    return scores;
+  }
+
+  private Hit hit(Plan plan, Listing listing, float score) {
+    String id = listing.id();
+    return new Hit(
+        id,
+        listing.hash(),
+        listing.seqNo(),
+        listing.owner().server(),
+        plan.scored() ? score : Float.NaN,
+        plan.sort().stream()
+            .map(key -> PlainScan.sortValue(key, id, samples.get(id), score))
+            .toList());
+  }
+}

@@ -1,0 +1,159 @@
+package io.evenkeel.index;
+
+import static io.evenkeel.index.Sample.some;
+
+import io.evenkeel.query.plan.AggPlan;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.SortKey;
+import io.evenkeel.query.plan.SortValue;
+import java.util.List;
+import java.util.Random;
+
+/** Random plans over the fields of a {@link Sample}. */
+final class RandomPlans {
+  private final Random random;
+
+  RandomPlans(Random random) {
+    this.random = random;
+  }
+
+  Plan plan() {
+    List<SortKey> sort = some(Math.max(0, random.nextInt(5) - 2), this::sortKey);
+    boolean scored =
+        sort.isEmpty() || sort.stream().anyMatch(SortKey.Score.class::isInstance) || oneIn(4);
+    int topN = oneIn(8) ? 0 : 1 + random.nextInt(oneIn(8) ? 300 : 15);
+    return new Plan(
+        node(random.nextInt(4)),
+        oneIn(6) ? node(1) : null,
+        sort,
+        oneIn(3) ? sort.stream().map(this::cursor).toList() : List.of(),
+        topN,
+        scored && topN > 0,
+        some(Math.max(0, random.nextInt(5) - 2), () -> aggregation(oneIn(4) ? 1 : 0)));
+  }
+
+  private Node node(int depth) {
+    if (depth == 0 || oneIn(5)) {
+      return oneIn(3) ? filter() : oneIn(8) ? phrase() : term();
+    }
+    if (oneIn(8)) {
+      return new Node.Constant(node(depth - 1), 0.5f + random.nextInt(3));
+    }
+    if (oneIn(3)) {
+      return new Node.DisMax(children(2 + random.nextInt(2), depth), oneIn(2) ? 0 : 0.3f);
+    }
+    List<Node> must = children(oneIn(2) ? 0 : 1 + random.nextInt(2), depth);
+    List<Node> filter = some(oneIn(2) ? 0 : 1, () -> oneIn(4) ? node(depth - 1) : filter());
+    int least = must.isEmpty() && filter.isEmpty() ? 1 : 0;
+    List<Node> should = children(least == 0 && oneIn(2) ? 0 : 1 + random.nextInt(4), depth);
+    int minimum = oneIn(4) ? Math.max(least, random.nextInt(should.size() + 1)) : least;
+    return new Node.Bool(must, should, filter, children(oneIn(5) ? 1 : 0, depth), minimum);
+  }
+
+  private List<Node> children(int count, int depth) {
+    return some(count, () -> node(depth - 1));
+  }
+
+  private Node term() {
+    return oneIn(10)
+        ? new Node.Term(oneOf(Sample.KEYWORDS), Sample.keyword(random), weight(), 1.5f)
+        : new Node.Term(oneOf(Sample.TEXTS), commonWord(), weight(), averageLength());
+  }
+
+  private Node phrase() {
+    var words =
+        List.of(new Node.Phrase.Word(commonWord(), 0), new Node.Phrase.Word(commonWord(), 1));
+    return new Node.Phrase("body", words, 0, weight(), averageLength());
+  }
+
+  private String commonWord() {
+    return oneIn(2) ? "w" + random.nextInt(4) : Sample.word(random);
+  }
+
+  private Node filter() {
+    return switch (random.nextInt(9)) {
+      case 0 -> oneIn(4) ? Node.NONE : Node.ALL;
+      case 1 -> new Node.Exists(oneOf(List.of("kind", "tags", "pay", "sizes", "place")));
+      case 2, 3 ->
+          new Node.TermSet(
+              oneOf(Sample.KEYWORDS),
+              some(1 + random.nextInt(3), () -> Sample.keyword(random)).stream()
+                  .distinct()
+                  .sorted()
+                  .toList());
+      case 4, 5 -> {
+        AggPlan.Range range = range();
+        yield new Node.NumberRange(oneOf(Sample.NUMBERS), range.min(), range.max());
+      }
+      case 6 -> new Node.Prefix(oneOf(Sample.KEYWORDS), Sample.keyword(random));
+      default -> {
+        double[] at = Sample.point(random);
+        double meters = Math.pow(10, 3 + random.nextDouble(oneIn(4) ? 4.5 : 2.2));
+        yield new Node.Distance(oneOf(Sample.POINTS), at[0], at[1], meters);
+      }
+    };
+  }
+
+  private AggPlan.Range range() {
+    long min = Sample.number(random);
+    return new AggPlan.Range(
+        oneIn(4) ? Long.MIN_VALUE : min, oneIn(3) ? Long.MAX_VALUE : min + random.nextInt(1500));
+  }
+
+  private AggPlan aggregation(int depth) {
+    List<AggPlan> subs = some(depth, () -> aggregation(0));
+    AggPlan.Order order = oneOf(List.of(AggPlan.Order.values()));
+    int limit = oneIn(2) ? 1 + random.nextInt(6) : 50;
+    return switch (random.nextInt(8)) {
+      case 0 -> new AggPlan.Stats(oneOf(Sample.NUMBERS), false);
+      case 1 -> new AggPlan.Filters(children(2, 2), subs);
+      case 2 -> new AggPlan.Terms(oneOf(Sample.NUMBERS), true, limit, order, subs);
+      case 3, 4 -> new AggPlan.Ranges(oneOf(Sample.NUMBERS), some(3, this::range), subs);
+      default -> new AggPlan.Terms(oneOf(Sample.KEYWORDS), false, limit, order, subs);
+    };
+  }
+
+  private SortKey sortKey() {
+    boolean descending = random.nextBoolean();
+    double[] at = Sample.point(random);
+    return switch (random.nextInt(8)) {
+      case 0 -> new SortKey.Score(!oneIn(4));
+      case 1 -> new SortKey.Id(descending);
+      case 2 -> new SortKey.Keyword(oneOf(Sample.KEYWORDS), descending, oneIn(2), oneIn(2));
+      case 3 -> new SortKey.Distance(oneOf(Sample.POINTS), descending, oneIn(2), at[0], at[1]);
+      default ->
+          new SortKey.Numeric(
+              oneOf(Sample.NUMBERS),
+              descending,
+              oneIn(2),
+              oneOf(List.of(Long.MIN_VALUE, Long.MAX_VALUE, 500L)));
+    };
+  }
+
+  private SortValue cursor(SortKey key) {
+    return switch (key) {
+      case SortKey.Score _ -> SortValue.ofDouble(random.nextInt(6) * 0.5);
+      case SortKey.Id _ -> SortValue.of("id" + random.nextInt(500));
+      case SortKey.Keyword k -> oneIn(5) ? k.missing() : SortValue.of(Sample.keyword(random));
+      case SortKey.Distance _ -> SortValue.ofDouble(random.nextDouble(100_000));
+      case SortKey.Numeric k -> SortValue.of(oneIn(8) ? k.missing() : Sample.number(random));
+    };
+  }
+
+  private float weight() {
+    return 0.1f + random.nextFloat(6);
+  }
+
+  private float averageLength() {
+    return oneOf(List.of(1.5f, 19.5f, 20.25f, 60f));
+  }
+
+  private boolean oneIn(int chances) {
+    return random.nextInt(chances) == 0;
+  }
+
+  private <T> T oneOf(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

@@ -1,0 +1,270 @@
+package io.evenkeel.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.Hit;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.Owner;
+import io.evenkeel.wire.Hashes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ServerIndexTest {
+  private static final Plan ALL = Plan.of(Node.ALL, 10_000);
+
+  @TempDir Path folder;
+  private IndexedServer server;
+
+  @BeforeEach
+  void create() {
+    server = new IndexedServer(folder, Sample.MAPPINGS);
+  }
+
+  @AfterEach
+  void stop() {
+    server.close();
+  }
+
+  @Test
+  void aWriteBecomesSearchableWithoutBeingAskedTo() {
+    server.start().refresh();
+    write("a", "nurse", 0);
+
+    IndexedServer.await(server::allSearchable);
+
+    assertThat(ids(Shares.OWN, "nurse")).containsExactly("a");
+  }
+
+  @Test
+  void aViewIsNotChangedByLaterWrites() {
+    server.start();
+    write("a", "nurse", 0);
+    server.refresh();
+    try (View view = server.index().open(server.current(), Shares.OWN)) {
+      server.write("a", null, 0);
+      write("b", "nurse", 0);
+      server.refresh();
+
+      assertThat(view.search(ALL).hits()).extracting(Hit::id).containsExactly("a");
+    }
+  }
+
+  @Test
+  void ownSharesLeaveOutTheExceptedGroups() {
+    server.start();
+    writeMany(100, "nurse");
+    server.refresh();
+
+    assertThat(ids(new Shares.Own(List.of(1, 3)), "nurse"))
+        .containsExactlyInAnyOrderElementsOf(
+            server.live().stream()
+                .filter(listing -> listing.owner().server() == 0)
+                .map(Listing::id)
+                .filter(id -> IndexedServer.groupOf(id) % 2 == 0)
+                .toList());
+  }
+
+  @Test
+  void aRestartCatchesUpWithWritesThatItMissed() {
+    server.start();
+    writeMany(200, "nurse");
+    server.refresh();
+    server.close();
+    writeMany(50, "driver");
+    server.write("id199", null, 0);
+    write("new", "nurse", 1);
+
+    server.start();
+
+    assertAgreesWithStore();
+    assertThat(ids(everything(), "driver")).hasSize(50);
+  }
+
+  @Test
+  void aRestartRewritesNothingThatIsUpToDate() throws IOException {
+    server.start();
+    writeMany(200, "nurse");
+    server.refresh();
+    server.close();
+    List<Path> before = files().toList();
+
+    server.start().refresh();
+    server.close();
+
+    assertThat(files().filter(ServerIndexTest::isSegment))
+        .containsExactlyInAnyOrderElementsOf(
+            before.stream().filter(ServerIndexTest::isSegment).toList());
+  }
+
+  @Test
+  void aDamagedIndexIsRebuilt() throws IOException {
+    server.start();
+    writeMany(200, "nurse");
+    server.refresh();
+    server.close();
+    Path largest =
+        files().max(Comparator.comparingLong(file -> file.toFile().length())).orElseThrow();
+    byte[] bytes = Files.readAllBytes(largest);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(largest, bytes);
+
+    server.start();
+
+    assertAgreesWithStore();
+    server.close();
+    assertThat(Files.exists(largest) ? Files.readAllBytes(largest) : null).isNotEqualTo(bytes);
+  }
+
+  @Test
+  void anIndexWhoseFolderVanishesIsRebuiltWhileTheServerRuns() throws IOException {
+    server.start();
+    writeMany(200, "nurse");
+    server.refresh();
+
+    IOUtils.rm(folder.resolve("serving"));
+    writeMany(300, "driver");
+
+    assertAgreesWithStore();
+    assertThat(ids(everything(), "driver")).hasSize(300);
+  }
+
+  @Test
+  void aCopiedGroupReplacesListingsThatHadTheSameSequenceNumber() {
+    server.start();
+    write("a", "nurse", 0);
+    server.refresh();
+    int group = IndexedServer.groupOf("a");
+    var other = new Listing(1, Hashes.of("a"), "a", source("cook"), 1, false, 1, 1, 1, Owner.of(0));
+
+    server.replaceGroup(group, List.of(other), 1);
+    server.refresh();
+
+    assertThat(ids(Shares.OWN, "nurse")).isEmpty();
+    assertThat(ids(Shares.OWN, "cook")).containsExactly("a");
+  }
+
+  @Test
+  void aDroppedGroupLeavesBothIndexes() {
+    server.start();
+    writeMany(100, "nurse");
+    server.refresh();
+
+    server.replaceGroup(2, List.of(), 0);
+
+    assertAgreesWithStore();
+  }
+
+  @Test
+  void aResetGroupIsRefusedUntilItIsReconciled() {
+    server.start().refresh();
+    IndexedServer store = server;
+    synchronized (store) { // Keeps the indexer from opening its scan.
+      server.index().reset(2);
+
+      assertThat(server.index().searchablePosition(2)).isEqualTo(ServerIndex.NOT_READY);
+      try (View view = server.index().open(server.current(), Shares.OWN)) {
+        assertThat(view.refused()).containsExactly(2);
+      }
+    }
+    assertAgreesWithStore();
+  }
+
+  @Test
+  void changesThatOverflowTheBacklogAreReadFromTheStore() {
+    server.limitBacklog(2_000).start();
+    writeMany(2_000, "nurse");
+    writeMany(500, "driver");
+
+    assertAgreesWithStore();
+  }
+
+  @Test
+  void anIndexCreatedAgainStartsEmptyWithItsOwnMapping() {
+    server.start();
+    writeMany(50, "nurse");
+    server.refresh();
+    ClusterMap old = server.current();
+
+    server.replaceIndex(null);
+    server.replaceIndex(
+        IndexedServer.indexInfo(2, "{\"properties\":{\"title\":{\"type\":\"keyword\"}}}"));
+    write("a", "Night Nurse", 0);
+
+    assertAgreesWithStore();
+    assertThat(ids(Shares.OWN, "Night Nurse")).containsExactly("a");
+    try (View view = server.index().open(old, Shares.OWN)) {
+      assertThat(view.refused()).hasSize(IndexedServer.GROUPS);
+    }
+  }
+
+  @Test
+  void aScanWaitsForTheMappingOfItsListings() {
+    server.start().refresh();
+    int group = IndexedServer.groupOf("a");
+    var ahead = new Listing(1, Hashes.of("a"), "a", source("cook"), 1, false, 1, 1, 2, Owner.of(0));
+    server.replaceGroup(group, List.of(ahead), 1);
+    server.write("b", source("nurse"), 0);
+    assertThat(server.index().searchablePosition(group)).isEqualTo(ServerIndex.NOT_READY);
+
+    server.publishIndex(new IndexInfo(1, "jobs", server.current().index().definition(), 2, 0));
+
+    assertAgreesWithStore();
+  }
+
+  private void assertAgreesWithStore() {
+    server.refresh();
+    assertThat(server.search(everything(), ALL).hits())
+        .extracting(hit -> List.of(hit.id(), hit.seqNo(), hit.server()))
+        .containsExactlyInAnyOrderElementsOf(
+            server.live().stream()
+                .map(each -> List.of(each.id(), each.seqNo(), each.owner().server()))
+                .toList());
+  }
+
+  private static Shares everything() {
+    return IndexedServer.sharesOf(IndexedServer.SERVERS);
+  }
+
+  private List<String> ids(Shares shares, String word) {
+    Plan plan = Plan.of(new Node.Term("title", word, 1, 1), 10_000);
+    return server.search(shares, plan).hits().stream().map(Hit::id).toList();
+  }
+
+  private void writeMany(int count, String title) {
+    for (int i = 0; i < count; i++) {
+      write("id" + i, title, i % 3);
+    }
+  }
+
+  private void write(String id, String title, int owner) {
+    server.write(id, source(title), owner);
+  }
+
+  private static byte[] source(String title) {
+    return ("{\"title\":\"" + title + "\"}").getBytes(UTF_8);
+  }
+
+  private Stream<Path> files() throws IOException {
+    try (Stream<Path> all = Files.walk(folder)) {
+      return all.filter(Files::isRegularFile).toList().stream();
+    }
+  }
+
+  private static boolean isSegment(Path file) {
+    return file.getFileName().toString().startsWith("_");
+  }
+}
