@@ -21,12 +21,16 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.schema.value.Units;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,22 +45,22 @@ public record SearchParser(Schema schema, TermStatistics statistics, long nowMil
   /** The longest body of a search. */
   public static final int MAX_BODY_BYTES = 1 << 20;
 
-  /** The URL parameters that {@link #search} reads. It leaves others to its caller. */
-  public static final Set<String> PARAMETERS =
+  /** URL parameters that stand for the body's field of the same name. */
+  private static final Set<String> PLAIN_PARAMETERS =
       Set.of(
           "from",
           "size",
-          "sort",
+          "timeout",
           "track_total_hits",
           "track_scores",
           "version",
-          "seq_no_primary_term",
-          "_source",
-          "_source_includes",
-          "_source_excludes");
+          "seq_no_primary_term");
 
-  private static final List<String> PLAIN_PARAMETERS =
-      List.of("from", "size", "track_total_hits", "track_scores", "version", "seq_no_primary_term");
+  /** The URL parameters that {@link #search} reads. It leaves others to its caller. */
+  public static final Set<String> PARAMETERS =
+      Stream.of(PLAIN_PARAMETERS, SourceFilter.PARAMETERS, Set.of("sort"))
+          .flatMap(Set::stream)
+          .collect(Collectors.toUnmodifiableSet());
 
   /** Reads the body of {@code _search}, which may be empty. URL parameters override it. */
   public SearchRequest search(byte[] body, Map<String, String> parameters) {
@@ -137,7 +141,14 @@ public record SearchParser(Schema schema, TermStatistics statistics, long nowMil
         shown(options),
         sort,
         highlight == null ? null : new Highlighter(schema, highlight, query),
-        aggregations);
+        aggregations,
+        timeout(options.text("timeout", "-1")));
+  }
+
+  private static @Nullable Duration timeout(String text) {
+    return text.equals("-1")
+        ? null
+        : Duration.ofMillis((long) Math.min(Units.millis(text), Integer.MAX_VALUE));
   }
 
   private static SearchRequest.Shown shown(Options options) {

@@ -10,6 +10,7 @@ import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * search did not ask for it.
  *
  * @param plan its {@code topN} is {@code from + size}
+ * @param timeout how long the client wants to wait for servers, if it said
  */
 public record SearchRequest(
     Plan plan,
@@ -28,7 +30,8 @@ public record SearchRequest(
     Shown shown,
     List<SortField> sortFields,
     @Nullable Highlighter highlighter,
-    Aggregations aggregations) {
+    Aggregations aggregations,
+    @Nullable Duration timeout) {
   /** Optional parts of a response: {@code hits.total}, and each hit's version and sequence. */
   public record Shown(boolean total, boolean version, boolean seqNoAndTerm) {}
 

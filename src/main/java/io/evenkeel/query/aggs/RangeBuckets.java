@@ -96,7 +96,7 @@ final class RangeBuckets {
   /** The first stored number that is not below the bound. */
   private long firstFrom(double bound) {
     return kind.floating() && Double.isFinite(bound)
-        ? NumericUtils.doubleToSortableLong(bound)
+        ? NumericUtils.doubleToSortableLong(kind == NumberKind.FLOAT ? (float) bound : bound)
         : (long) Math.ceil(bound);
   }
 

@@ -123,9 +123,9 @@ public final class QueryParser {
   }
 
   /** A filter that scores its boost. The boost is read first, so it is not taken for a field. */
-  private static Node constant(Options options, float outer, Supplier<Node> filter) {
+  private Node constant(Options options, float outer, Supplier<Node> filter) {
     float boost = ParseContext.boost(options, outer);
-    return Nodes.constant(filter.get(), boost);
+    return values.scored(filter.get(), boost);
   }
 
   /** Reads {@code {field: {options}}}, or {@code {field: value}} as the option {@code shortKey}. */
@@ -156,7 +156,7 @@ public final class QueryParser {
       context.countClause();
       return mustNot.isEmpty()
           ? Nodes.constant(Node.ALL, boost)
-          : Nodes.bool(must, should, List.of(Node.ALL), mustNot, minimum);
+          : Nodes.bool(must, should, List.of(Node.ALL), mustNot, 0);
     }
     return Nodes.bool(must, should, filter, mustNot, minimum);
   }

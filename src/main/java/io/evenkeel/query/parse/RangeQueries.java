@@ -2,6 +2,7 @@ package io.evenkeel.query.parse;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.json.Options;
@@ -12,6 +13,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code range} query. */
@@ -38,7 +40,8 @@ final class RangeQueries {
       return new ValueQueries(context).exists(path);
     }
     return switch (field.type()) {
-      case FieldType.Text _, FieldType.Exact _ ->
+      case FieldType.Bool _ -> booleans(field, lower, upper);
+      case FieldType.Text _, FieldType.Keyword _ ->
           new Node.TermRange(
               path, term(field, lower), lower.included(), term(field, upper), upper.included());
       case FieldType.Numeric type ->
@@ -59,6 +62,22 @@ final class RangeQueries {
       bound = value == null ? bound : new Bound(value, !key.equals(exclusive));
     }
     return bound;
+  }
+
+  private static Node booleans(Mapped.Leaf field, Bound lower, Bound upper) {
+    List<String> values =
+        Stream.of("false", "true")
+            .filter(value -> admits(field, lower, value, 1) && admits(field, upper, value, -1))
+            .toList();
+    return Nodes.termSet(field.path(), values);
+  }
+
+  private static boolean admits(Mapped.Leaf field, Bound bound, String value, int side) {
+    String limit = term(field, bound);
+    return limit == null
+        || (value.equals(limit)
+            ? bound.included()
+            : Integer.signum(value.compareTo(limit)) == side);
   }
 
   private static @Nullable String term(Mapped.Leaf field, Bound bound) {

@@ -37,12 +37,21 @@ final class ValueQueries {
     return field == null ? Node.NONE : equalTo(field, value, boost);
   }
 
-  /** One value, scored as OpenSearch scores it: by BM25 in text and booleans, else constantly. */
   Node equalTo(Mapped.Leaf field, String value, float boost) {
-    if (field.type() instanceof FieldType.Text || field.type() instanceof FieldType.Bool) {
-      return context.weights().term(field.path(), termOf(field, value), boost);
+    return field.type() instanceof FieldType.Text
+        ? context.weights().term(field.path(), value, boost)
+        : scored(anyOf(field, List.of(value)), boost);
+  }
+
+  /** A filter scores its boost, except that OpenSearch scores one value of a boolean by BM25. */
+  Node scored(Node filter, float boost) {
+    if (filter instanceof Node.TermSet(String path, List<String> texts) && texts.size() == 1) {
+      Mapped.Leaf field = context.schema().field(path);
+      if (field != null && field.type() instanceof FieldType.Bool) {
+        return context.weights().term(path, texts.getFirst(), boost);
+      }
     }
-    return Nodes.constant(anyOf(field, List.of(value)), boost);
+    return Nodes.constant(filter, boost);
   }
 
   Node terms(Options options) {

@@ -1,0 +1,54 @@
+package io.evenkeel.query;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.List;
+
+/**
+ * Prints {@code answers.jsonl}: a real OpenSearch's answer to each of the fixture's searches. Its
+ * argument is the URL of an index that does not exist yet, which it creates and then deletes.
+ */
+final class AnswerRecorder {
+  private static final HttpClient HTTP = HttpClient.newHttpClient();
+
+  private AnswerRecorder() {}
+
+  static void main(String[] args) throws IOException, InterruptedException {
+    String index = args[0];
+    require(send("PUT", index, Fixture.read("index.json")));
+    try {
+      List<String> listings = Fixture.listings();
+      for (int id = 0; id < listings.size(); id++) {
+        require(send("PUT", index + "/_doc/" + id, listings.get(id)));
+      }
+      require(send("POST", index + "/_refresh", ""));
+      for (String search : Fixture.searches()) {
+        JsonNode response =
+            send("POST", index + "/_search?typed_keys=true", Fixture.complete(search));
+        System.out.println(Fixture.essence(response));
+      }
+    } finally {
+      require(send("DELETE", index, ""));
+    }
+  }
+
+  private static void require(JsonNode response) {
+    if (response.has("error")) {
+      throw new IllegalStateException(response.toString());
+    }
+  }
+
+  private static JsonNode send(String method, String url, String body)
+      throws IOException, InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(url))
+            .header("Content-Type", "application/json")
+            .method(method, HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    return Fixture.json(HTTP.send(request, HttpResponse.BodyHandlers.ofString()).body());
+  }
+}

@@ -1,0 +1,71 @@
+package io.evenkeel.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.json.StrictJson;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/** A small index, and searches on it, that cover the search language. */
+final class Fixture {
+  private Fixture() {}
+
+  static String read(String name) {
+    try (InputStream in = Fixture.class.getResourceAsStream(name)) {
+      return new String(in.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static Schema schema() {
+    return Schema.parse(Schema.define(read("index.json").getBytes(UTF_8)));
+  }
+
+  /** The listings. Each one's id is its place in the list. */
+  static List<String> listings() {
+    return read("listings.jsonl").lines().toList();
+  }
+
+  static List<String> searches() {
+    return read("searches.txt").lines().filter(line -> !line.startsWith("#")).toList();
+  }
+
+  static ObjectNode json(String text) {
+    return StrictJson.object(text.getBytes(UTF_8), "test");
+  }
+
+  /** A search as it is sent: for all hits and no sources, unless it says otherwise. */
+  static String complete(String search) {
+    ObjectNode body = StrictJson.newObject().put("size", 100).put("_source", false);
+    return body.setAll(json(search)).toString();
+  }
+
+  /** What is compared of a response. Unsorted hits are keyed by id, because ties have no order. */
+  static ObjectNode essence(JsonNode response) {
+    ObjectNode essence = StrictJson.newObject();
+    if (response.has("status")) {
+      return essence.set("status", response.get("status"));
+    }
+    essence.set("total", response.at("/hits/total/value"));
+    for (JsonNode hit : response.at("/hits/hits")) {
+      ObjectNode kept = ((ObjectNode) hit).retain("_id", "_score", "sort", "_source", "highlight");
+      if (kept.has("sort")) {
+        essence
+            .withArrayProperty("sorted")
+            .add(kept.get("_score").isNull() ? kept.without("_score") : kept);
+      } else {
+        String id = kept.remove("_id").asText();
+        essence.withObjectProperty("hits").set(id, kept.size() == 1 ? kept.get("_score") : kept);
+      }
+    }
+    return response.has("aggregations")
+        ? essence.set("aggs", response.get("aggregations"))
+        : essence;
+  }
+}

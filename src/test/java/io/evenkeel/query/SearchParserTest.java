@@ -1,0 +1,174 @@
+package io.evenkeel.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.SortKey;
+import io.evenkeel.query.plan.TermStatistics;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.json.Glob;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SearchParserTest {
+  private static final long NOW = Instant.parse("2026-03-29T00:30:00Z").toEpochMilli();
+
+  private final SearchParser parser = new SearchParser(Fixture.schema(), TermStatistics.EMPTY, NOW);
+
+  private SearchRequest parse(String body) {
+    return parser.search(body.replace('\'', '"').getBytes(UTF_8), Map.of());
+  }
+
+  static Stream<Arguments> refusals() {
+    String term = "{'term':{'city':'Austin'}}";
+    return Stream.of(
+        Arguments.of("{'collapse':{'field':'city'}}", "[collapse]"),
+        Arguments.of("{'query':{'regexp':{'city':'A.*'}}}", "[regexp]"),
+        Arguments.of("{'query':{'term':{'city':{'value':'a','_name':'b'}}}}", "[_name]"),
+        Arguments.of("{'query':{'function_score':{'script_score':{}}}}", "[script_score]"),
+        Arguments.of("{'aggs':{'a':{'cardinality':{'field':'city'}}}}", "[cardinality]"),
+        Arguments.of("{'highlight':{'type':'fvh','fields':{'body':{}}}}", "[fvh]"),
+        Arguments.of("{'size':1,'size':2}", "Duplicate"),
+        Arguments.of("{} {}", "Trailing"),
+        Arguments.of("{'from':10000}", "Result window"),
+        Arguments.of(
+            "{'query':" + "{'bool':{'must':".repeat(21) + term + "}}".repeat(21) + "}", "nested"),
+        Arguments.of("{'query':" + "[".repeat(100_000), "nesting depth"),
+        Arguments.of(
+            "{'query':{'bool':{'should':[" + (term + ",").repeat(1024) + term + "]}}}",
+            "1024 clauses"),
+        Arguments.of("{'query':{'match':{'body':'" + "a ".repeat(9000) + "'}}}", "1024 clauses"),
+        Arguments.of(
+            "{'query':{'simple_query_string':{'query':'" + "(".repeat(9000) + "'}}}", "brackets"),
+        Arguments.of("{'query':{'ids':{'values':[" + "1,".repeat(65_536) + "1]}}}", "65536 values"),
+        Arguments.of(
+            "{'aggs':{'a':{'terms':{'field':'city','size':999},'aggs':{'b':{'terms':{'field':'tags'}}}}}}",
+            "buckets"),
+        Arguments.of(" ".repeat(SearchParser.MAX_BODY_BYTES + 1), "bytes"));
+  }
+
+  @ParameterizedTest(name = "{1}")
+  @MethodSource("refusals")
+  void refusesWhatItCannotHonourAndNamesIt(String body, String cause) {
+    assertThatThrownBy(() -> parse(body))
+        .hasMessageContaining(cause)
+        .isInstanceOfSatisfying(ApiException.class, e -> assertThat(e.status()).isEqualTo(400));
+  }
+
+  @Test
+  void urlParametersOverrideTheBody() {
+    var parameters =
+        Map.of("size", "3", "sort", "posted:desc,n", "_source", "title", "timeout", "2s");
+    SearchRequest request = parser.search("{\"size\":7,\"from\":2}".getBytes(UTF_8), parameters);
+
+    assertThat(request.plan().topN()).isEqualTo(5);
+    assertThat(request.plan().sort()).extracting(SortKey::descending).containsExactly(true, false);
+    assertThat(request.source().includes()).containsExactly(new Glob("title"));
+    assertThat(request.timeout()).hasSeconds(2);
+  }
+
+  @Test
+  void todayIsTheZonesDayEvenWhenTheClocksChange() {
+    Plan plan =
+        parse(
+                "{'size':0,'query':{'range':{'posted':{'gte':'now/d','lte':'now/d','time_zone':'Europe/Paris'}}}}")
+            .plan();
+
+    long start = Instant.parse("2026-03-28T23:00:00Z").toEpochMilli();
+    assertThat(plan.query())
+        .isEqualTo(
+            new Node.NumberRange("posted", start, start + Duration.ofHours(23).toMillis() - 1));
+  }
+
+  @Test
+  void aPlanWithoutScoresIsAFlatListOfFilters() {
+    Plan plan =
+        parse(
+                "{'sort':'n','query':{'bool':{'must':{'match':{'body':{'query':'a b','operator':'and'}}},'should':{'match':{'body':'c'}}}}}")
+            .plan();
+
+    List<Node> filters =
+        List.of(new Node.TermSet("body", List.of("a")), new Node.TermSet("body", List.of("b")));
+    assertThat(plan.query()).isEqualTo(new Node.Bool(List.of(), List.of(), filters, List.of(), 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'_geo_distance':{'place':[-80,35],'unit':'mi'}}",
+        "{'rate':'desc'}",
+        "'remote'",
+        "'tags'",
+        "'_score'",
+        "'posted'"
+      })
+  void pagingByCursorShowsEveryListingOnce(String key) throws IOException {
+    var cluster = new SmallCluster(Fixture.schema(), Fixture.listings(), 3);
+    ObjectNode body =
+        Fixture.json(
+            ("{'size':3,'query':{'bool':{'filter':{'match_all':{}},'should':{'match':{'body':'night'}}}},'sort':["
+                    + key
+                    + ",'_id']}")
+                .replace('\'', '"'));
+    List<String> seen = new ArrayList<>();
+    for (int page = 0; page < 20; page++) {
+      for (JsonNode hit : cluster.search(body.toString()).at("/hits/hits")) {
+        seen.add(hit.get("_id").asText());
+        body.set("search_after", hit.get("sort"));
+      }
+    }
+    assertThat(seen).doesNotHaveDuplicates().hasSameSizeAs(Fixture.listings());
+  }
+
+  @Test
+  void aTruncatedFacetIsWithinItsErrorBound() throws IOException {
+    var cluster = new SmallCluster(Fixture.schema(), Fixture.listings(), 4);
+    String facet = "{\"aggs\":{\"a\":{\"terms\":{\"field\":\"title.raw\",%s}}}}";
+    JsonNode exact = cluster.search(facet.formatted("\"size\":50")).at("/aggregations/sterms#a");
+    JsonNode cut =
+        cluster.search(facet.formatted("\"size\":2,\"shard_size\":2")).at("/aggregations/sterms#a");
+
+    Map<String, Long> truth = new HashMap<>();
+    exact
+        .get("buckets")
+        .forEach(b -> truth.put(b.get("key").asText(), b.get("doc_count").asLong()));
+    long bound = cut.get("doc_count_error_upper_bound").asLong();
+    long counted = cut.get("sum_other_doc_count").asLong();
+    for (JsonNode bucket : cut.get("buckets")) {
+      long count = bucket.get("doc_count").asLong();
+      assertThat(truth.get(bucket.get("key").asText())).isBetween(count, count + bound);
+      counted += count;
+    }
+    assertThat(exact.get("doc_count_error_upper_bound").asLong()).isZero();
+    assertThat(bound).isPositive();
+    assertThat(counted).isEqualTo(Fixture.listings().size());
+  }
+
+  @Test
+  void aFilteredSourceKeepsItsValuesByteForByte() {
+    byte[] source =
+        " { \"a\" : 1.50 ,\n\"b\":\"x\",\"c.d\": [1e3, {\"e\":null}],\"é\\\"\":\"\\u00e9\" } "
+            .getBytes(UTF_8);
+
+    assertThat(
+            new String(
+                parse("{'_source':{'excludes':['b','c.d.e']}}").source().apply(source), UTF_8))
+        .isEqualTo("{\"a\" : 1.50,\"c.d\": [1e3,{}],\"é\\\"\":\"\\u00e9\"}");
+  }
+}

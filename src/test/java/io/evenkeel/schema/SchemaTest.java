@@ -1,0 +1,202 @@
+package io.evenkeel.schema;
+
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.wire.Hashes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.lucene.index.IndexableField;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SchemaTest {
+  private static final Schema JOBS =
+      define(
+          """
+          {'mappings':{'properties':{'title':{'type':'text'},'body':{'type':'text'},
+            'whole':{'type':'text','analyzer':'keyword'},'city':{'type':'keyword'},
+            'salary':{'type':'integer'},'rate':{'type':'float','coerce':false},
+            'remote':{'type':'boolean'},'posted':{'type':'date'},'place':{'type':'geo_point'},
+            'employer':{'dynamic':'strict','properties':{'name':{'type':'text'}}}}}}
+          """);
+
+  private static byte[] bytes(String json) {
+    return json.replace('\'', '"').getBytes(UTF_8);
+  }
+
+  private static JsonNode json(String json) {
+    return StrictJson.object(bytes(json), "test");
+  }
+
+  private static Schema define(String body) {
+    return Schema.parse(Schema.define(bytes(body)));
+  }
+
+  private static void assertRefused(Runnable action, String cause) {
+    assertThatThrownBy(action::run)
+        .hasMessageContaining(cause)
+        .isInstanceOfSatisfying(ApiException.class, e -> assertThat(e.status()).isEqualTo(400));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'salary':'lots'}                | field [salary] of type [integer]
+          {'salary':3000000000}            | out of range
+          {'salary':1e-999999999}          | not a number
+          {'rate':'1.5'}                   | coerce
+          {'rate':1e39}                    | out of range
+          {'remote':'yes'}                 | only [true] or [false]
+          {'posted':'2026-02-30'}          | failed to parse date
+          {'place':{'lat':91,'lon':0}}     | latitude
+          {'place':'NaN,0'}                | latitude
+          {'title':{'a':1}}                | field [title]
+          {'title.a':1}                    | field [title]
+          {'employer':'Acme'}              | concrete value
+          {'employer':{'size':1}}          | [size] within [employer]
+          {'_id':'1'}                      | metadata field
+          {'_ek_role':'1'}                 | metadata field
+          {'a..b':1}                       | empty
+          {'fresh':[1,'one']}              | cannot be changed
+          {'fresh':99999999999999999999}   | out of range
+          {'title':'a','title':'b'}        | Duplicate
+          {'title':'a'} x                  | failed to parse
+          ['title']                        | JSON object
+          """)
+  void refusesABadListingAndNamesTheCause(String listing, String cause) {
+    assertRefused(() -> JOBS.check(bytes(listing)), cause);
+  }
+
+  @Test
+  void refusesWhatLuceneCouldNotIndexOrAResponseCouldNotHold() {
+    assertRefused(() -> JOBS.check(bytes("{'city':'" + "é".repeat(17_000) + "'}")), "immense");
+    assertRefused(() -> JOBS.check(bytes("{'whole':'" + "a".repeat(33_000) + "'}")), "immense");
+    assertRefused(() -> JOBS.check("{}".getBytes(UTF_16LE)), "failed to parse");
+    assertRefused(() -> JOBS.check(bytes("\ufeff{}")), "failed to parse");
+  }
+
+  @Test
+  void limitsTheNumberAndDepthOfFields() {
+    String wide =
+        IntStream.range(0, 1000)
+            .mapToObj(i -> "'f" + i + "':1")
+            .collect(Collectors.joining(",", "{", "}"));
+    assertRefused(() -> JOBS.check(bytes(wide)), "total fields [1000]");
+    assertRefused(() -> JOBS.check(bytes("{'" + "a.".repeat(5000) + "a':1}")), "depth [20]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'mappings':{'properties':{'a':{'type':'nested'}}}}                   | [nested]
+          {'mappings':{'properties':{'a':{'type':'text','term_vector':'yes'}}}} | [term_vector]
+          {'mappings':{'properties':{'a':{'type':'text','analyzer':'absent'}}}} | [absent]
+          {'mappings':{'properties':{'a':{'type':'text','copy_to':'b'}}}}       | [b]
+          {'mappings':{'properties':{'a':{'type':'date','format':'week'}}}}     | [week]
+          {'mappings':{'properties':{'a':{'type':'long','null_value':'x'}}}}    | not a number
+          {'mappings':{'dynamic_templates':[]}}                                 | [dynamic_templates]
+          {'settings':{'index':{'codec':'best_compression'}}}                   | [index.codec]
+          {'settings':{'analysis':{'filter':{'f':{'type':'shingle'}}}}}         | [shingle]
+          {'settings':{'analysis':{'normalizer':{'n':{'filter':'kstem'}}}}}     | [kstem]
+          {'aliases':{'jobs':{}}}                                               | [jobs]
+          """)
+  void refusesADefinitionThatItCannotHonour(String body, String cause) {
+    assertRefused(() -> define(body), cause);
+  }
+
+  @Test
+  void refusesADefinitionOfAnUnknownFormat() {
+    assertThatThrownBy(() -> Schema.parse("{\"format\":2}")).hasMessageContaining("format [2]");
+  }
+
+  @Test
+  void infersTheMappingsThatOpenSearchDoes() {
+    Schema empty = define("");
+    byte[] listing =
+        bytes("{'a.b':3,'c':[1.5],'d':'2020-01','e':'2020','f':true,'g':{},'h':null,'i':[]}");
+
+    Schema grown = Schema.parse(empty.withMappings(empty.check(listing).newFields(), 1));
+
+    assertThat(grown.mappings())
+        .isEqualTo(
+            json(
+                """
+                {'properties':{'a':{'properties':{'b':{'type':'long'}}},'c':{'type':'float'},
+                  'd':{'type':'date'},'f':{'type':'boolean'},'g':{'type':'object'},
+                  'e':{'type':'text','fields':{'keyword':{'type':'keyword','ignore_above':256}}}}}
+                """));
+    assertThat(grown.check(listing).newFields()).isNull();
+  }
+
+  @Test
+  void aListingIndexesTheSameAfterFieldsAreAdded() {
+    Schema first = define("{'mappings':{'dynamic':false,'properties':{'a':{'type':'text'}}}}");
+    byte[] listing = bytes("{'a':'x','b':'not a number','c':1}");
+    JsonNode more =
+        json(
+            "{'properties':{'a':{'type':'text','fields':{'n':{'type':'long'}}},'b':{'type':'long'},'c.d':{'type':'long'}}}");
+    Schema second = Schema.parse(first.withMappings(more, 2));
+
+    assertThat(second.fields(listing, 1)).extracting(IndexableField::name).containsExactly("a");
+    assertThat(second.wordHashes(listing, 1)).isEqualTo(first.check(listing).words());
+    assertThat(Schema.parse(second.withMappings(more, 3)).fields(bytes("{'b':1}"), 2)).hasSize(1);
+  }
+
+  @Test
+  void aMappedFieldCannotChange() {
+    assertRefused(
+        () -> JOBS.withMappings(json("{'properties':{'city':{'type':'text'}}}"), 2),
+        "[keyword] to [text]");
+    assertRefused(
+        () ->
+            JOBS.withMappings(
+                json("{'properties':{'title':{'type':'text','analyzer':'jobs'}}}"), 2),
+        "[analyzer]");
+  }
+
+  @Test
+  void placementWordsAreDistinctTermsAndKeywordValues() {
+    byte[] listing =
+        bytes("{'title':'Night nurse','body':'nurse, NURSE, café','city':'Austin','remote':true}");
+    List<String> words = new ArrayList<>();
+    JOBS.words(listing, 0, (_, word) -> words.add(word));
+
+    assertThat(words).containsExactly("night", "nurse", "café", "city=Austin");
+    assertThat(JOBS.check(listing).words())
+        .isEqualTo(words.stream().mapToLong(Hashes::of).toArray());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          C, C++ or C#                      | c c++ or c#
+          C/C++17 and F#.                   | c c++ 17 and f#
+          .NET, (.Net) ASP.NET C#.NET       | .net .net asp .net c# .net
+          net pay at example.net ...net     | net pay at example net net
+          <b>Nurses</b> at Café&nbsp;Zoë's  | nurse at cafe zoe
+          Suite#4                           | suite 4
+          """)
+  void theJobsAnalyzerKeepsLanguagesApart(String text, String expected) {
+    List<String> terms = new ArrayList<>();
+    Tokens.forEach(JOBS.analyzers().analyzer("jobs"), text, term -> terms.add(term.utf8ToString()));
+
+    assertThat(String.join(" ", terms)).isEqualTo(expected);
+  }
+}
