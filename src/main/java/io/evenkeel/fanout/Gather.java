@@ -14,6 +14,11 @@ final class Gather {
   /** A source is late once it has taken this many times as long as the median one. */
   private static final int LATE_FACTOR = 3;
 
+  /** A source is overdue, and hedged whatever the budget, once it is past both of these. */
+  private static final int OVERDUE_MILLIS = 320;
+
+  private static final int OVERDUE_FACTOR = 10;
+
   private final Peers peers;
   private final List<Plan> plans;
   private final Consumer<List<Answer>> whenDone;
@@ -60,6 +65,7 @@ final class Gather {
       race.chase();
       if (late) {
         race.hedgeWithin(budget);
+        race.rescue(elapsedMillis / Math.max(OVERDUE_MILLIS, OVERDUE_FACTOR * medianMillis));
       }
     }
   }

@@ -5,11 +5,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** The first attempt at a source against its hedge, if it gets one. Exactly one of them counts. */
+/** The first attempt at a source against its hedges, if it gets any. Exactly one of them counts. */
 final class Race {
+  private static final int MAX_RESCUES = 2;
+
   private final Source source;
   private final Consumer<Attempt> whenWon;
   private final List<Attempt> attempts = new ArrayList<>(2);
+  private int rescues;
   private boolean won;
 
   Race(Peers peers, Frame frame, Source source, Consumer<Attempt> whenWon) {
@@ -28,15 +31,30 @@ final class Race {
     }
   }
 
+  /** For a source that is late. */
   void hedgeWithin(HedgeBudget budget) {
-    Attempt first = attempts.getFirst();
     if (!won
         && attempts.size() == 1
-        && first.isHedgeable()
+        && attempts.getFirst().isHedgeable()
         && budget.spend(source.owners().size())) {
-      attempts.add(first.hedge());
-      attempts.getLast().start();
+      hedge();
     }
+  }
+
+  /**
+   * For a source that is overdue by that many periods. Its server answers probes, so it has a stuck
+   * disk or lost the request, and waiting for the budget would mean waiting for the timeout.
+   */
+  void rescue(long periods) {
+    if (!won && rescues < Math.min(periods, MAX_RESCUES)) {
+      rescues++;
+      hedge();
+    }
+  }
+
+  private void hedge() {
+    attempts.add(attempts.getLast().hedge());
+    attempts.getLast().start();
   }
 
   private void finished(Attempt attempt) {

@@ -14,7 +14,7 @@ import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexReader;
 
 /**
  * A server's part: it counts its own terms when asked and, while it is the root, decides when to
@@ -37,7 +37,7 @@ public final class Publisher {
 
   /** Lends out the index of the listings that this server serves. */
   public interface ServingIndex {
-    <T> T read(Function<DirectoryReader, T> reading);
+    <T> T read(Function<IndexReader, T> reading);
   }
 
   record AskSize() implements Question<Size> {}
@@ -79,7 +79,9 @@ public final class Publisher {
     tree.register(
         AskSize.class,
         loop,
-        _ -> completedFuture(index.read(reader -> new Size(reader.numDocs(), reader.getVersion()))),
+        _ ->
+            completedFuture(
+                index.read(reader -> new Size(reader.numDocs(), System.identityHashCode(reader)))),
         Size::plus);
     tree.register(
         AskCounts.class,

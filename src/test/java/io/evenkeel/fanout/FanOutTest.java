@@ -88,6 +88,14 @@ class FanOutTest {
   }
 
   @Test
+  void aServerThatAnswersProbesButNeverSearchesIsCoveredWhateverTheBudget() {
+    rig.searchTimes.put(3, Duration.ofHours(1));
+    for (int i = 0; i < 20; i++) {
+      rig.assertComplete(rig.search(Duration.ofMillis(400)));
+    }
+  }
+
+  @Test
   void aSearchThatIsSlowEverywhereStartsNoStorm() {
     IntStream.range(0, 12).forEach(server -> rig.searchTimes.put(server, Duration.ofSeconds(3)));
     rig.assertComplete(rig.search(Duration.ofSeconds(4)));

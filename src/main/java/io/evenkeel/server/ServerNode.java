@@ -1,0 +1,188 @@
+package io.evenkeel.server;
+
+import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.config.NodeConfig;
+import io.evenkeel.fanout.Relay;
+import io.evenkeel.fanout.ShareServer;
+import io.evenkeel.fanout.Tuning;
+import io.evenkeel.index.ServerIndex;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.MapFollower;
+import io.evenkeel.map.Registration;
+import io.evenkeel.map.RemoteCoordinators;
+import io.evenkeel.map.Replica;
+import io.evenkeel.net.NettyNetwork;
+import io.evenkeel.placement.PlacementService;
+import io.evenkeel.replication.Replication;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Futures;
+import io.evenkeel.runtime.ThreadLoop;
+import io.evenkeel.statistics.Publisher;
+import io.evenkeel.store.Change;
+import io.evenkeel.store.ChangeListener;
+import io.evenkeel.store.RecordStore;
+import io.evenkeel.tree.Tree;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One run of a server. If its record store fails, it leaves its groups and ends the process. */
+public final class ServerNode implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerNode.class);
+  private static final int SEARCH_THREADS =
+      Integer.getInteger(
+          "evenkeel.searchThreads", Math.min(8, Runtime.getRuntime().availableProcessors()));
+
+  private final ClusterConfig cluster;
+  private final NodeConfig node;
+  private final Deque<Runnable> closers = new ArrayDeque<>();
+  private final RecordStore store;
+  private final NettyNetwork network;
+  private final ThreadLoop loop;
+  private final Calls calls;
+  private final MapFollower maps;
+  private final RemoteCoordinators coordinators;
+  private final CompletableFuture<Long> joined = new CompletableFuture<>();
+  private boolean closed;
+
+  private ServerNode(ClusterConfig cluster, NodeConfig node) throws IOException {
+    this.cluster = cluster;
+    this.node = node;
+    Files.createDirectories(node.data());
+    store = RecordStore.open(node.data().resolve("records"), cluster.clusterId());
+    closers.push(store::close);
+    network = NettyNetwork.open(cluster.clusterId(), node);
+    closers.push(network::close);
+    loop = loop("replication");
+    calls = new Calls(network, loop);
+    maps = MapFollower.start(cluster, loop, network);
+    coordinators = new RemoteCoordinators(cluster, maps, loop, calls);
+  }
+
+  /** Returns once it listens. It joins the cluster in the background. */
+  public static ServerNode start(ClusterConfig cluster, NodeConfig node) throws IOException {
+    var server = new ServerNode(cluster, node);
+    var self =
+        new Command.RegisterServer(
+            node.name(),
+            node.address(),
+            node.machine(),
+            node.zone(),
+            new SecureRandom().nextLong());
+    Registration.start(self, server.maps, server.coordinators, server.loop, server.calls)
+        .thenAcceptAsync(server::join)
+        .exceptionally(ServerNode::fatal);
+    return server;
+  }
+
+  /** Completes with a map version that names this run, once it has started to serve. */
+  public CompletableFuture<Long> joined() {
+    return joined;
+  }
+
+  private synchronized void join(Replica self) {
+    if (closed) {
+      return;
+    }
+    var tree = new Tree(node.address(), maps, calls);
+    var index = ServerIndex.start(node.data().resolve("index"), self.server(), store, maps);
+    closers.push(index::close);
+    var placement =
+        PlacementService.start(
+            cluster, new PlacementService.Host(self.server(), maps, network, tree, store));
+    closers.push(placement::close);
+    var replication =
+        new Replication(
+            self,
+            new Replication.Parts(
+                loop,
+                network,
+                calls,
+                maps,
+                coordinators,
+                store,
+                new Both(index, placement),
+                index,
+                placement,
+                pool("reads", 4),
+                Replication.Limits.DEFAULT));
+    serveSearches(self, tree, index, replication);
+    placement.moveWith(replication);
+    replication.failure().thenAcceptAsync(ServerNode::fatal);
+    replication.start();
+    closers.push(() -> replication.stop().completeOnTimeout(null, 2, TimeUnit.SECONDS).join());
+    LOG.info("{} has joined the cluster as server {}", node.name(), self.server());
+    joined.complete(maps.current().version());
+  }
+
+  private void serveSearches(Replica self, Tree tree, ServerIndex index, Replication replication) {
+    ThreadLoop relay = loop("relay");
+    var threads =
+        new ShareServer.Threads(
+            pool("search", SEARCH_THREADS), pool("costly-search", SEARCH_THREADS));
+    Relay.serve(relay, calls, maps, Tuning.fromSystemProperties());
+    ShareServer.serve(
+        relay, calls, maps, new ServedShares(self.server(), index), replication, threads);
+    Publisher.start(
+        loop("statistics"), calls, tree, maps, index::readServing, pool("term-counts", 1));
+  }
+
+  private ThreadLoop loop(String name) {
+    var started = new ThreadLoop(name);
+    closers.push(started::close);
+    return started;
+  }
+
+  private ExecutorService pool(String name, int threads) {
+    var pool =
+        new ThreadPoolExecutor(
+            threads,
+            threads,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name(name + "-", 0).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    pool.allowCoreThreadTimeOut(true);
+    closers.push(pool::shutdown);
+    return pool;
+  }
+
+  private static Void fatal(Throwable failure) {
+    Thread thread = Thread.currentThread();
+    thread.getUncaughtExceptionHandler().uncaughtException(thread, Futures.cause(failure));
+    throw new IllegalStateException("the server cannot go on", failure);
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    while (!closers.isEmpty()) {
+      closers.pop().run();
+    }
+  }
+
+  private record Both(ChangeListener first, ChangeListener second) implements ChangeListener {
+    @Override
+    public void applied(int group, long position, List<Change> changes) {
+      first.applied(group, position, changes);
+      second.applied(group, position, changes);
+    }
+
+    @Override
+    public void reset(int group) {
+      first.reset(group);
+      second.reset(group);
+    }
+  }
+}
