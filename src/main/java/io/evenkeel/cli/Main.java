@@ -44,6 +44,7 @@ public final class Main {
           CertifyCommand.class,
           StartCommand.class,
           CoordinatorCommand.class,
+          ServerCommand.class,
           RouterCommand.class,
           BenchCommand.class,
           SimulateCommand.class);

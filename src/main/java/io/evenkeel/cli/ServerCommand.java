@@ -1,0 +1,37 @@
+package io.evenkeel.cli;
+
+import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.config.NodeConfig;
+import io.evenkeel.local.NodeLog;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.server.ServerNode;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "server", description = "Run one server, which stores and searches listings.")
+final class ServerCommand extends NodeCommand {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerCommand.class);
+
+  @Option(
+      names = "--address",
+      required = true,
+      paramLabel = "HOST:PORT",
+      description = "Where other nodes reach it.")
+  private String address = "";
+
+  @Mixin private Location location = new Location();
+  @Mixin private MetricsOption metrics = new MetricsOption();
+
+  @Override
+  AutoCloseable start(ClusterConfig cluster) throws IOException {
+    NodeConfig node = node(Address.parse(address), location.machine(), location.zone());
+    metrics.serve(node, settings());
+    ServerNode server = ServerNode.start(cluster, node);
+    server.joined().thenAccept(version -> LOG.info("{}{}{}", name(), NodeLog.JOINED, version));
+    return server;
+  }
+}
