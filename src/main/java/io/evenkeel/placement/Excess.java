@@ -9,8 +9,6 @@ import java.util.Arrays;
  * under the lock of the {@link Loads}.
  */
 final class Excess {
-  /** The load from which a word is moved. */
-  static final float HOT = 0.15f;
 
   /** The load from which moves are not held to the gentle pace. */
   static final float URGENT = 0.24f;
@@ -33,9 +31,6 @@ final class Excess {
 
   /** A word far below the floor has time to level by itself before it carries a promise. */
   private static final float LEAST_MEAN = 0.75f * Means.FLOOR;
-
-  /** Placement leaves every word a few listings from its mean. Moving those would never end. */
-  private static final float LEAST_EXCESS = 7;
 
   private final Loads loads;
   private final int[] servers;
@@ -107,9 +102,8 @@ final class Excess {
     int count = source.atLeast(slot);
     float load = loads.load(count, slot) - crowding;
     boolean relievable =
-        load > HOT
+        load > loads.hot()
             && loads.mean(slot) >= LEAST_MEAN
-            && count - loads.mean(slot) > LEAST_EXCESS
             && loads.load(leastCount(slot) + 1, slot) < loads.load(count, slot) - UNEVEN;
     return relievable ? load : 0;
   }

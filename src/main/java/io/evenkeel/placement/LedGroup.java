@@ -74,7 +74,7 @@ final class LedGroup {
       return planner.evacuate(
           leaving,
           lost,
-          listing -> tools.placer().place(id, listing.idHash(), candidates, wordsToPlace(listing)),
+          listing -> tools.placer().place(id, listing.idHash(), candidates, listing.words()),
           () -> next(index, schema, settled),
           now);
     }
@@ -86,10 +86,6 @@ final class LedGroup {
         () -> recent.newestFirst(index.id(), schema, settled),
         () -> next(index, schema, settled),
         now);
-  }
-
-  private long[] wordsToPlace(Movable listing) {
-    return tools.levels() ? listing.words() : new long[0];
   }
 
   private @Nullable StoredListing next(IndexInfo index, Schema schema, long settled) {

@@ -12,10 +12,15 @@ import java.util.Arrays;
  */
 public final class Loads {
   /** How sharply the smooth form of the worst load favours the worst word. */
-  private static final double SHARPNESS = 15;
+  private static final double SHARPNESS = 30;
+
+  /** The groups that a server is in. Each may be correcting the same excess with a move. */
+  private static final int MOVE_WEIGHT = 12;
 
   private final Rule rule;
   private final IntObjectHashMap<View> views = new IntObjectHashMap<>();
+  private final Bursts bursts = new Bursts();
+  private int reportsSinceFade;
   private Means means = Means.NONE;
 
   // The means are a census old, which in a bulk load is far too low: every common word would look
@@ -41,6 +46,7 @@ public final class Loads {
   public synchronized void steer(Means next) {
     if (next.words().id() != words().id()) {
       int[] oldSlots = Arrays.stream(next.words().hashes()).mapToInt(words()::slotOf).toArray();
+      bursts.relist(oldSlots);
       for (int server : views.keys().toArray()) {
         views.put(server, views.get(server).relisted(next, oldSlots));
       }
@@ -55,6 +61,10 @@ public final class Loads {
   /** Takes a server's counts, by slot of the current list. The array must not change later. */
   public synchronized void report(int server, int[] counts) {
     view(server).report(counts);
+    if (++reportsSinceFade >= views.size()) {
+      reportsSinceFade = 0;
+      bursts.fade();
+    }
     measureGrowth();
   }
 
@@ -76,10 +86,16 @@ public final class Loads {
         best = candidate;
       }
     }
-    int others = rule.othersWeight(candidates.length);
+    int others = rule.herdingWeight() / candidates.length;
     for (int candidate : candidates) {
-      view(candidate).add(slots, candidate == best ? rule.herdingWeight() - others : -others);
+      int inBurst = candidate == best ? rule.herdingWeight() - others : -others;
+      int alone = Math.clamp(inBurst, 0, 1);
+      View view = view(candidate);
+      for (int slot : slots) {
+        view.add(slot, bursts.isBursting(slot) ? inBurst : alone);
+      }
     }
+    bursts.note(slots);
     return best;
   }
 
@@ -100,7 +116,7 @@ public final class Loads {
   }
 
   float load(int count, int slot) {
-    return (count - growth * means.mean[slot]) * means.step[slot];
+    return (count - growth * means.level[slot]) * means.step[slot];
   }
 
   /** What a listing adds to the smooth worst load by being the word's {@code count}-th. */
@@ -110,8 +126,17 @@ public final class Loads {
 
   /** Counts a planned move, weighted because every leader that sees the excess is acting on it. */
   void moved(View source, View target, int[] slots) {
-    source.add(slots, -rule.herdingWeight());
-    target.add(slots, rule.herdingWeight());
+    for (int slot : slots) {
+      boolean shared = bursts.isBursting(slot) || load(source.atLeast(slot), slot) > means.hot;
+      int weight = shared ? MOVE_WEIGHT : 1;
+      source.add(slot, -weight);
+      target.add(slot, weight);
+    }
+    bursts.note(slots);
+  }
+
+  float hot() {
+    return means.hot;
   }
 
   float mean(int slot) {

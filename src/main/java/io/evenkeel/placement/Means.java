@@ -1,17 +1,41 @@
 package io.evenkeel.placement;
 
+import java.util.Arrays;
+
 /** The steered words with their mean counts per server. Immutable. */
 public final class Means {
   /** The smallest mean that can be held within 1.3x, and the least that a load is divided by. */
   public static final int FLOOR = 32;
 
+  /**
+   * A word below the floor is allowed this part of its distance from it. It is then level by the
+   * time it carries a promise, and until then leaves the rule's attention to the words that do.
+   */
+  private static final float SLACK = 0.25f;
+
+  /** Placement leaves the rarest tracked words up to about this many listings over their means. */
+  private static final float USUAL_EXCESS = 10;
+
+  private static final float LEAST_HOT = 0.15f;
+  private static final float MOST_HOT = 0.27f;
+
   public static final Means NONE = new Means(SteeredWords.NONE, new float[1]);
 
   private final SteeredWords words;
   final float[] mean;
+  final int[] rounded;
+
+  /** The count at which a word's load is zero: its mean, with slack below the floor. */
+  final float[] level;
 
   /** How much one listing adds to a load. */
   final float[] step;
+
+  /**
+   * The load from which a word is moved. The rule steers only a listing's worst word, so all words
+   * drift up to the load of the rarest, and moves below that only trade one excess for another.
+   */
+  final float hot;
 
   public Means(SteeredWords words, float[] mean) {
     if (mean.length != words.size()) {
@@ -19,10 +43,22 @@ public final class Means {
     }
     this.words = words;
     this.mean = mean;
-    this.step = new float[mean.length];
+    rounded = new int[mean.length];
+    level = new float[mean.length];
+    step = new float[mean.length];
     for (int slot = 0; slot < mean.length; slot++) {
+      rounded[slot] = Math.round(mean[slot]);
+      level[slot] = mean[slot] + SLACK * Math.max(0, FLOOR - mean[slot]);
       step[slot] = 1 / Math.max(mean[slot], FLOOR);
     }
+    hot = Math.clamp(USUAL_EXCESS / rarestTracked(rounded), LEAST_HOT, MOST_HOT);
+  }
+
+  private static int rarestTracked(int[] means) {
+    int[] sorted = means.clone();
+    Arrays.sort(sorted);
+    int last = sorted.length - 1 - Tally.TRACKED_WORDS;
+    return last < 0 ? FLOOR : Math.max(FLOOR, sorted[last]);
   }
 
   public SteeredWords words() {

@@ -26,19 +26,23 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   public record Host(
       int server, MapSource maps, Network network, Tree tree, RecordReader records) {}
 
+  /** {@code -Devenkeel.placement.naive=true} gives the baseline that the docs compare with. */
+  private static final Rule RULE =
+      Boolean.getBoolean("evenkeel.placement.naive") ? Rule.NAIVE : Rule.DEFAULT;
+
   private final Host host;
-  private final boolean levels;
+  private final boolean steers;
   private final Loop counting;
   private final Loop planning;
   private final List<ThreadLoop> threads = new ArrayList<>();
-  private final Loads loads = new Loads(Rule.DEFAULT);
+  private final Loads loads = new Loads(RULE);
   private final ShareCounter counter;
   private final Neighbours neighbours;
   private volatile @Nullable MoveDriver driver;
 
   private PlacementService(ClusterConfig cluster, Host host, Loop counting, Loop planning) {
     this.host = host;
-    this.levels = cluster.placement() == ClusterConfig.Placement.TWO_CHOICE;
+    this.steers = cluster.placement() == ClusterConfig.Placement.TWO_CHOICE;
     this.counting = counting;
     this.planning = planning;
     counter = new ShareCounter(host.server(), counting, host.maps(), host.records(), loads::words);
@@ -73,7 +77,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
             neighbours::listChanged)
         .registerWith(host.tree());
     new CensusTaker(counting, host.tree(), host.maps(), loads).start();
-    if (levels) {
+    if (steers) {
       neighbours.start();
     }
     host.maps().subscribe(counting, this::mapChanged);
@@ -81,7 +85,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
 
   /** Starts to plan moves for the groups that this server leads. */
   public void moveWith(Mover mover) {
-    var tools = new LedGroup.Tools(planning, host.records(), mover, this, levels);
+    var tools = new LedGroup.Tools(planning, host.records(), mover, this, steers && RULE.levels());
     var started = new MoveDriver(host.maps(), loads, tools);
     driver = started;
     counting.execute(() -> mapChanged(host.maps().current()));
@@ -90,7 +94,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
 
   @Override
   public int place(int group, long idHash, int[] candidates, long[] words) {
-    if (!levels) {
+    if (!steers) {
       return BY_HASH.place(group, idHash, candidates, words);
     }
     synchronized (loads) {
@@ -126,7 +130,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private void mapChanged(ClusterMap map) {
     counter.followIndex();
     List<Group> own = map.groupsOf(host.server());
-    neighbours.mapChanged(map, levels ? own : List.of());
+    neighbours.mapChanged(map, steers ? own : List.of());
     MoveDriver moves = driver;
     if (moves != null) {
       moves.lead(own.stream().filter(g -> g.leader() == host.server()).map(Group::id).toList());

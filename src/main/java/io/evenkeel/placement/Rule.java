@@ -12,16 +12,14 @@ package io.evenkeel.placement;
 public record Rule(int herdingWeight, boolean levels, boolean smooth) {
   public static final Rule DEFAULT = new Rule(6, true, false);
 
+  /** Two choices alone, for live comparisons: no herding weight, and no moves for balance. */
+  static final Rule NAIVE = new Rule(0, false, false);
+
   public Rule withHerdingWeight(int weight) {
     return new Rule(weight, levels, smooth);
   }
 
   public Rule withoutLevelling() {
     return new Rule(herdingWeight, false, smooth);
-  }
-
-  /** What a choice takes from each of the other candidates, so that the mean stays put. */
-  int othersWeight(int candidates) {
-    return herdingWeight / candidates;
   }
 }

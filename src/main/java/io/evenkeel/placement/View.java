@@ -29,8 +29,7 @@ final class View {
 
   /** A server of which nothing is known, taken to be at the mean. */
   View(Means means) {
-    reported = new int[means.mean.length];
-    Arrays.setAll(reported, slot -> Math.round(means.mean[slot]));
+    reported = means.rounded.clone();
     estimate = reported.clone();
     sinceReport = new int[reported.length];
   }
@@ -64,11 +63,9 @@ final class View {
     }
   }
 
-  void add(int[] slots, int weight) {
-    for (int slot : slots) {
-      estimate[slot] += weight;
-      sinceReport[slot] += weight;
-    }
+  void add(int slot, int weight) {
+    estimate[slot] += weight;
+    sinceReport[slot] += weight;
   }
 
   int total() {

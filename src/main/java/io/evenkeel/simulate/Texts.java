@@ -23,22 +23,33 @@ final class Texts {
   static final int RISING = 1;
   static final int FIRST_TEMPLATE = 2;
 
-  private static final int GENERAL_DRAWS = 140;
-  private static final int TOPIC_DRAWS = 60;
-  private static final int OWN_DRAWS_IN_COPY = 20;
+  /** Words are taken ten at a time from long streams drawn in advance, which is much quicker. */
+  private static final int RUN = 10;
+
+  private static final int GENERAL_RUNS = 14;
+  private static final int TOPIC_RUNS = 6;
+  private static final int OWN_RUNS_IN_COPY = 2;
+  private static final int WORDS = 200_000;
   private static final int TOPICS = 200;
   private static final int TOPIC_WORDS = 1_000;
   private static final int FIRST_TOPIC_RANK = 200;
-  private static final Zipf GENERAL = new Zipf(200_000, 1.0);
-  private static final Zipf IN_TOPIC = new Zipf(TOPIC_WORDS, 1.0);
 
   private final long seed;
+  private final int[] general;
+  private final int[] inTopic;
   private final int[][] topics = new int[TOPICS][];
   private final ThreadLocal<Draft> drafts;
 
   Texts(long seed) {
     this.seed = seed;
     var random = new SplittableRandom(seed);
+    general =
+        random
+            .longs(1 << 22)
+            .mapToInt(new Zipf(WORDS, 1.0)::draw)
+            .map(rank -> rank < RISING_WORD ? rank : rank + 2)
+            .toArray();
+    inTopic = random.longs(1 << 16).mapToInt(new Zipf(TOPIC_WORDS, 1.0)::draw).toArray();
     Arrays.setAll(topics, _ -> random.ints(TOPIC_WORDS, FIRST_TOPIC_RANK, RISING_WORD).toArray());
     drafts = ThreadLocal.withInitial(Draft::new);
   }
@@ -57,10 +68,10 @@ final class Texts {
     Draft draft = drafts.get();
     draft.add(EVERY);
     if (kind >= FIRST_TEMPLATE) {
-      draw(draft, -kind, GENERAL_DRAWS, TOPIC_DRAWS);
-      draw(draft, number, OWN_DRAWS_IN_COPY, 0);
+      draw(draft, -kind, GENERAL_RUNS, TOPIC_RUNS);
+      draw(draft, number, OWN_RUNS_IN_COPY, 0);
     } else {
-      draw(draft, number, GENERAL_DRAWS, TOPIC_DRAWS);
+      draw(draft, number, GENERAL_RUNS, TOPIC_RUNS);
     }
     if (kind == RISING) {
       draft.add(RISING_WORD);
@@ -68,36 +79,40 @@ final class Texts {
     return draft.take();
   }
 
-  private void draw(Draft draft, long number, int general, int ofTopic) {
+  private void draw(Draft draft, long number, int generalRuns, int topicRuns) {
     var random = new SplittableRandom(new SplittableRandom(seed ^ number).nextLong());
-    for (int i = 0; i < general; i++) {
-      int rank = GENERAL.draw(random.nextLong());
-      // A template's words become common, so they are kept among those that are counted.
-      draft.add(rank < RISING_WORD ? rank : number < 0 ? rank % RISING_WORD : rank + 2);
+    for (int run = 0; run < generalRuns; run++) {
+      int start = random.nextInt(general.length - RUN);
+      for (int i = start; i < start + RUN; i++) {
+        // A template's words become common, so they are kept among those that are counted.
+        draft.add(number < 0 ? general[i] % RISING_WORD : general[i]);
+      }
     }
     int[] topic = topics[random.nextInt(TOPICS)];
-    for (int i = 0; i < ofTopic; i++) {
-      draft.add(topic[IN_TOPIC.draw(random.nextLong())]);
+    for (int run = 0; run < topicRuns; run++) {
+      int start = random.nextInt(inTopic.length - RUN);
+      for (int i = start; i < start + RUN; i++) {
+        draft.add(topic[inTopic[i]]);
+      }
     }
   }
 
-  /** Collects ranks without repeats. */
+  /** Collects ranks without repeats, and without a branch to mispredict. */
   private static final class Draft {
-    private final long[] seen = new long[4_096];
+    private final byte[] seen = new byte[WORDS + 2];
     private final int[] ranks = new int[256];
     private int size;
 
     void add(int rank) {
-      long bits = seen[rank >>> 6];
-      seen[rank >>> 6] = bits | 1L << rank;
       ranks[size] = rank;
-      size += (int) (~bits >>> rank & 1);
+      size += 1 - seen[rank];
+      seen[rank] = 1;
     }
 
     int[] take() {
       int[] taken = Arrays.copyOf(ranks, size);
       for (int rank : taken) {
-        seen[rank >>> 6] = 0;
+        seen[rank] = 0;
       }
       size = 0;
       return taken;
