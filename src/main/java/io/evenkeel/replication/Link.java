@@ -72,7 +72,7 @@ final class Link {
 
   /** Whether it is being copied to, or sent entries that are already applied here. */
   boolean catchingUp() {
-    return copy != null || sent < member.log().applied();
+    return copy != null || (sent < member.log().applied() && !stalled);
   }
 
   /** Asks the follower to keep the leader told of what it can search, or to stop. */

@@ -26,9 +26,10 @@ final class Releases {
   private final Host host;
   private final int group;
   private final ArrayDeque<Release> unsearchable = new ArrayDeque<>();
+  private final StallWatch watch;
   private long due;
   private long released;
-  private long movedNanos;
+  private long heldNanos;
   private volatile Debt debt;
 
   /** Starts with what is already applied, which may have been acknowledged long ago. */
@@ -37,8 +38,8 @@ final class Releases {
     this.group = group;
     due = applied;
     released = applied;
-    movedNanos = host.now();
-    debt = new Debt(due, released, movedNanos);
+    watch = new StallWatch(host.loop);
+    debt = new Debt(due, released, host.now());
   }
 
   /** Any thread may ask. */
@@ -65,10 +66,8 @@ final class Releases {
     if (target > released) {
       released = target;
       unsearchable.add(new Release(target, now + Timing.VISIBILITY));
-      movedNanos = now;
-    } else if (released == applied) {
-      movedNanos = now;
     }
+    heldNanos = watch.stillNanos(released < applied, released);
     while (!unsearchable.isEmpty() && isSettled(unsearchable.getFirst(), searchable, now)) {
       due = Math.max(due, unsearchable.removeFirst().position);
     }
@@ -77,12 +76,12 @@ final class Releases {
 
   /** Whether the index has held a release back for so long that more writes would only pile up. */
   boolean lagging() {
-    return host.now() - movedNanos > Timing.VISIBILITY;
+    return heldNanos > Timing.VISIBILITY;
   }
 
   /** Whether the index has held a release back for too long. */
   boolean stuck() {
-    return host.now() - movedNanos > Timing.STALL;
+    return heldNanos > Timing.STALL;
   }
 
   private static boolean isSettled(Release release, long searchable, long now) {

@@ -28,6 +28,12 @@ final class ServerClocks {
     readings.put(from.server(), new Reading(from.bootId(), serverNanos, clock.nowNanos()));
   }
 
+  /** Drops the reading of a server that has been silent for that long. */
+  void forgetIfOlder(int server, long ageNanos) {
+    readings.computeIfPresent(
+        server, (_, old) -> clock.nowNanos() - old.receivedNanos > ageNanos ? null : old);
+  }
+
   void forget(IntPredicate server) {
     readings.keySet().removeIf(server::test);
   }

@@ -225,6 +225,7 @@ final class WriteSender {
       sendSoon(pending);
     }
     if (now - pending.createdNanos > Timing.SECOND) {
+      clocks.forgetIfOlder(group.leader(), Timing.SECOND);
       // The leader may have been replaced, and its peers would know first.
       group.members().forEach(member -> ask(map.server(member)));
     }

@@ -1,0 +1,277 @@
+package io.evenkeel.replication;
+
+import static io.evenkeel.replication.Rig.status;
+import static io.evenkeel.replication.Rig.written;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.replication.PeerMessage.Append;
+import io.evenkeel.wire.Hashes;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Failures while some member of each group keeps running. */
+class FailoverTest {
+  private final Rig rig = new Rig();
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void withOneServerKilledOrFrozenWritesResumeInThreeSecondsAndNeighboursKeepAnswering(int seed) {
+    var wide = new Rig(6, 12, seed);
+    List<String> quiet = wide.load("quiet", 40);
+    wide.run(wide.world.random().nextDouble());
+    var inFlight =
+        wide.router.write(IntStream.range(0, 40).mapToObj(i -> wide.op("a" + i, "x")).toList());
+    wide.run(wide.world.random().nextDouble(0.01));
+    if (seed % 2 == 0) {
+      wide.kill(0);
+    } else {
+      wide.server(0).node().pause();
+    }
+    wide.world.invariant(
+        () ->
+            wide.map()
+                .groups()
+                .forEach(
+                    group ->
+                        group
+                            .members()
+                            .forEach(
+                                server ->
+                                    assertThat(server == 0 || wide.canAnswer(server, group.id()))
+                                        .isTrue())));
+
+    Duration stall =
+        wide.time(
+            () -> {
+              var reads = wide.router.read(wide.indexId(), quiet, Duration.ofMillis(100));
+              assertThat(wide.await(reads)).allMatch(ReadResult.Found.class::isInstance);
+              wide.await(inFlight).forEach(Rig::written);
+              wide.load("after", 40);
+            });
+
+    assertThat(stall).isLessThan(Duration.ofSeconds(3));
+  }
+
+  @Test
+  void aStalledGroupHoldsUpNoOther() {
+    var wide = new Rig(9, 9, 1);
+    wide.server(0).node().pause();
+    List<WriteOp> ops =
+        IntStream.range(0, 60).mapToObj(i -> wide.op("id" + i, "x".repeat(200_000))).toList();
+    var stalled =
+        ops.stream().filter(op -> wide.map().groupOf(Hashes.of(op.id())).involves(0)).toList();
+    var free = ops.stream().filter(op -> !stalled.contains(op)).toList();
+    wide.router.write(stalled);
+
+    assertThat(wide.time(() -> wide.await(wide.router.write(free)).forEach(Rig::written)))
+        .isLessThan(Duration.ofMillis(200));
+  }
+
+  @Test
+  void aServerThatStopsCleanlyStallsNothing() {
+    rig.put("a", "one");
+    rig.await(rig.server(rig.leader()).replication().stop());
+
+    assertThat(rig.time(() -> rig.put("a", "two"))).isLessThan(Duration.ofMillis(400));
+  }
+
+  @Test
+  void aLeaderCutOffFromItsPeersButNotFromClientsAcknowledgesNothingAndShowsNothingStale() {
+    int old = rig.leader();
+    rig.put("a", "one");
+    rig.cutBothWays(old, rig.follower(0));
+    rig.cutBothWays(old, rig.follower(1));
+    rig.cutFromCoordinators(old);
+
+    WriteResult.Written edit = rig.put("a", "two");
+
+    assertThat(rig.leader()).isNotEqualTo(old);
+    assertThat(edit.term()).isGreaterThan(1);
+    assertThat(rig.canAnswer(old, 0)).isFalse();
+    assertThat(rig.get("a")).isEqualTo("two");
+    rig.heal();
+    rig.settle();
+    assertThat(requireNonNull(rig.stored(old, "a")).version()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aNewSetCommitsNothingUntilTheRemovedMembersLeaseHasEnded(int removed) {
+    rig.put("a", "one");
+    rig.world.isolate(rig.address(removed));
+    rig.cutFromCoordinators(removed);
+    int survivor = (removed + 1) % 3;
+    rig.send(rig.op("a", "two"));
+
+    rig.until(() -> rig.group().inSync().size() == 2);
+    assertThat(rig.canAnswer(removed, 0)).as("it does not know yet").isTrue();
+    rig.until(() -> requireNonNull(rig.stored(survivor, "a")).version() == 2);
+    assertThat(rig.canAnswer(removed, 0)).isFalse();
+  }
+
+  @Test
+  void aMemberThatWakesFromAPauseAnswersNothingUntilItHasCaughtUp() {
+    int sleeper = rig.follower(0);
+    rig.put("a", "one");
+    rig.server(sleeper).node().pause();
+    rig.delete("a", Condition.NONE);
+    rig.run(2);
+    rig.server(sleeper).node().resume();
+    rig.world.invariant(
+        () ->
+            assertThat(
+                    rig.canAnswer(sleeper, 0)
+                        && !rig.server(sleeper).index().searchable(0).isEmpty())
+                .isFalse());
+
+    rig.settle();
+  }
+
+  @Test
+  void aFollowerDoesNotAnswerForAnIdWhoseWriteMayHaveBeenShown() {
+    rig.put("a", "one");
+    rig.put("b", "one");
+    rig.world.filter(
+        (_, _, message) -> message instanceof Append append && append.entries().isEmpty());
+    rig.send(rig.op("a", "two"));
+    rig.run(0.1);
+    assertThat(rig.get("a")).as("the leader has committed it").isEqualTo("two");
+    rig.server(rig.leader()).node().pause();
+
+    assertThat(rig.get("a")).isEqualTo("unconfirmed");
+    assertThat(rig.get("b")).isEqualTo("one");
+    rig.heal();
+    rig.run(3);
+    assertThat(rig.get("a")).isEqualTo("two");
+  }
+
+  @Test
+  void theLeaderAnswersAtOnceWhileAFrozenFollowerHoldsUpAWrite() {
+    rig.put("a", "one");
+    rig.server(rig.follower(0)).node().pause();
+    var write = rig.send(rig.op("a", "two"));
+
+    while (!write.isDone()) {
+      assertThat(rig.time(() -> assertThat(rig.get("a")).isIn("one", "two")))
+          .isLessThan(Duration.ofMillis(10));
+    }
+  }
+
+  @Test
+  void replicationBrokenOnTheVeryLastWriteIsMended() {
+    rig.put("a", "one");
+    rig.drop(Append.class, rig.follower(0));
+    var write = rig.send(rig.op("a", "two"));
+    rig.run(0.5);
+    rig.heal();
+
+    written(rig.await(write));
+    assertThat(rig.group().epoch()).isEqualTo(1);
+    rig.settle();
+  }
+
+  @Test
+  void aFollowerThatGetsHeartbeatsButNoEntriesIsEvicted() {
+    int deaf = rig.follower(0);
+    rig.drop(Append.class, deaf);
+
+    assertThat(rig.put("a", "one").copies()).isEqualTo(2);
+    assertThat(rig.group().inSyncServers()).doesNotContain(deaf);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aFullOrHangingDiskTakesOnlyItsServerOut(int server) {
+    rig.disk(server).failWrites(true);
+    assertThat(rig.time(() -> rig.put("a", "one"))).isLessThan(Duration.ofSeconds(1));
+    assertThat(rig.server(server).replication().failure()).isDone();
+    assertThat(rig.canAnswer(server, 0)).isFalse();
+    rig.disk(server).failWrites(false);
+    rig.start(server);
+    rig.settle();
+
+    rig.disk(server).stallSyncs(true);
+    assertThat(rig.put("a", "two").copies()).isEqualTo(2);
+    rig.disk(server).stallSyncs(false);
+    rig.settle();
+  }
+
+  @Test
+  void everythingCarriesOnWithoutCoordinators() {
+    List.of(0, 1, 2).forEach(rig::cutFromCoordinators);
+    rig.run(30);
+
+    rig.put("a", "one");
+    assertThat(rig.get("a")).isEqualTo("one");
+    assertThat(List.of(0, 1, 2)).allMatch(server -> rig.canAnswer(server, 0));
+  }
+
+  @Test
+  void aStallOfEveryServerAtOnceEvictsNobody() {
+    List.of(0, 1, 2).forEach(server -> rig.server(server).node().pause());
+    rig.run(10);
+    for (int server : List.of(0, 1, 2)) {
+      rig.server(server).node().resume();
+      rig.run(0.2);
+    }
+
+    rig.settle();
+    assertThat(rig.group().epoch()).isEqualTo(1);
+  }
+
+  @Test
+  void pausesOfUnderASecondEvictNobody() {
+    for (int round = 0; round < 30; round++) {
+      rig.server(round % 3).node().pause();
+      rig.run(0.9);
+      rig.server(round % 3).node().resume();
+      rig.run(0.3 + rig.world.random().nextDouble());
+    }
+
+    assertThat(rig.group().epoch()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"01", "10", "02", "20", "12", "21"})
+  void aOneWayPartitionEvictsOneMemberAndDoesNotFlap(String link) {
+    rig.world.cut(rig.address(link.charAt(0) - '0'), rig.address(link.charAt(1) - '0'));
+    rig.run(5);
+
+    for (int second = 0; second < 90; second++) {
+      assertThat(rig.time(() -> rig.put("a", "text"))).isLessThan(Duration.ofMillis(300));
+      assertThat(rig.group().inSync()).hasSize(2);
+      rig.run(1);
+    }
+    rig.heal();
+    rig.settle();
+  }
+
+  @Test
+  void theLastSurvivorStillAnswersAndHoldsEveryAcknowledgedWrite() {
+    int survivor = rig.follower(1);
+    int other = rig.follower(0);
+    rig.put("a", "one");
+    rig.kill(rig.leader());
+    rig.kill(other);
+    rig.world.invariant(() -> assertThat(rig.canAnswer(survivor, 0)).isTrue());
+    rig.run(5);
+
+    assertThat(rig.get("a")).isEqualTo("one");
+    assertThat(status(rig.write(rig.op("a", "two")))).isEqualTo(503);
+  }
+
+  @Test
+  void anIdleServerSendsOnlyOneHeartbeatPerNeighbourHoweverManyGroupsTheyShare() {
+    var many = new Rig(3, 24, 1);
+    long before = many.server(0).node().messagesSent();
+
+    many.run(10);
+
+    assertThat(many.server(0).node().messagesSent() - before).isBetween(78L, 82L);
+  }
+}

@@ -1,0 +1,156 @@
+package io.evenkeel.replication;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.Command;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.map.Outcome;
+import io.evenkeel.store.Owner;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MovesTest {
+  private final Rig rig = new Rig();
+
+  private Owner owner(String id) {
+    return requireNonNull(rig.stored(rig.leader(), id)).owner();
+  }
+
+  private int elsewhere(String id) {
+    return (owner(id).server() + 1) % 3;
+  }
+
+  private CompletableFuture<Integer> move(String id, int target) {
+    return rig.server(rig.leader()).replication().move(0, List.of(new Move(id, target)));
+  }
+
+  private void setMembers(List<Integer> members) {
+    assertThat(rig.coordinator.apply(new Command.SetMembers(0, rig.group().members(), members)))
+        .isInstanceOf(Outcome.Applied.class);
+  }
+
+  @Test
+  void aGenerationIsPublishedOnlyOnceEveryMemberCanSearchBothRoles() {
+    rig.put("a", "one");
+    int from = owner("a").server();
+    int to = elsewhere("a");
+    rig.server(rig.follower(1)).index().stall(false);
+    var moved = move("a", to);
+
+    rig.run(3);
+    assertThat(rig.group().generation()).isZero();
+    assertThat(rig.await(move("a", from))).as("one batch at a time").isZero();
+    rig.server(rig.follower(1)).index().resume();
+    assertThat(rig.await(moved)).isEqualTo(1);
+    assertThat(rig.group().generation()).isEqualTo(1);
+    assertThat(owner("a")).isEqualTo(new Owner(to, from, 1));
+    assertThat(rig.server(0).replication().moved(0)).isEqualTo(1);
+  }
+
+  @Test
+  void editsDeletesAndRecreationDuringAMoveKeepBothRoles() {
+    rig.put("a", "one");
+    Owner moving = owner("a").movedTo(elsewhere("a"), 1);
+    List.of(0, 1, 2).forEach(rig::cutFromCoordinators);
+    move("a", moving.server());
+
+    rig.put("a", "two");
+    assertThat(owner("a")).isEqualTo(moving);
+    rig.delete("a", Condition.NONE);
+    assertThat(owner("a")).isEqualTo(moving);
+    rig.put("a", "three");
+    assertThat(owner("a")).isEqualTo(moving);
+  }
+
+  @Test
+  void aCommittedBatchFinishesWhoeverCrashesAndItsGenerationIsNotReused() {
+    rig.put("a", "one");
+    rig.put("b", "one");
+    List.of(0, 1, 2).forEach(rig::cutFromCoordinators);
+    move("a", elsewhere("a"));
+    rig.run(1);
+    List.of(0, 1, 2).forEach(rig::losePower);
+    rig.heal();
+    List.of(0, 1, 2).forEach(rig::start);
+    rig.settle();
+
+    assertThat(rig.group().generation()).isEqualTo(1);
+    assertThat(rig.await(move("b", elsewhere("b")))).isEqualTo(1);
+    assertThat(owner("b").generation()).isEqualTo(2);
+  }
+
+  @Test
+  void aListingStaysPutWhileAMapThatNeedsItsPreviousOwnerMayBeSearched() {
+    rig.put("a", "one");
+    long beforeMoves = rig.map().version();
+    rig.await(move("a", elsewhere("a")));
+
+    rig.world.runFor(MapSource.KEPT);
+    assertThat(rig.await(move("a", elsewhere("a")))).isZero();
+    assertThat(rig.server(0).replication().canAnswer(0, beforeMoves)).isTrue();
+    rig.run(1.1);
+    assertThat(rig.await(move("a", elsewhere("a")))).isEqualTo(1);
+    assertThat(List.of(0, 1, 2))
+        .noneMatch(server -> rig.server(server).replication().canAnswer(0, beforeMoves))
+        .allMatch(server -> rig.canAnswer(server, 0));
+  }
+
+  @Test
+  void aNewMemberGetsListingsOnlyWhenNoSearchableMapLacksIt() {
+    rig.start(3);
+    setMembers(List.of(rig.leader(), rig.follower(0), 3));
+    rig.until(() -> rig.group().owners().contains(3));
+    long withoutIt = rig.map().version() - 1;
+
+    rig.run(4);
+    assertThat(rig.load("early", 30)).noneMatch(id -> owner(id).server() == 3);
+    assertThat(rig.await(move("early0", 3))).isZero();
+    rig.run(3);
+    assertThat(rig.load("late", 30)).anyMatch(id -> owner(id).server() == 3);
+    assertThat(rig.server(rig.leader()).replication().canAnswer(0, withoutIt)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aLeavingOwnerIsDroppedOnceItsListingsAndTombstonesHaveMoved(int leaver) {
+    List<String> ids = rig.load("id", 60);
+    ids.subList(0, 15).forEach(id -> rig.delete(id, Condition.NONE));
+    ids.subList(15, 30).forEach(id -> rig.delete(id, new Condition.External(9, false)));
+    rig.start(3);
+    setMembers(rig.group().members().stream().map(each -> each == leaver ? 3 : each).toList());
+    rig.run(15);
+    assertThat(rig.group().owners()).contains(leaver);
+    assertThat(ids.subList(0, 30)).noneMatch(id -> owner(id).server() == leaver);
+
+    List<Move> moves =
+        ids.stream().filter(id -> owner(id).server() == leaver).map(id -> new Move(id, 3)).toList();
+    assertThat(rig.await(rig.server(rig.leader()).replication().move(0, moves)))
+        .isEqualTo(moves.size());
+    while (rig.group().involves(leaver)) {
+      assertThat(rig.time(() -> rig.put("id59", "text"))).isLessThan(Duration.ofMillis(400));
+    }
+    rig.run(31);
+    assertThat(rig.server(leaver).store().groups()).isEmpty();
+    rig.settle();
+  }
+
+  @Test
+  void aLostMemberIsReplacedAndGetsNoNewListingsMeanwhile() {
+    List<String> ids = rig.load("id", 200);
+    int lost = rig.follower(0);
+    int other = rig.follower(1);
+    rig.kill(lost);
+    rig.run(4);
+    assertThat(rig.load("new", 30)).noneMatch(id -> owner(id).server() == lost);
+
+    rig.start(3);
+    setMembers(List.of(rig.leader(), other, 3));
+    rig.settle();
+    assertThat(ids).allMatch(id -> rig.stored(3, id) != null);
+  }
+}

@@ -1,0 +1,271 @@
+package io.evenkeel.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.Group;
+import io.evenkeel.map.Layout;
+import io.evenkeel.map.LocalCoordinator;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.sim.SimNode;
+import io.evenkeel.sim.SimWorld;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.MemoryDisk;
+import io.evenkeel.wire.Codec;
+import io.evenkeel.wire.Hashes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Simulated servers and two routers around the real map rules, for one scenario at a time. */
+final class Rig {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  final SimWorld world;
+  final LocalCoordinator coordinator;
+  final DocumentClient router;
+  final DocumentClient otherRouter;
+  final Map<Integer, MemoryDisk> disks = new TreeMap<>();
+  private final Map<Integer, SimServer> servers = new TreeMap<>();
+  private final Set<Address> withoutCoordinators = new HashSet<>();
+  private long boots = 1;
+
+  /** Three servers that all hold one group, which makes every id's members plain. */
+  Rig() {
+    this(3, 1, 1);
+  }
+
+  Rig(int serverCount, int groups, long seed) {
+    world = new SimWorld(seed);
+    coordinator =
+        new LocalCoordinator(Layout.example(serverCount, groups, 3, seed), world::nowNanos);
+    for (int server = 0; server < serverCount; server++) {
+      boot(server);
+    }
+    router = router("router-0");
+    otherRouter = router("router-1");
+    createIndex();
+    settle();
+  }
+
+  private DocumentClient router(String name) {
+    SimNode node = world.boot(new Address(name, 1));
+    return new RemoteDocuments(node, node, node.calls(), maps(node));
+  }
+
+  private SimMaps maps(SimNode node) {
+    return new SimMaps(node, coordinator, () -> !withoutCoordinators.contains(node.self()));
+  }
+
+  private void boot(int server) {
+    SimNode node = world.boot(address(server));
+    SimMaps maps = maps(node);
+    MemoryDisk disk = disks.computeIfAbsent(server, _ -> new MemoryDisk());
+    servers.put(server, SimServer.start(node, map().server(server).replica(), disk, maps, maps));
+  }
+
+  void createIndex() {
+    coordinator.apply(new Command.CreateIndex("jobs", "{}", 0, world.random().nextLong()));
+    run(0.1);
+  }
+
+  /** Starts a new run of a server, on whatever disk {@link #disks} has for it; or a new server. */
+  void start(int server) {
+    Command.RegisterServer first = Layout.exampleServer(server);
+    coordinator.apply(
+        new Command.RegisterServer(
+            first.name(), first.address(), first.machine(), first.zone(), ++boots));
+    boot(server);
+  }
+
+  void kill(int server) {
+    server(server).node().crash(false);
+  }
+
+  void losePower(int server) {
+    server(server).node().crash(true);
+    disk(server).losePower(world.random());
+  }
+
+  void cutFromCoordinators(int server) {
+    withoutCoordinators.add(address(server));
+  }
+
+  void cutBothWays(int one, int other) {
+    world.cut(address(one), address(other));
+    world.cut(address(other), address(one));
+  }
+
+  void heal() {
+    world.heal();
+    world.filter((_, _, _) -> false);
+    withoutCoordinators.clear();
+  }
+
+  /** Loses the messages of one kind that are on their way to a server. */
+  void drop(Class<?> kind, int to) {
+    world.filter((_, address, message) -> kind.isInstance(message) && address.equals(address(to)));
+  }
+
+  ClusterMap map() {
+    return coordinator.current();
+  }
+
+  Group group() {
+    return map().group(0);
+  }
+
+  int leader() {
+    return group().leader();
+  }
+
+  /** The first or second member of group 0 that does not lead it. */
+  int follower(int which) {
+    return group().members().stream().filter(each -> each != leader()).toList().get(which);
+  }
+
+  SimServer server(int server) {
+    return requireNonNull(servers.get(server));
+  }
+
+  MemoryDisk disk(int server) {
+    return requireNonNull(disks.get(server));
+  }
+
+  Address address(int server) {
+    return map().server(server).address();
+  }
+
+  long indexId() {
+    return requireNonNull(map().index()).id();
+  }
+
+  boolean canAnswer(int server, int group) {
+    return server(server).replication().canAnswer(group, map().version());
+  }
+
+  WriteOp op(String id, String text, Condition condition) {
+    return new WriteOp(
+        WriteOp.Kind.INDEX, indexId(), 1, id, text.getBytes(UTF_8), new long[0], condition);
+  }
+
+  WriteOp op(String id, String text) {
+    return op(id, text, Condition.NONE);
+  }
+
+  CompletableFuture<WriteResult> send(WriteOp op) {
+    return router.write(List.of(op)).thenApply(List::getFirst);
+  }
+
+  WriteResult write(WriteOp op) {
+    return await(send(op));
+  }
+
+  /** Writes, and requires an acknowledgement. */
+  WriteResult.Written put(String id, String text) {
+    return written(write(op(id, text)));
+  }
+
+  WriteResult.Written delete(String id, Condition condition) {
+    return written(write(WriteOp.delete(indexId(), id, condition)));
+  }
+
+  /** Writes that many listings in one bulk, and returns their ids. */
+  List<String> load(String prefix, int count) {
+    List<String> ids = IntStream.range(0, count).mapToObj(i -> prefix + i).toList();
+    await(router.write(ids.stream().map(id -> op(id, id.repeat(20))).toList()))
+        .forEach(Rig::written);
+    return ids;
+  }
+
+  static WriteResult.Written written(WriteResult result) {
+    assertThat(result).isInstanceOf(WriteResult.Written.class);
+    return (WriteResult.Written) result;
+  }
+
+  static int status(WriteResult result) {
+    return result instanceof WriteResult.Failed failed ? failed.status() : 200;
+  }
+
+  /** The listing's text, "absent" or "unconfirmed". */
+  String get(String id) {
+    return text(await(router.read(indexId(), List.of(id), Duration.ofMillis(300))).getFirst());
+  }
+
+  static String text(ReadResult result) {
+    return switch (result) {
+      case ReadResult.Found(Listing listing) -> new String(requireNonNull(listing.source()), UTF_8);
+      case ReadResult.Absent _ -> "absent";
+      case ReadResult.Unconfirmed _ -> "unconfirmed";
+    };
+  }
+
+  /** What a server's store holds for an id, leased or not. */
+  @Nullable Listing stored(int server, String id) {
+    long hash = Hashes.of(id);
+    return server(server).store().get(map().groupOf(hash).id(), indexId(), hash, id);
+  }
+
+  <T> T await(CompletableFuture<T> future) {
+    until(future::isDone);
+    return future.join();
+  }
+
+  void until(BooleanSupplier condition) {
+    assertThat(world.runUntil(condition, PATIENCE))
+        .as("in time; groups are %s", map().groups())
+        .isTrue();
+  }
+
+  void run(double seconds) {
+    world.runFor(Duration.ofNanos((long) (seconds * 1e9)));
+  }
+
+  /** Runs the action and returns the simulated time that it took. */
+  Duration time(Runnable action) {
+    long start = world.nowNanos();
+    action.run();
+    return Duration.ofNanos(world.nowNanos() - start);
+  }
+
+  /** Runs until every group has all its members answering, and checks that they hold the same. */
+  void settle() {
+    until(() -> map().groups().stream().allMatch(this::whole));
+    run(1);
+    for (Group group : map().groups()) {
+      assertThat(group.members().stream().map(server -> contents(server, group.id())).distinct())
+          .as("the contents of group " + group.id())
+          .hasSize(1);
+    }
+  }
+
+  private boolean whole(Group group) {
+    return group.members().stream()
+        .allMatch(
+            server ->
+                group.inSync().contains(server(server).self()) && canAnswer(server, group.id()));
+  }
+
+  /** Every stored listing and tombstone of a group, encoded. */
+  List<String> contents(int server, int group) {
+    var all = new ArrayList<String>();
+    try (var scan = server(server).store().scan(group, indexId())) {
+      for (Listing listing; (listing = scan.next()) != null; ) {
+        all.add(HexFormat.of().formatHex(Codec.of(Listing.class).encode(listing)));
+      }
+    }
+    return all;
+  }
+}

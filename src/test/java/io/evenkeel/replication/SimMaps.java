@@ -1,0 +1,87 @@
+package io.evenkeel.replication;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.CoordinatorClient;
+import io.evenkeel.map.LocalCoordinator;
+import io.evenkeel.map.MapHistory;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.map.Outcome;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.sim.SimNode;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One node's link to a {@link LocalCoordinator}, which a test can cut. */
+final class SimMaps implements MapSource, CoordinatorClient {
+  private static final Duration DELAY = Duration.ofMillis(5);
+
+  private final SimNode node;
+  private final LocalCoordinator coordinator;
+  private final BooleanSupplier connected;
+  private final MapHistory history;
+
+  SimMaps(SimNode node, LocalCoordinator coordinator, BooleanSupplier connected) {
+    this.node = node;
+    this.coordinator = coordinator;
+    this.connected = connected;
+    history = new MapHistory(node);
+    history.advance(coordinator.current());
+    coordinator.subscribe(node, _ -> node.schedule(DELAY, this::poll));
+    node.every(Duration.ofMillis(500), this::poll);
+  }
+
+  private void poll() {
+    if (connected.getAsBoolean()) {
+      fetch();
+    }
+  }
+
+  private void fetch() {
+    if (coordinator.current().version() > history.current().version()) {
+      history.advance(coordinator.current());
+    }
+  }
+
+  @Override
+  public CompletableFuture<Outcome> submit(Command command) {
+    var outcome = new CompletableFuture<Outcome>();
+    node.schedule(
+        DELAY,
+        () ->
+            outcome.complete(
+                connected.getAsBoolean() ? coordinator.apply(command) : new Outcome.Unknown()));
+    return outcome;
+  }
+
+  @Override
+  public ClusterMap current() {
+    return history.current();
+  }
+
+  @Override
+  public @Nullable ClusterMap at(long version) {
+    return history.at(version);
+  }
+
+  @Override
+  public CompletableFuture<ClusterMap> atLeast(long version) {
+    return history.atLeast(version);
+  }
+
+  @Override
+  public void subscribe(Executor executor, Consumer<ClusterMap> listener) {
+    history.subscribe(executor, listener);
+  }
+
+  @Override
+  public void heard(Address from, long version) {
+    if (version > history.current().version()) {
+      node.schedule(DELAY, this::fetch);
+    }
+  }
+}

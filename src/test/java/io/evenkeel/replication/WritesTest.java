@@ -1,0 +1,210 @@
+package io.evenkeel.replication;
+
+import static io.evenkeel.replication.Rig.status;
+import static io.evenkeel.replication.Rig.written;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.replication.ClientMessage.WriteReply;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Message;
+import io.evenkeel.sim.SimNode;
+import io.evenkeel.sim.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WritesTest {
+  private static final Address ROUTER = new Address("router-0", 1);
+
+  private final Rig rig = new Rig();
+
+  private void loseRepliesWithVerdicts() {
+    rig.world.filter(
+        (_, _, message) -> message instanceof WriteReply reply && !reply.verdicts().isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void noWriteIsAcknowledgedBeforeEveryMemberHasSyncedIt(int slow) {
+    rig.disk(slow).stallSyncs(true);
+    var write = rig.send(rig.op("a", "one"));
+
+    rig.run(3);
+    assertThat(write).isNotDone();
+    rig.disk(slow).stallSyncs(false);
+    assertThat(written(rig.await(write)).copies()).isEqualTo(3);
+  }
+
+  @Test
+  void aRetryUnderANewLeaderIsNotAppliedTwice() {
+    loseRepliesWithVerdicts();
+    var write = rig.send(rig.op("a", "one"));
+    rig.until(() -> rig.stored(rig.follower(0), "a") != null);
+    rig.kill(rig.leader());
+    rig.heal();
+
+    assertThat(written(rig.await(write)).version()).isEqualTo(1);
+    assertThat(rig.put("a", "two").version()).isEqualTo(2);
+  }
+
+  @Test
+  void aRetryAfterTheWholeGroupRestartedIsNotAppliedTwice() {
+    loseRepliesWithVerdicts();
+    var write = rig.send(rig.op("a", "one"));
+    rig.run(0.5);
+    List.of(0, 1, 2).forEach(rig::losePower);
+    List.of(0, 1, 2).forEach(rig::start);
+    rig.heal();
+
+    assertThat(written(rig.await(write)).version()).isEqualTo(1);
+  }
+
+  @Test
+  void repeatedMessagesApplyNothingTwice() {
+    rig.world.weather(
+        new SimWorld.Weather(Duration.ofMillis(2), 0.1, Duration.ofMillis(300), 0.05, 0.5));
+
+    for (int version = 1; version <= 50; version++) {
+      assertThat(rig.put("a", "v" + version).version()).isEqualTo(version);
+    }
+  }
+
+  @Test
+  void withOneMachineLeftAWriteIsRefusedAndNeverAppears() {
+    rig.put("a", "one");
+    List<Integer> followers = List.of(rig.follower(0), rig.follower(1));
+    followers.forEach(rig::kill);
+    rig.run(3);
+
+    assertThat(status(rig.write(rig.op("a", "two")))).isEqualTo(503);
+    assertThat(rig.get("a")).isEqualTo("one");
+    followers.forEach(rig::start);
+    rig.settle();
+    assertThat(rig.get("a")).isEqualTo("one");
+  }
+
+  @Test
+  void aWriteThatNoServerCouldBeReachedForIsRefused() {
+    List.of(0, 1, 2).forEach(rig::kill);
+
+    assertThat(status(rig.write(rig.op("a", "one")))).isEqualTo(503);
+  }
+
+  @Test
+  void aWriteThatWasLoggedButNotCommittedHasAnUnknownOutcome() {
+    rig.put("a", "one");
+    rig.kill(rig.follower(0));
+    rig.kill(rig.follower(1));
+
+    assertThat(status(rig.write(rig.op("a", "two")))).isEqualTo(504);
+    assertThat(rig.get("a")).as("on one machine, it is not shown").isEqualTo("one");
+  }
+
+  @Test
+  void aTimedOutWriteIsNeverOrderedAfterALaterOne() {
+    rig.put("a", "one");
+    var held = new ArrayList<Message>();
+    rig.world.filter(
+        (from, _, message) -> from.equals(ROUTER) && message.bulky() && held.add(message));
+    assertThat(status(rig.write(rig.op("a", "timed out")))).isEqualTo(504);
+    rig.heal();
+
+    written(rig.await(rig.otherRouter.write(List.of(rig.op("a", "later")))).getFirst());
+    SimNode courier = rig.world.boot(new Address("courier", 1));
+    held.forEach(message -> courier.send(rig.address(rig.leader()), message));
+    rig.run(1);
+
+    assertThat(held).isNotEmpty();
+    assertThat(rig.get("a")).isEqualTo("later");
+  }
+
+  @Test
+  void aBulkResentThroughAnotherRouterLeavesEachListingOnce() {
+    List<WriteOp> bulk =
+        IntStream.range(0, 20)
+            .mapToObj(i -> rig.op("id" + i, "text", new Condition.External(3, false)))
+            .toList();
+    loseRepliesWithVerdicts();
+    rig.router.write(bulk);
+    rig.run(0.5);
+    rig.heal();
+    rig.world.isolate(ROUTER);
+
+    assertThat(rig.await(rig.otherRouter.write(bulk))).allMatch(result -> status(result) == 409);
+    rig.settle();
+    assertThat(rig.server(0).index().searchable(0))
+        .hasSize(20)
+        .allMatch(each -> each.version() == 3);
+  }
+
+  @Test
+  void aLaggingIndexSlowsAcknowledgementsAndKeepsAnswering() {
+    int slow = rig.follower(0);
+    rig.server(slow).index().stall(true);
+    var write = rig.send(rig.op("a", "one"));
+
+    rig.run(4);
+    assertThat(write).isNotDone();
+    assertThat(rig.canAnswer(slow, 0)).isTrue();
+    rig.server(slow).index().resume();
+    written(rig.await(write));
+  }
+
+  @Test
+  void aServerWhoseIndexLacksAWriteForTwoSecondsStopsAnswering() {
+    int slow = rig.follower(0);
+    rig.server(slow).index().stall(false);
+    rig.put("a", "one");
+
+    rig.run(1.9);
+    assertThat(rig.canAnswer(slow, 0)).isTrue();
+    rig.run(0.1);
+    assertThat(rig.canAnswer(slow, 0)).isFalse();
+    rig.server(slow).index().resume();
+    rig.run(0.5);
+    assertThat(rig.canAnswer(slow, 0)).isTrue();
+  }
+
+  @Test
+  void aRefreshWaitsForEveryMember() {
+    rig.server(1).index().stall(false);
+    rig.put("a", "one");
+    var refreshed = rig.router.awaitSearchable(List.of("a"), true);
+
+    rig.run(1);
+    assertThat(refreshed).isNotDone();
+    rig.server(1).index().resume();
+    assertThat(rig.await(refreshed)).isEmpty();
+    assertThat(List.of(0, 1, 2))
+        .allMatch(each -> rig.server(each).index().searchable(0).size() == 1);
+  }
+
+  @Test
+  void aRefreshDoesNotWaitForAnEvictedServer() {
+    rig.server(1).node().pause();
+
+    assertThat(rig.time(() -> assertThat(rig.await(rig.router.refreshAll())).isEmpty()))
+        .isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void aScanGivesEveryListingOnceWithAServerDown() {
+    var wide = new Rig(5, 7, 2);
+    List<String> ids = wide.load("id", 100);
+    wide.delete("id0", Condition.NONE);
+    wide.kill(1);
+
+    var found = new ArrayList<String>();
+    for (Long from = 0L; from != null; ) {
+      ScanPage page = wide.await(wide.router.scan(wide.indexId(), from, 6));
+      page.listings().forEach(listing -> found.add(listing.id()));
+      from = page.next();
+    }
+
+    assertThat(found).containsExactlyInAnyOrderElementsOf(ids.subList(1, 100));
+  }
+}

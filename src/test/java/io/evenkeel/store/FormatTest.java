@@ -1,0 +1,73 @@
+package io.evenkeel.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.wire.Hashes;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A failure here means that stored data changes its meaning: raise the format's version. */
+class FormatTest {
+  private static final Listing LISTING =
+      new Listing(7, -2, "é", "{}".getBytes(UTF_8), 3, true, 4, 5, 6, new Owner(1, 2, 9));
+
+  @Test
+  void theLayoutOfStoredRecordsIsPinned() {
+    assertThat(RecordStore.FORMAT).isEqualTo(1);
+    assertThat(RecordStore.ENTRY.describe())
+        .isEqualTo(
+            "Entry(point: LogPoint(epoch: Long, position: Long), marks: Marks(mapVersion: "
+                + "Long, indexId: Long, nextSeqNo: Long, generation: Long, oldestMapVersion: "
+                + "Long), edits: List<Edit{Forget(hash: Long, id: String) | Reown(hash: Long, id:"
+                + " String, owner: Owner(server: Integer, previous: Integer, generation: Long)) |"
+                + " Write(listing: Listing(indexId: Long, hash: Long, id: String, source: "
+                + "byte[]?, version: Long, external: Boolean, seqNo: Long, term: Long, "
+                + "mappingVersion: Integer, owner: Owner), first: Boolean)}>, receipt: "
+                + "Receipt(request: RequestId(router: Long, number: Long), items: List<Item(fate:"
+                + " Fate[CREATED, UPDATED, DELETED, NOT_FOUND, CONFLICT, CONFLICT_ABSENT], "
+                + "version: Long, seqNo: Long, term: Long)>)?)");
+    assertThat(RecordStore.STATE.describe())
+        .isEqualTo(
+            "GroupState(applied: LogPoint(epoch: Long, position: Long), marks: "
+                + "Marks(mapVersion: Long, indexId: Long, nextSeqNo: Long, generation: Long, "
+                + "oldestMapVersion: Long), moved: Long, shares: Map<Integer, Long>)");
+  }
+
+  @Test
+  void theBytesOfAnEntryArePinned() {
+    var receipt =
+        new Receipt(new RequestId(1, 2), List.of(new Receipt.Item(Receipt.Fate.UPDATED, 3, 4, 5)));
+    var edits =
+        List.of(
+            new Edit.Write(LISTING, false),
+            new Edit.Reown(1, "a", Owner.of(2)),
+            new Edit.Forget(2, "b"));
+    var entry =
+        new Entry(new LogPoint(5, 8), new Marks(1, 7, 5, 9, 0), List.copyOf(edits), receipt);
+
+    assertThat(hex(RecordStore.ENTRY.encode(entry)))
+        .isEqualTo(
+            "0a10020e0a12000313020e0302c3a901027b7d0601080a0c0204120019dc020161040400304704"
+                + "0162010204010106080a");
+  }
+
+  @Test
+  void keysArePinned() {
+    assertThat(hex(Keys.of(3, Keys.STATE))).isEqualTo("0000000300");
+    assertThat(hex(Keys.of(3, Keys.LOG_START))).isEqualTo("0000000301");
+    assertThat(hex(Keys.listing(3, 7, -2, "é")))
+        .isEqualTo("0000000302" + "0000000000000007" + "fffffffffffffffe" + "c3a9");
+    assertThat(hex(Keys.of(3, Keys.TOMBSTONE, 4))).isEqualTo("0000000303" + "0000000000000004");
+    assertThat(hex(Keys.tombstone(3, LISTING))).isEqualTo("0000000304" + "0000000000000004");
+    assertThat(hex(Keys.receipt(3, new RequestId(1, 2))))
+        .isEqualTo("0000000305" + "0000000000000001" + "0000000000000002");
+    assertThat(hex(Keys.entry(3, 8))).isEqualTo("00000003" + "0000000000000008");
+    assertThat(Hashes.of("job-1")).isEqualTo(3317794744853640908L);
+  }
+
+  private static String hex(byte[] bytes) {
+    return HexFormat.of().formatHex(bytes);
+  }
+}
