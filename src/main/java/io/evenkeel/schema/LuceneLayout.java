@@ -25,6 +25,9 @@ public final class LuceneLayout {
   /** The field in which the index must hold a listing's id as one term. */
   public static final String ID = "_id";
 
+  /** A field that no listing has. */
+  public static final String ABSENT = "_ek_absent";
+
   /**
    * The analyzer to give to an {@code IndexWriter} or {@code MemoryIndex}. Text fields bring their
    * own analysis; this one only keeps phrases from matching across two values.

@@ -45,6 +45,7 @@ class SearchParserTest {
         Arguments.of("{'aggs':{'a':{'cardinality':{'field':'city'}}}}", "[cardinality]"),
         Arguments.of("{'highlight':{'type':'fvh','fields':{'body':{}}}}", "[fvh]"),
         Arguments.of("{'size':1,'size':2}", "Duplicate"),
+        Arguments.of("{'aggs':{'a':{'sum':{'field':'_id'}}}}", "[_id]"),
         Arguments.of("{} {}", "Trailing"),
         Arguments.of("{'from':10000}", "Result window"),
         Arguments.of(

@@ -5,6 +5,7 @@ import io.evenkeel.query.parse.ParseContext;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.schema.FieldType;
+import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.value.DateMath;
 import java.io.IOException;
@@ -17,7 +18,7 @@ record MetricAggregation(String typeName, AggPlan plan, @Nullable DateMath dates
   static Aggregation parse(ParseContext context, String type, Options options) {
     String path = options.text("field");
     return switch (context.sortable(path)) {
-      case null -> new MetricAggregation(type, new AggPlan.Stats(path, false), null);
+      case null -> new MetricAggregation(type, new AggPlan.Stats(LuceneLayout.ABSENT, false), null);
       case FieldType.Numeric numeric ->
           new MetricAggregation(type, new AggPlan.Stats(path, numeric.kind().floating()), null);
       case FieldType.Date date ->

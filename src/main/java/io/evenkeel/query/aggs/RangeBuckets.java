@@ -55,7 +55,8 @@ final class RangeBuckets {
     boolean keyed = options.flag("keyed", false);
     return new FixedBuckets(
         type,
-        new AggPlan.Ranges(path, ranges.stream().map(reader::stored).toList(), subs.plans()),
+        new AggPlan.Ranges(
+            context.luceneName(path), ranges.stream().map(reader::stored).toList(), subs.plans()),
         keyed ? FixedBuckets.Layout.KEYED : FixedBuckets.Layout.ARRAY,
         ranges.stream().map(range -> reader.label(range, keyed)).toList(),
         subs);

@@ -48,7 +48,9 @@ final class TermsAggregation implements Aggregation {
     int limit =
         options.integer("shard_size", Math.max(EXACT_VALUES, size * 3 / 2 + 10), 1, 2 * MAX_SIZE);
     boolean numeric = !(type instanceof FieldType.Exact);
-    plan = new AggPlan.Terms(path, numeric, Math.max(size, limit), order(options), subs.plans());
+    plan =
+        new AggPlan.Terms(
+            context.luceneName(path), numeric, Math.max(size, limit), order(options), subs.plans());
   }
 
   private static AggPlan.Order order(Options options) {

@@ -24,6 +24,7 @@ public final class ParseContext {
   /** How deep queries may nest. */
   public static final int MAX_DEPTH = 20;
 
+  private static final int AUTOMATON_CLAUSES = 8;
   private static final float MAX_BOOST = 1e12f;
 
   private final Schema schema;
@@ -33,7 +34,7 @@ public final class ParseContext {
 
   public ParseContext(Schema schema, TermStatistics statistics, long nowMillis) {
     this.schema = schema;
-    this.weights = new Weights(statistics);
+    this.weights = new Weights(statistics, this::countAutomaton);
     this.nowMillis = nowMillis;
   }
 
@@ -84,6 +85,10 @@ public final class ParseContext {
 
   /** The type of a field to sort or aggregate on, or null if it is not mapped. */
   public @Nullable FieldType sortable(String path) {
+    if (path.equals(LuceneLayout.ID)) {
+      throw ApiException.badRequest(
+          "[_id] can be searched and sorted on, but not aggregated or scored");
+    }
     Mapped.Leaf field = schema.field(path);
     if (field != null && !field.sortable()) {
       throw ApiException.badRequest(
@@ -91,6 +96,11 @@ public final class ParseContext {
               .formatted(path, field.type().name()));
     }
     return field == null ? null : field.type();
+  }
+
+  /** The name to give servers for a field. An unmapped one may hold another type by then. */
+  public String luceneName(String path) {
+    return schema.field(path) == null ? LuceneLayout.ABSENT : path;
   }
 
   /** Reads dates of a field, heeding the {@code format} and {@code time_zone} options. */
@@ -116,9 +126,21 @@ public final class ParseContext {
     }
   }
 
+  /** Counts what a pattern adds to its clause: every server builds an automaton for it. */
+  void countAutomaton() {
+    for (int i = 1; i < AUTOMATON_CLAUSES; i++) {
+      countClause();
+    }
+  }
+
   static ApiException tooManyClauses() {
     return new ApiException(
-        400, "too_many_clauses", "a search is limited to " + MAX_CLAUSES + " clauses");
+        400,
+        "too_many_clauses",
+        "a search is limited to "
+            + MAX_CLAUSES
+            + " clauses, where a fuzzy or wildcard term counts as "
+            + AUTOMATON_CLAUSES);
   }
 
   static void checkDepth(int depth) {

@@ -108,13 +108,19 @@ public final class SortParser {
         if (!missing.matches("_first|_last")) {
           throw options.unsupported("missing", missing);
         }
-        var key = new SortKey.Keyword(path, descending, useMax, missing.equals("_first"));
+        var key =
+            new SortKey.Keyword(
+                context.luceneName(path), descending, useMax, missing.equals("_first"));
         yield exact instanceof FieldType.Bool ? bool(key) : keyword(key);
       }
       case FieldType.Numeric numeric -> {
         NumberKind kind = numeric.kind();
         var key =
-            new SortKey.Numeric(path, descending, useMax, missingNumber(kind, missing, descending));
+            new SortKey.Numeric(
+                context.luceneName(path),
+                descending,
+                useMax,
+                missingNumber(kind, missing, descending));
         yield new SortField(
             key, value -> number(kind, value), json -> SortValue.of(stored(kind, json)));
       }
@@ -171,7 +177,8 @@ public final class SortParser {
     GeoPoint from = GeoPoint.parse(given.isArray() && given.size() == 1 ? given.get(0) : given);
     GeoQueries.isMapped(context, path, ignoreUnmapped);
     return new SortField(
-        new SortKey.Distance(path, descending, useMax, from.latitude(), from.longitude()),
+        new SortKey.Distance(
+            context.luceneName(path), descending, useMax, from.latitude(), from.longitude()),
         value -> DoubleNode.valueOf(value.asDouble() / unit),
         json -> {
           double distance = LuceneLayout.toDouble(stored(NumberKind.DOUBLE, json), true);

@@ -145,6 +145,7 @@ final class ValueQueries {
     if (field == null) {
       return Node.NONE;
     }
+    context.countAutomaton();
     var node = new Node.Wildcard(path, pattern(field, value));
     try {
       LuceneQueries.matching(node);

@@ -15,8 +15,10 @@ final class Weights {
   private static final int COMPLETIONS_WEIGHED = 50;
 
   private final TermStatistics statistics;
+  private final Runnable countAutomaton;
 
-  Weights(TermStatistics statistics) {
+  Weights(TermStatistics statistics, Runnable countAutomaton) {
+    this.countAutomaton = countAutomaton;
     this.statistics = statistics;
   }
 
@@ -77,6 +79,7 @@ final class Weights {
     if (edits == 0) {
       return term(field, text, boost);
     }
+    countAutomaton.run();
     int prefix = fuzziness.prefixLength();
     var automaton = FuzzyQuery.getFuzzyAutomaton(text, edits, prefix, fuzziness.transpositions());
     List<String> near = new ArrayList<>(List.of(text));
