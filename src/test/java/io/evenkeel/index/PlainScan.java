@@ -122,6 +122,7 @@ final class PlainScan {
       case SortKey.Distance k ->
           SortValue.ofDouble(
               pick(meters(sample, k.field(), k.latitude(), k.longitude()), k.useMax())
+                  .map(SortKey.Distance::round)
                   .orElse(Double.POSITIVE_INFINITY));
     };
   }
