@@ -180,11 +180,24 @@ final class Membership {
     }
     var reports = new TreeMap<>(findings.reports());
     reports.put(index, ownReport(null));
+    catchUpWithTerm(Verdict.highestTerm(reports));
     switch (Verdict.of(index, reports, excuses.current())) {
       case Verdict.Wait(String reason) ->
           announce(runner == null || reports.size() > 1 ? reason : "cannot reach the others");
       case Verdict.Resume(int highestTerm, Position floor) -> resume(highestTerm, floor);
       case Verdict.Refound(int highestTerm) -> refound(highestTerm + REFOUNDING_TERM_GAP);
+    }
+  }
+
+  /**
+   * Members that resume one after another are in different terms, and MicroRaft learns no term from
+   * a refused pre-vote. If the best log were in the lowest term, nobody could ever be elected.
+   */
+  private void catchUpWithTerm(int term) {
+    if (runner != null && runner.leader() < 0 && requireNonNull(store).term() < term) {
+      runner.stop();
+      store.enterTerm(term);
+      runner = new RaftRunner(parts, store, runner.floor());
     }
   }
 

@@ -96,6 +96,10 @@ final class RaftRunner implements Transport {
     return node.getStatus() == RaftNodeStatus.TERMINATED;
   }
 
+  Position floor() {
+    return floor;
+  }
+
   /** A later survey can find that the log which set the floor no longer exists. */
   void lowerFloor(Position best) {
     floor = best.isBelow(floor) ? best : floor;

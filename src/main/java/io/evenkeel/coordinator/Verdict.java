@@ -28,8 +28,7 @@ sealed interface Verdict {
    * has it. So every one of them must report, and only the best log may lead.
    */
   static Verdict of(int self, Map<Integer, Report> reports, Set<Integer> excused) {
-    List<Holding> holdings =
-        reports.values().stream().map(Report::holding).filter(Objects::nonNull).toList();
+    List<Holding> holdings = holdings(reports);
     Holding best = holdings.stream().max(rank()).orElse(null);
     if (best == null) {
       return new Wait("has no store, and is waiting for a leader to join");
@@ -44,7 +43,7 @@ sealed interface Verdict {
           "is waiting to hear from %s; use declare-lost only if that disk is gone for good"
               .formatted(names(unheard)));
     }
-    int highestTerm = holdings.stream().mapToInt(Holding::term).max().orElseThrow();
+    int highestTerm = highestTerm(reports);
     List<Member> present = holdings.stream().map(Holding::member).toList();
     List<Member> voters = best.roster().voters();
     List<Member> absent = voters.stream().filter(voter -> !present.contains(voter)).toList();
@@ -55,6 +54,14 @@ sealed interface Verdict {
     return own != null && present.contains(own)
         ? new Resume(highestTerm, best.last())
         : new Wait("is not in the newest roster, and is waiting for a leader to join");
+  }
+
+  static int highestTerm(Map<Integer, Report> reports) {
+    return holdings(reports).stream().mapToInt(Holding::term).max().orElse(0);
+  }
+
+  private static List<Holding> holdings(Map<Integer, Report> reports) {
+    return reports.values().stream().map(Report::holding).filter(Objects::nonNull).toList();
   }
 
   private static Verdict withoutQuorum(

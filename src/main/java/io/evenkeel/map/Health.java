@@ -62,6 +62,9 @@ public record Health(
               + " in sync on one machine only, and writes there are refused until a second machine"
               + " has a copy.");
     }
+    if (map.groups().stream().anyMatch(group -> group.members().size() < 2)) {
+      problems.add("Too few machines are left for two copies. Start a server on another machine.");
+    }
     describeServers(map, problems);
     describeWork(map, problems);
     boolean allWhole = whole.size() == map.groups().size();

@@ -19,6 +19,7 @@ public final class SimNode extends Receivers implements Loop {
   private final Queue<Runnable> due = new ArrayDeque<>();
   private final Calls calls;
   private long clockOffsetNanos;
+  private double clockDrift;
   private boolean alive = true;
   private boolean silent;
   private boolean paused;
@@ -69,6 +70,13 @@ public final class SimNode extends Receivers implements Loop {
     clockOffsetNanos += by.toNanos();
   }
 
+  /** Makes this node's clock gain that fraction from now on, or lose it if it is negative. */
+  public void driftClock(double drift) {
+    long before = nowNanos();
+    clockDrift = drift;
+    clockOffsetNanos += before - nowNanos();
+  }
+
   public long messagesSent() {
     return sent;
   }
@@ -79,7 +87,7 @@ public final class SimNode extends Receivers implements Loop {
 
   @Override
   public long nowNanos() {
-    return world.nowNanos() + clockOffsetNanos;
+    return world.nowNanos() + (long) (world.nowNanos() * clockDrift) + clockOffsetNanos;
   }
 
   @Override
@@ -104,7 +112,8 @@ public final class SimNode extends Receivers implements Loop {
             pending[0].run();
           }
         };
-    world.afterNanos(delay.toNanos(), () -> runNow(unlessCancelled));
+    world.afterNanos(
+        (long) Math.ceil(delay.toNanos() / (1 + clockDrift)), () -> runNow(unlessCancelled));
     return () -> pending[0] = null;
   }
 
@@ -143,6 +152,7 @@ public final class SimNode extends Receivers implements Loop {
 
   private void runNext() {
     if (!paused && !due.isEmpty()) {
+      world.enter(address);
       due.remove().run();
     }
   }

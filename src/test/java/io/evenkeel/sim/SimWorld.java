@@ -6,11 +6,9 @@ import io.evenkeel.wire.Codec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -52,14 +50,15 @@ public final class SimWorld {
   private final SplittableRandom random;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final Map<Address, SimNode> nodes = new HashMap<>();
-  private final Set<Link> cuts = new HashSet<>();
-  private final Set<Address> isolated = new HashSet<>();
+  private final List<Link> cuts = new ArrayList<>();
+  private final List<Address> isolated = new ArrayList<>();
   private final List<Runnable> invariants = new ArrayList<>();
   private Filter filter = (_, _, _) -> false;
   private Weather weather = Weather.CALM;
   private boolean encodes = true;
   private long nowNanos;
   private long order;
+  private String running = "";
 
   public SimWorld(long seed) {
     this.seed = seed;
@@ -112,6 +111,21 @@ public final class SimWorld {
     isolated.add(address);
   }
 
+  /** Undoes one {@link #cut}. */
+  public void mend(Address from, Address to) {
+    cuts.remove(new Link(from, to));
+  }
+
+  /** Undoes one {@link #isolate}. */
+  public void reconnect(Address address) {
+    isolated.remove(address);
+  }
+
+  /** How many events have been scheduled so far. Two runs of one seed agree on it. */
+  public long events() {
+    return order;
+  }
+
   /** Ends every cut and isolation. */
   public void heal() {
     cuts.clear();
@@ -147,6 +161,7 @@ public final class SimWorld {
 
   private void step(Event event) {
     nowNanos = event.atNanos;
+    running = "";
     try {
       event.task.run();
       invariants.forEach(Runnable::run);
@@ -154,6 +169,15 @@ public final class SimWorld {
       throw new AssertionError(
           "seed " + seed + " at " + nowNanos / 1_000_000 + " ms: " + failure.getMessage(), failure);
     }
+  }
+
+  /** The host of the node whose task is running, for a trace. Empty between nodes' tasks. */
+  public String running() {
+    return running;
+  }
+
+  void enter(Address node) {
+    running = node.host();
   }
 
   void afterNanos(long delayNanos, Runnable task) {

@@ -1,0 +1,144 @@
+package io.evenkeel.sim.cluster;
+
+import io.evenkeel.replication.Condition;
+import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.WriteOp;
+import io.evenkeel.replication.WriteResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Writes and reads through the routers, and hands every reply to the ids' histories. */
+final class Clients {
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(1);
+
+  /** A dead router's write may still be admitted for two seconds, so its id rests for longer. */
+  private static final Duration AFTER_A_DEATH = Duration.ofSeconds(3);
+
+  private final SimCluster cluster;
+  private final RandomGenerator random;
+  private final Tally tally;
+
+  Clients(SimCluster cluster, Tally tally) {
+    this.cluster = cluster;
+    this.tally = tally;
+    random = cluster.random();
+  }
+
+  /** Writes a few ids that have no write in flight, through a random router. */
+  void writeSome(Ledger ledger) {
+    List<IdHistory> ids = some(ledger).filter(id -> !id.busy()).toList();
+    write(ledger, ids, ids.stream().map(id -> nextWrite(ledger, id)).toList());
+  }
+
+  /** Writes a new version of each id, with no condition that could fail. */
+  void overwrite(Ledger ledger, List<IdHistory> ids) {
+    write(ledger, ids, ids.stream().map(id -> index(ledger, id, unconditional(id))).toList());
+  }
+
+  private void write(Ledger ledger, List<IdHistory> ids, List<WriteOp> ops) {
+    RouterProcess router = cluster.any(cluster.routers);
+    if (ids.isEmpty() || !router.node.isAlive() || !ledger.isCurrentIn(router.maps.current())) {
+      return;
+    }
+    for (int i = 0; i < ids.size(); i++) {
+      ids.get(i).sent(ops.get(i));
+    }
+    CompletableFuture<List<WriteResult>> reply = router.documents.write(ops);
+    router.onDeath(
+        () -> {
+          if (!reply.isDone()) {
+            cluster.world.after(AFTER_A_DEATH, () -> ids.forEach(IdHistory::abandoned));
+          }
+        });
+    then(ledger, reply, results -> written(ids, results));
+  }
+
+  private void written(List<IdHistory> ids, List<WriteResult> results) {
+    for (int i = 0; i < ids.size(); i++) {
+      ids.get(i).answered(results.get(i), cluster.world.nowNanos());
+      tally.count(
+          results.get(i) instanceof WriteResult.Failed failed
+              ? "writes failed with " + failed.status()
+              : Tally.ACKNOWLEDGED);
+    }
+  }
+
+  private WriteOp nextWrite(Ledger ledger, IdHistory id) {
+    int kind = random.nextInt(10);
+    WriteResult.Written known = id.known();
+    if (kind < 2) {
+      return WriteOp.delete(ledger.indexId, id.id, unconditional(id));
+    } else if (kind == 2 && id.external && id.floor() > 0) {
+      return index(ledger, id, new Condition.External(1 + random.nextInt(id.floor()), false));
+    } else if (kind == 2 && !id.external && known != null) {
+      return index(ledger, id, new Condition.IfSeqNo(known.seqNo(), known.term()));
+    } else if (kind == 3 && !id.external) {
+      return op(WriteOp.Kind.CREATE, ledger, id, Condition.NONE);
+    }
+    return index(ledger, id, unconditional(id));
+  }
+
+  private static Condition unconditional(IdHistory id) {
+    return id.external ? new Condition.External(id.next(), false) : Condition.NONE;
+  }
+
+  private WriteOp index(Ledger ledger, IdHistory id, Condition condition) {
+    return op(WriteOp.Kind.INDEX, ledger, id, condition);
+  }
+
+  private WriteOp op(WriteOp.Kind kind, Ledger ledger, IdHistory id, Condition condition) {
+    byte[] source = IdHistory.source(id.next(), random.nextInt(400));
+    return new WriteOp(kind, ledger.indexId, 1, id.id, source, new long[0], condition);
+  }
+
+  void readSome(Ledger ledger) {
+    var _ = read(ledger, some(ledger).toList());
+  }
+
+  /** Reads the ids through a random router. The future is of the raw results. */
+  CompletableFuture<List<ReadResult>> read(Ledger ledger, List<IdHistory> ids) {
+    RouterProcess router = cluster.any(cluster.routers);
+    if (!router.node.isAlive() || !ledger.isCurrentIn(router.maps.current())) {
+      return CompletableFuture.completedFuture(List.of(ReadResult.UNCONFIRMED));
+    }
+    List<Integer> floors = ids.stream().map(IdHistory::floor).toList();
+    var reply =
+        router.documents.read(ledger.indexId, ids.stream().map(id -> id.id).toList(), READ_TIMEOUT);
+    then(ledger, reply, results -> wasRead(ids, floors, results));
+    return reply;
+  }
+
+  private void wasRead(List<IdHistory> ids, List<Integer> floors, List<ReadResult> results) {
+    for (int i = 0; i < ids.size(); i++) {
+      switch (results.get(i)) {
+        case ReadResult.Found found -> ids.get(i).read(found.listing(), floors.get(i));
+        case ReadResult.Absent _ -> ids.get(i).read(null, floors.get(i));
+        case ReadResult.Unconfirmed _ -> {}
+      }
+      tally.count(
+          results.get(i) instanceof ReadResult.Unconfirmed ? "reads unconfirmed" : Tally.READ);
+    }
+  }
+
+  private Stream<IdHistory> some(Ledger ledger) {
+    return Stream.generate(() -> cluster.any(ledger.ids)).limit(1 + random.nextInt(4)).distinct();
+  }
+
+  /** Checks in an event of its own, because a future would swallow the violation. */
+  private <T> void then(Ledger ledger, CompletableFuture<T> reply, Consumer<T> check) {
+    var _ =
+        reply.whenComplete(
+            (_, _) ->
+                cluster.world.after(
+                    Duration.ZERO,
+                    () -> {
+                      if (!ledger.closed) {
+                        check.accept(reply.join());
+                      }
+                    }));
+  }
+}

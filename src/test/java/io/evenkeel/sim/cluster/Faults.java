@@ -1,0 +1,292 @@
+package io.evenkeel.sim.cluster;
+
+import io.evenkeel.map.Command;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.replication.SimServer;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.sim.SimCoordinators;
+import io.evenkeel.sim.SimNode;
+import io.evenkeel.sim.SimWorld;
+import io.evenkeel.store.MemoryDisk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Everything that goes wrong. Each fault undoes itself after a random time, and they overlap. */
+final class Faults {
+  enum Kind {
+    SERVER_KILLED,
+    SERVER_STOPPED,
+    SERVER_PAUSED,
+    MACHINE_POWER_LOST,
+    ZONE_POWER_LOST,
+    ALL_POWER_LOST,
+    OLD_DISK,
+    EMPTY_DISK,
+    DISK_FAILS,
+    DISK_HANGS,
+    INDEX_STALLS,
+    CLOCK_JUMPS,
+    ISOLATED,
+    ONE_WAY_CUT,
+    DEAF_OR_MUTE,
+    PARTITION,
+    BAD_WEATHER,
+    COORDINATOR_KILLED,
+    COORDINATOR_PAUSED,
+    COORDINATOR_OLD_DISK,
+    COORDINATOR_EMPTY_DISK,
+    ALL_COORDINATORS_DOWN,
+    ROUTER_KILLED,
+    ROUTER_PAUSED,
+    SERVER_ADDED,
+    SERVER_DRAINED,
+    SERVER_DECLARED_LOST,
+    INDEX_RECREATED
+  }
+
+  static final Duration LONGEST = Duration.ofSeconds(12);
+
+  private static final int MOST_SERVERS = 10;
+
+  private final SimCluster cluster;
+  private final SimWorld world;
+  private final SimCoordinators coordinators;
+  private final Operator operator;
+  private final Runnable recreateIndex;
+  private final Consumer<String> trace;
+  private final Losses losses;
+  private final Map<ServerProcess, MemoryDisk> serverBackups = new HashMap<>();
+  private final Map<Integer, byte[]> coordinatorBackups = new HashMap<>();
+  private int active;
+
+  Faults(SimCluster cluster, Operator operator, Runnable recreateIndex, Consumer<String> trace) {
+    this.cluster = cluster;
+    this.operator = operator;
+    this.recreateIndex = recreateIndex;
+    this.trace = trace;
+    world = cluster.world;
+    coordinators = cluster.coordinators;
+    losses = new Losses(cluster);
+  }
+
+  boolean allUndone() {
+    return active == 0 && operator.idle();
+  }
+
+  void inject(Kind kind) {
+    ServerProcess server = cluster.any(cluster.servers);
+    int coordinator = cluster.random().nextInt(coordinators.count());
+    RouterProcess router = cluster.any(cluster.routers);
+    takeBackups();
+    switch (kind) {
+      case SERVER_KILLED -> during(kind, server, server::kill, server::startIfDown);
+      case SERVER_STOPPED -> during(kind, server, () -> stop(server), server::start);
+      case SERVER_PAUSED -> pause(kind, server.node);
+      case MACHINE_POWER_LOST -> cutPower(kind, other -> other.machine == server.machine);
+      case ZONE_POWER_LOST -> cutPower(kind, other -> other.zone() == server.zone());
+      case ALL_POWER_LOST -> {
+        cutPower(kind, _ -> true);
+        stopCoordinators(kind);
+      }
+      case OLD_DISK -> swapDisk(kind, server, serverBackups.getOrDefault(server, new MemoryDisk()));
+      case EMPTY_DISK -> swapDisk(kind, server, new MemoryDisk());
+      case DISK_FAILS -> failDisk(kind, server, server.disk);
+      case DISK_HANGS -> hangDisk(kind, server, server.disk);
+      case INDEX_STALLS -> stallIndex(kind, server.run());
+      case CLOCK_JUMPS -> jumpClocks(server.node, coordinators.node(coordinator));
+      case ISOLATED -> isolate(kind, cluster.any(cluster.addresses()));
+      case ONE_WAY_CUT -> cut(kind, List.of(server.address), someAddresses(0.25));
+      case DEAF_OR_MUTE -> cutOneSide(kind, List.of(cluster.any(cluster.addresses())));
+      case PARTITION -> partition(kind, someAddresses(0.4));
+      case BAD_WEATHER -> badWeather(kind);
+      case COORDINATOR_KILLED -> stopCoordinator(kind, coordinator, () -> {});
+      case COORDINATOR_PAUSED -> pause(kind, coordinators.node(coordinator));
+      case COORDINATOR_OLD_DISK -> swapDisk(kind, coordinator, coordinatorBackups.get(coordinator));
+      case COORDINATOR_EMPTY_DISK -> swapDisk(kind, coordinator, null);
+      case ALL_COORDINATORS_DOWN -> stopCoordinators(kind);
+      case ROUTER_KILLED -> during(kind, router, router::kill, router::startIfDown);
+      case ROUTER_PAUSED -> pause(kind, router.node);
+      case SERVER_ADDED -> addServer();
+      case SERVER_DRAINED -> drain(server);
+      case SERVER_DECLARED_LOST -> declareLost(kind, server);
+      case INDEX_RECREATED -> recreateIndex.run();
+    }
+  }
+
+  private void during(Kind kind, Object target, Runnable start, Runnable undo) {
+    Duration length = cluster.upTo(LONGEST);
+    trace.accept(kind + " " + target + " for " + length.toMillis() + " ms");
+    active++;
+    start.run();
+    world.after(
+        length,
+        () -> {
+          active--;
+          undo.run();
+        });
+  }
+
+  private void takeBackups() {
+    ServerProcess server = cluster.any(cluster.servers);
+    serverBackups.put(server, server.disk.backup());
+    int coordinator = cluster.random().nextInt(coordinators.count());
+    coordinatorBackups.put(coordinator, coordinators.disk(coordinator).read());
+  }
+
+  private static void stop(ServerProcess server) {
+    SimServer run = server.run();
+    if (run != null) {
+      var _ = run.replication().stop().thenRun(() -> run.node().crash(false));
+    }
+  }
+
+  private void pause(Kind kind, SimNode node) {
+    during(kind, node.self(), node::pause, node::resume);
+  }
+
+  private void cutPower(Kind kind, Predicate<ServerProcess> hit) {
+    for (ServerProcess server : cluster.servers.stream().filter(hit).toList()) {
+      during(kind, server, server::cutPower, server::startIfDown);
+    }
+  }
+
+  private void swapDisk(Kind kind, ServerProcess server, MemoryDisk disk) {
+    if (losses.ofServer(server, false)) {
+      during(kind, server, server::cutPower, server::startIfDown);
+      server.disk = disk.backup();
+    }
+  }
+
+  private void failDisk(Kind kind, ServerProcess server, MemoryDisk disk) {
+    during(
+        kind,
+        server,
+        () -> disk.failWrites(true),
+        () -> {
+          disk.failWrites(false);
+          server.start();
+        });
+  }
+
+  private void hangDisk(Kind kind, ServerProcess server, MemoryDisk disk) {
+    during(kind, server, () -> disk.stallSyncs(true), () -> disk.stallSyncs(false));
+  }
+
+  private void stallIndex(Kind kind, SimServer run) {
+    if (run != null) {
+      boolean admitted = cluster.random().nextBoolean();
+      during(kind, run.node().self(), () -> run.index().stall(admitted), run.index()::resume);
+    }
+  }
+
+  /** Leases leave a server's monotonic clock little room. Nothing rests on a coordinator's. */
+  private void jumpClocks(SimNode server, SimNode coordinator) {
+    server.jumpClock(cluster.upTo(Duration.ofMillis(5)));
+    coordinator.jumpClock(cluster.upTo(Duration.ofHours(1)));
+    trace.accept(Kind.CLOCK_JUMPS + " " + server.self() + " " + coordinator.self());
+  }
+
+  private void isolate(Kind kind, Address address) {
+    during(kind, address, () -> world.isolate(address), () -> world.reconnect(address));
+  }
+
+  private List<Address> someAddresses(double share) {
+    return cluster.addresses().stream().filter(_ -> cluster.random().nextDouble() < share).toList();
+  }
+
+  private void cutOneSide(Kind kind, List<Address> one) {
+    boolean deaf = cluster.random().nextBoolean();
+    cut(kind, deaf ? cluster.addresses() : one, deaf ? one : cluster.addresses());
+  }
+
+  private void partition(Kind kind, List<Address> side) {
+    var others = new ArrayList<>(cluster.addresses());
+    others.removeAll(side);
+    cut(kind, side, others);
+    cut(kind, others, side);
+  }
+
+  private void cut(Kind kind, List<Address> senders, List<Address> receivers) {
+    during(
+        kind,
+        senders + " to " + receivers,
+        () -> senders.forEach(from -> receivers.forEach(to -> world.cut(from, to))),
+        () -> senders.forEach(from -> receivers.forEach(to -> world.mend(from, to))));
+  }
+
+  private void badWeather(Kind kind) {
+    var random = cluster.random();
+    var weather =
+        new SimWorld.Weather(
+            cluster.upTo(Duration.ofMillis(100)),
+            random.nextDouble(0.2),
+            cluster.upTo(Duration.ofSeconds(10)),
+            random.nextDouble(0.3),
+            random.nextDouble(0.3));
+    during(kind, weather, () -> world.weather(weather), () -> world.weather(SimWorld.Weather.CALM));
+  }
+
+  private void stopCoordinators(Kind kind) {
+    IntStream.range(0, coordinators.count()).forEach(i -> stopCoordinator(kind, i, () -> {}));
+  }
+
+  private void stopCoordinator(Kind kind, int index, Runnable whileDown) {
+    during(
+        kind,
+        coordinators.address(index),
+        () -> {
+          if (cluster.random().nextBoolean()) {
+            coordinators.kill(index);
+          } else {
+            coordinators.cutPower(index);
+          }
+          whileDown.run();
+        },
+        () -> {
+          if (!coordinators.node(index).isAlive()) {
+            coordinators.start(index);
+          }
+        });
+  }
+
+  private void swapDisk(Kind kind, int coordinator, byte[] backup) {
+    if (losses.ofCoordinator(coordinator)) {
+      byte[] contents = backup == null ? new byte[0] : backup;
+      stopCoordinator(kind, coordinator, () -> coordinators.disk(coordinator).replace(contents));
+    }
+  }
+
+  private void addServer() {
+    if (cluster.servers.size() < MOST_SERVERS) {
+      trace.accept(Kind.SERVER_ADDED + " " + cluster.addServer());
+    }
+  }
+
+  private void drain(ServerProcess server) {
+    ServerInfo entry = server.entryIn(cluster.map());
+    if (entry != null) {
+      trace.accept(Kind.SERVER_DRAINED + " " + server);
+      operator.drain(server, entry.id());
+    }
+  }
+
+  /** The machine comes back afterwards as a new server, with its old disk or an empty one. */
+  private void declareLost(Kind kind, ServerProcess server) {
+    if (losses.ofServer(server, true)) {
+      int id = server.entryIn(cluster.map()).id();
+      trace.accept(kind + " " + server);
+      if (cluster.random().nextBoolean()) {
+        server.cutPower();
+        server.disk = new MemoryDisk();
+      }
+      operator.order(
+          new Command.DeclareLost(id), _ -> during(kind, server, () -> {}, server::start));
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.evenkeel.sim.cluster;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
+import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.SimServer;
+import io.evenkeel.store.Listing;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+
+/** What must hold once a cluster has recovered: every id reads and writes, and all copies agree. */
+final class FinalAudit {
+  private static final Duration LIMIT = Duration.ofSeconds(60);
+
+  private final SimCluster cluster;
+  private final Clients clients;
+  private final Ledger ledger;
+
+  FinalAudit(SimCluster cluster, Clients clients, Ledger ledger) {
+    this.cluster = cluster;
+    this.clients = clients;
+    this.ledger = ledger;
+  }
+
+  void run() {
+    cluster.await(
+        () -> ledger.ids.stream().noneMatch(IdHistory::busy), LIMIT, () -> "a write has no reply");
+    cluster.await(this::readsEverything, LIMIT, () -> "some id cannot be read");
+    cluster.await(this::copiesAgree, LIMIT, () -> "the copies differ: " + differences());
+    List<Integer> floors = ledger.ids.stream().map(IdHistory::next).toList();
+    cluster.await(() -> writesEverything(floors), LIMIT, () -> "some id cannot be written");
+  }
+
+  private boolean readsEverything() {
+    var reply = clients.read(ledger, ledger.ids);
+    cluster.await(reply::isDone, LIMIT, () -> "a read has no reply");
+    return !reply.join().contains(ReadResult.UNCONFIRMED);
+  }
+
+  private boolean writesEverything(List<Integer> floors) {
+    var unwritten = new ArrayList<IdHistory>();
+    for (int i = 0; i < floors.size(); i++) {
+      if (ledger.ids.get(i).floor() < floors.get(i)) {
+        unwritten.add(ledger.ids.get(i));
+      }
+    }
+    clients.overwrite(ledger, unwritten.stream().filter(id -> !id.busy()).toList());
+    return unwritten.isEmpty();
+  }
+
+  private boolean copiesAgree() {
+    return differences().isEmpty();
+  }
+
+  /** An entry may be on its way to being applied, so a difference counts only if it lasts. */
+  private List<Object> differences() {
+    ClusterMap map = cluster.map();
+    var found = new ArrayList<Object>();
+    for (Group group : map.groups()) {
+      var copies = new LinkedHashSet<List<String>>();
+      for (ServerProcess server : cluster.servers) {
+        if (server.run() != null && group.inSync().contains(server.run().self())) {
+          copies.add(contents(server.run(), group));
+        }
+      }
+      if (copies.size() != 1) {
+        found.add(copies);
+      }
+    }
+    return found;
+  }
+
+  private List<String> contents(SimServer server, Group group) {
+    var contents = new ArrayList<String>();
+    try (var scan = server.store().scan(group.id(), ledger.indexId)) {
+      for (Listing listing = scan.next(); listing != null; listing = scan.next()) {
+        Listing stored = listing;
+        Violation.unless(
+            group.owners().contains(stored.owner().server()),
+            () ->
+                stored.id() + " is served by " + stored.owner() + ", which is no owner: " + group);
+        contents.add(
+            "%s v%d #%d %s"
+                .formatted(stored.id(), stored.version(), stored.seqNo(), stored.owner()));
+      }
+    }
+    return contents;
+  }
+}

@@ -1,0 +1,61 @@
+package io.evenkeel.sim.cluster;
+
+import io.evenkeel.map.MapFollower;
+import io.evenkeel.map.RemoteCoordinators;
+import io.evenkeel.replication.DocumentClient;
+import io.evenkeel.replication.RemoteDocuments;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.sim.SimNode;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One simulated router across its restarts: the map, and the clients of servers and coordinators.
+ */
+final class RouterProcess {
+  final Address address;
+  SimNode node;
+  MapFollower maps;
+  RemoteCoordinators coordinators;
+  DocumentClient documents;
+
+  private final SimCluster cluster;
+  private final List<Runnable> onDeath = new ArrayList<>();
+
+  RouterProcess(SimCluster cluster, int number) {
+    this.cluster = cluster;
+    address = new Address("router-" + number, 1);
+    start();
+  }
+
+  private void start() {
+    List<Address> seeds = cluster.servers.stream().limit(8).map(s -> s.address).toList();
+    node = cluster.world.boot(address);
+    maps = MapFollower.start(cluster.config, seeds, node, node);
+    maps.subscribe(Runnable::run, cluster.maps::saw);
+    coordinators = new RemoteCoordinators(cluster.config, maps, node, node.calls());
+    documents = new RemoteDocuments(node, node, node.calls(), maps);
+  }
+
+  void startIfDown() {
+    if (!node.isAlive()) {
+      start();
+    }
+  }
+
+  void kill() {
+    node.crash(false);
+    onDeath.forEach(Runnable::run);
+    onDeath.clear();
+  }
+
+  /** Runs the task if this run of the router dies, as a client would see its connection break. */
+  void onDeath(Runnable task) {
+    onDeath.add(task);
+  }
+
+  @Override
+  public String toString() {
+    return address.host();
+  }
+}

@@ -1,0 +1,95 @@
+package io.evenkeel.sim.cluster;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.MapFollower;
+import io.evenkeel.map.Registration;
+import io.evenkeel.map.RemoteCoordinators;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.replication.SimServer;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.sim.SimNode;
+import io.evenkeel.store.MemoryDisk;
+import org.jspecify.annotations.Nullable;
+
+/** One simulated server across its restarts. */
+final class ServerProcess {
+  /** Any two clocks then differ by less than the 2% that leases allow. */
+  private static final double MOST_DRIFT = 0.007;
+
+  final Address address;
+  final int machine;
+  MemoryDisk disk = new MemoryDisk();
+  SimNode node;
+  MapFollower maps;
+
+  private final SimCluster cluster;
+  private long bootId;
+  private @Nullable SimServer run;
+
+  ServerProcess(SimCluster cluster, int number, int machine) {
+    this.cluster = cluster;
+    this.machine = machine;
+    address = new Address("server-" + number, 1);
+    start();
+  }
+
+  void start() {
+    SimNode booted = cluster.world.boot(address);
+    booted.driftClock(cluster.random().nextDouble(-MOST_DRIFT, MOST_DRIFT));
+    node = booted;
+    run = null;
+    bootId = cluster.random().nextLong();
+    maps = MapFollower.start(cluster.config, node, node);
+    maps.subscribe(Runnable::run, cluster.maps::saw);
+    var coordinators = new RemoteCoordinators(cluster.config, maps, node, node.calls());
+    var self =
+        new Command.RegisterServer(
+            address.host(), address, "machine-" + machine, "zone-" + zone(), bootId);
+    var _ =
+        Registration.start(self, maps, coordinators, node, node.calls())
+            .thenAccept(
+                replica ->
+                    booted.execute(
+                        () -> run = SimServer.start(booted, replica, disk, maps, coordinators)));
+  }
+
+  void startIfDown() {
+    if (!node.isAlive()) {
+      start();
+    }
+  }
+
+  void kill() {
+    node.crash(false);
+  }
+
+  void cutPower() {
+    node.crash(true);
+    disk.losePower(cluster.random());
+  }
+
+  int zone() {
+    return machine % 3;
+  }
+
+  /** The running server, once it has registered. It may be paused. */
+  @Nullable SimServer run() {
+    return node.isAlive() ? run : null;
+  }
+
+  boolean ready() {
+    return run() != null && run().replication().ready();
+  }
+
+  /** The map's entry for the current run, if it has one. */
+  @Nullable ServerInfo entryIn(ClusterMap map) {
+    ServerInfo entry = run != null ? map.server(run.self().server()) : null;
+    return entry != null && entry.bootId() == bootId ? entry : null;
+  }
+
+  @Override
+  public String toString() {
+    return address.host();
+  }
+}

@@ -1,0 +1,35 @@
+package io.evenkeel.sim.cluster;
+
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Counts what happened, so that a run in which nothing was exercised cannot pass unnoticed. */
+final class Tally {
+  static final String ACKNOWLEDGED = "writes acknowledged";
+  static final String READ = "reads checked";
+  static final String SEARCHED = "searches complete";
+  static final String MOVED = "listings moved";
+
+  private final Map<String, Long> counts = new TreeMap<>();
+
+  void count(String what) {
+    add(what, 1);
+  }
+
+  void add(String what, long amount) {
+    counts.merge(what, amount, Long::sum);
+  }
+
+  synchronized void addAll(Tally other) {
+    other.counts.forEach(this::add);
+  }
+
+  long of(String what) {
+    return counts.getOrDefault(what, 0L);
+  }
+
+  @Override
+  public synchronized String toString() {
+    return counts.toString();
+  }
+}
