@@ -34,9 +34,14 @@ final class Excess {
 
   private final Loads loads;
   private final int[] servers;
+  private final float hot;
+  private final float uneven;
 
-  Excess(Loads loads, int[] candidates) {
+  /** In a bulk load, only what threatens the promise counts: placement will cure the rest. */
+  Excess(Loads loads, int[] candidates, boolean bulkLoad) {
     this.loads = loads;
+    this.hot = bulkLoad ? Means.MOST_HOT : loads.hot();
+    this.uneven = bulkLoad ? Means.MOST_HOT : UNEVEN;
     this.servers = Arrays.stream(candidates).filter(server -> loads.view(server).known).toArray();
   }
 
@@ -66,7 +71,7 @@ final class Excess {
   boolean isFuller(int server) {
     View source = loads.view(server);
     int gap = source.atLeast(TOTAL) - leastCount(TOTAL);
-    return source.known && gap > Math.max(UNEVEN_LISTINGS, UNEVEN * loads.mean(TOTAL));
+    return source.known && gap > Math.max(UNEVEN_LISTINGS, uneven * loads.mean(TOTAL));
   }
 
   /** Chooses where a listing should go and counts the move, or returns its present server. */
@@ -102,7 +107,7 @@ final class Excess {
     int count = source.atLeast(slot);
     float load = loads.load(count, slot) - crowding;
     boolean relievable =
-        load > loads.hot()
+        load > hot
             && loads.mean(slot) >= LEAST_MEAN
             && loads.load(leastCount(slot) + 1, slot) < loads.load(count, slot) - UNEVEN;
     return relievable ? load : 0;

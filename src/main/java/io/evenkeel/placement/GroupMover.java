@@ -30,6 +30,11 @@ public final class GroupMover {
   /** While the cluster grows this much between censuses, placement outruns moves. */
   private static final float BULK_GROWTH = 1.05f;
 
+  /** The growth in a second that counts as a bulk load, and how long it is measured over. */
+  private static final double BULK_RATE = 0.004;
+
+  private static final Duration BULK_SPAN = Duration.ofSeconds(4);
+
   private static final Duration FIRST_REST = Duration.ofSeconds(5);
   private static final Duration LONGEST_REST = Duration.ofMinutes(10);
   private static final Duration LONGEST_URGENT_REST = Duration.ofSeconds(20);
@@ -48,6 +53,9 @@ public final class GroupMover {
 
   private final Loads loads;
   private long plannedAtNanos;
+  private boolean bulkLoad;
+  private float sizeBefore;
+  private long sizeBeforeNanos;
 
   // A whole pass over the group that finds nothing starts a rest, or an excess that no move can
   // cure would be searched for without end.
@@ -59,6 +67,7 @@ public final class GroupMover {
   public GroupMover(Loads loads, long nowNanos) {
     this.loads = loads;
     this.plannedAtNanos = nowNanos;
+    this.sizeBeforeNanos = nowNanos;
   }
 
   /**
@@ -104,6 +113,7 @@ public final class GroupMover {
    */
   public <M extends Movable> List<Planned<M>> level(
       int[] candidates, Supplier<List<M>> recent, Supplier<@Nullable M> scan, long nowNanos) {
+    watchGrowth(nowNanos);
     var round = new Round<M>(candidates, secondsSinceLastPlan(nowNanos));
     if (round.sources.length == 0) {
       rest = FIRST_REST;
@@ -122,6 +132,16 @@ public final class GroupMover {
       }
     }
     return round.batch;
+  }
+
+  private void watchGrowth(long nowNanos) {
+    long elapsed = nowNanos - sizeBeforeNanos;
+    if (elapsed >= BULK_SPAN.toNanos() || sizeBefore == 0) {
+      float size = loads.meanTotal();
+      bulkLoad = sizeBefore > 0 && size > sizeBefore * (1 + BULK_RATE * elapsed / 1e9);
+      sizeBefore = size;
+      sizeBeforeNanos = nowNanos;
+    }
   }
 
   private boolean isResting(float worst, long nowNanos) {
@@ -160,7 +180,7 @@ public final class GroupMover {
       this.candidates = candidates;
       this.seconds = seconds;
       synchronized (loads) {
-        excess = new Excess(loads, candidates);
+        excess = new Excess(loads, candidates, bulkLoad);
         findSources();
       }
     }

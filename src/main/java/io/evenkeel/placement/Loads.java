@@ -135,6 +135,10 @@ public final class Loads {
     bursts.note(slots);
   }
 
+  synchronized float meanTotal() {
+    return means.mean[SteeredWords.TOTAL];
+  }
+
   float hot() {
     return means.hot;
   }

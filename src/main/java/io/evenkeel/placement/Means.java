@@ -17,7 +17,7 @@ public final class Means {
   private static final float USUAL_EXCESS = 10;
 
   private static final float LEAST_HOT = 0.15f;
-  private static final float MOST_HOT = 0.27f;
+  static final float MOST_HOT = 0.27f;
 
   public static final Means NONE = new Means(SteeredWords.NONE, new float[1]);
 

@@ -1,5 +1,6 @@
 package io.evenkeel.simulate;
 
+import io.evenkeel.coordinator.Tuning;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.Layout;
@@ -18,7 +19,7 @@ import java.util.stream.IntStream;
  * servers their groups. Members are picked by the coordinators' own chooser.
  */
 final class Membership {
-  private static final int GRACE_TICKS = 30;
+  private static final int GRACE_TICKS = (int) Tuning.DEFAULT.grace().toSeconds();
   private static final int COPIED_PER_TICK = 5_000;
 
   final List<Roster> rosters;

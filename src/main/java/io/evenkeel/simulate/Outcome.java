@@ -8,24 +8,15 @@ import java.util.Locale;
  *
  * @param ratios the worst tracked word's busiest server over its mean, second by second
  * @param tracked the number of tracked words at the end
- * @param movedAgain the moves of a listing that had already moved in this run
- * @param analysed the listings whose words were read in the search for ones to move
  */
-record Outcome(
-    String method,
-    List<Double> ratios,
-    int tracked,
-    long moved,
-    long movedAgain,
-    long analysed,
-    String note) {
+record Outcome(String method, List<Double> ratios, int tracked, long moved, String note) {
 
   static final double PROMISE = 1.3;
 
   static final String TABLE_HEAD =
       """
-      | Scenario | Method | Peak | End | Seconds above 1.3x | Of | Tracked | Moved | Again | Analysed | Note |
-      |---|---|---|---|---|---|---|---|---|---|---|""";
+      | Scenario | Method | Peak | End | Seconds above 1.3x | Of | Tracked | Moved | Note |
+      |---|---|---|---|---|---|---|---|---|""";
 
   double peak() {
     return ratios.stream().mapToDouble(Double::doubleValue).max().orElse(0);
@@ -38,7 +29,7 @@ record Outcome(
   String tableRow(String scenario) {
     return String.format(
         Locale.ROOT,
-        "| %s | %s | %.3f | %.3f | %,d | %,d | %,d | %,d | %,d | %,d | %s |",
+        "| %s | %s | %.3f | %.3f | %,d | %,d | %,d | %,d | %s |",
         scenario,
         method,
         peak(),
@@ -47,8 +38,6 @@ record Outcome(
         ratios.size(),
         tracked,
         moved,
-        movedAgain,
-        analysed,
         note);
   }
 }

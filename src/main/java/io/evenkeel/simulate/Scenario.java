@@ -22,13 +22,13 @@ enum Scenario {
   private static final int CALM_TICKS = 5;
   private static final int AFTERMATH_TICKS = 30;
   private static final int LONGEST_CHANGE_TICKS = 7_200;
-  private static final double RISING_SHARE = 0.03;
+  static final double RISING_SHARE = 0.03;
 
   /** The rising word is followed until it is in this share of listings, well past being tracked. */
-  private static final double RISEN_SHARE = 0.006;
+  static final double RISEN_SHARE = 0.009;
 
-  private static final int BURSTS = 6;
-  private static final int BURST_TICKS = 4;
+  static final int BURSTS = 6;
+  static final int BURST_TICKS = 4;
 
   /** The size of the loaded cluster. */
   record Size(int servers, int listingsPerServer) {

@@ -21,7 +21,8 @@ import picocli.CommandLine.Parameters;
 /** Plays scenarios with each method, and prints a Markdown table. */
 @Command(
     name = "simulate",
-    description = "Runs the placement and move code on a simulated cluster of any size.",
+    subcommands = LiveCommand.class,
+    description = "Run the placement and move code on a simulated cluster of any size.",
     showDefaultValues = true)
 public final class SimulateCommand implements Callable<Integer> {
   private static final int MAX_SERVERS = 50_000;

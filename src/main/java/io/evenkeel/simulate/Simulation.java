@@ -1,5 +1,7 @@
 package io.evenkeel.simulate;
 
+import static java.util.stream.Collectors.joining;
+
 import io.evenkeel.placement.Means;
 import io.evenkeel.placement.News;
 import io.evenkeel.placement.Rule;
@@ -11,11 +13,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Runs one method on one world, tick by tick, and records the worst tracked word. */
 final class Simulation {
@@ -194,14 +198,18 @@ final class Simulation {
   /** Measures once more, and sums the run up. */
   Outcome finish(String note) {
     observe(world.counts().tally(membership.up()));
-    return new Outcome(
-        method.label,
-        List.copyOf(ratios),
-        tracked,
-        total(leader -> leader.moved),
-        total(leader -> leader.movedAgain),
-        total(leader -> leader.analysed),
-        note);
+    long moved = total(leader -> leader.moved);
+    String effort =
+        String.format(
+            Locale.ROOT,
+            "%,d moved again, %,d analysed",
+            total(leader -> leader.movedAgain),
+            total(leader -> leader.analysed));
+    String notes =
+        Stream.of(note, moved == 0 ? "" : effort)
+            .filter(part -> !part.isEmpty())
+            .collect(joining("; "));
+    return new Outcome(method.label, List.copyOf(ratios), tracked, moved, notes);
   }
 
   /** The tick at which the rising word joined the list, or -1. */

@@ -1,0 +1,116 @@
+package io.evenkeel.simulate;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.client.CommandException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** One scenario on a real cluster: keeps up its writes and searches, and watches the balance. */
+final class LiveRun implements AutoCloseable {
+  private static final int BULKS_PER_SECOND = 20;
+
+  final LiveCluster cluster;
+  final LiveWrites writes;
+  final LiveSearches searches;
+  private final PrintWriter log;
+  private final ScheduledExecutorService timers = Executors.newScheduledThreadPool(3);
+  private final long startNanos = System.nanoTime();
+  private final List<Double> ratios = new ArrayList<>();
+  private final long movedBefore;
+  private JsonNode balance;
+  private double lastMoveSeconds;
+
+  LiveRun(LiveCluster cluster, LiveListings listings, PrintWriter log) {
+    this.cluster = cluster;
+    this.log = log;
+    writes = new LiveWrites(cluster.client(), listings);
+    searches = new LiveSearches(cluster.client(), listings);
+    balance = cluster.balance();
+    movedBefore = balance.path("moved").asLong();
+  }
+
+  double seconds() {
+    return (System.nanoTime() - startNanos) / 1e9;
+  }
+
+  double secondsSinceLastMove() {
+    return seconds() - lastMoveSeconds;
+  }
+
+  void every(Duration period, Runnable task) {
+    timers.scheduleAtFixedRate(task, 0, period.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  void keepWriting(int perSecond, Consumer<StringBuilder> write) {
+    int each = Math.ceilDiv(perSecond, BULKS_PER_SECOND);
+    every(Duration.ofSeconds(each).dividedBy(perSecond), () -> writes.send(each, write));
+  }
+
+  void watchFor(double seconds) {
+    double end = seconds() + seconds;
+    watchUntil(() -> seconds() >= end);
+  }
+
+  /** Samples once a second. A sample that comes late stands for every second that it took. */
+  void watchUntil(BooleanSupplier done) {
+    while (!done.getAsBoolean()) {
+      sample();
+      do {
+        ratios.add(balance.at("/worst/ratio").asDouble());
+      } while (ratios.size() < seconds());
+      LockSupport.parkNanos((long) ((ratios.size() - seconds()) * 1e9));
+    }
+  }
+
+  private void sample() {
+    try {
+      JsonNode next = cluster.balance();
+      if (!next.path("moved").equals(balance.path("moved"))) {
+        lastMoveSeconds = seconds();
+      }
+      balance = next;
+      log.printf(
+          Locale.ROOT,
+          "%.0f s: worst %s, tracked %s, moved %s, missing %d, written %d%n",
+          seconds(),
+          next.path("worst"),
+          next.path("tracked"),
+          next.path("moved"),
+          next.path("missing").size(),
+          writes.done());
+    } catch (CommandException failure) {
+      log.println("No balance: " + failure.getMessage());
+    }
+  }
+
+  /** Stops the traffic, audits the counts, and sums the run up. */
+  Outcome finish(String method, String note) {
+    close();
+    double perSecond = writes.done() / seconds();
+    writes.awaitReplies();
+    String all =
+        String.format(
+            Locale.ROOT,
+            "%s%,.0f writes/s; %s; %s",
+            note.isEmpty() ? "" : note + "; ",
+            perSecond,
+            searches.summary(),
+            cluster.audit());
+    long moved = balance.path("moved").asLong() - movedBefore;
+    return new Outcome(method, ratios, balance.path("tracked").asInt(), moved, all);
+  }
+
+  @Override
+  public void close() {
+    timers.shutdownNow();
+  }
+}

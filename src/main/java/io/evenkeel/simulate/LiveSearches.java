@@ -1,0 +1,100 @@
+package io.evenkeel.simulate;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.client.ClusterClient;
+import io.evenkeel.client.Request;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Sends searches without waiting for replies, and times them. Every other one asks for a run of
+ * kept listings, so that one doubled or dropped shows in its total, its facets or its hits.
+ */
+final class LiveSearches {
+  private static final int CHECKED_RUN = 20_000;
+  private static final int HITS = 10;
+
+  private final ClusterClient client;
+  private final LiveListings listings;
+  private final SplittableRandom random = new SplittableRandom();
+  private final Histogram micros = new ConcurrentHistogram(2);
+  private final LongAdder wrong = new LongAdder();
+  private final LongAdder incomplete = new LongAdder();
+  private long sent;
+
+  LiveSearches(ClusterClient client, LiveListings listings) {
+    this.client = client;
+    this.listings = listings;
+  }
+
+  /** Call from one thread. */
+  void sendNext() {
+    if (sent++ % 2 == 0) {
+      String word = LiveListings.word(random.nextInt(50, 5_000));
+      send("{\"query\":{\"match\":{\"text\":\"" + word + "\"}}}", _ -> true);
+      return;
+    }
+    long from = random.nextLong(listings.loaded());
+    send(
+        """
+        {"query": {"bool": {"filter": [{"term": {"kept": true}},
+           {"range": {"number": {"gte": %d, "lt": %d}}}]}}, "sort": ["number"], "size": %d,
+         "track_total_hits": true, "_source": false, "aggs": {"lots": {"terms": {"field": "lot"}}}}"""
+            .formatted(from, from + CHECKED_RUN, HITS),
+        answer -> isRight(answer, listings.keptBetween(from, from + CHECKED_RUN).toArray()));
+  }
+
+  private void send(String body, Predicate<JsonNode> isRight) {
+    long start = System.nanoTime();
+    client
+        .sendAsync(Request.post(LiveListings.INDEX + "/_search", body))
+        .whenComplete(
+            (reply, _) -> {
+              micros.recordValue((System.nanoTime() - start) / 1_000);
+              JsonNode answer = reply != null && reply.ok() ? reply.json() : null;
+              if (answer == null || answer.at("/_shards/failed").asInt() > 0) {
+                incomplete.increment();
+              } else if (!isRight.test(answer)) {
+                wrong.increment();
+              }
+            });
+  }
+
+  static boolean isRight(JsonNode answer, long[] expected) {
+    Map<String, Long> lots = new HashMap<>();
+    for (JsonNode bucket : answer.at("/aggregations/lots/buckets")) {
+      lots.put(bucket.path("key").asText(), bucket.path("doc_count").asLong());
+    }
+    long[] hits =
+        answer.at("/hits/hits").valueStream().mapToLong(hit -> hit.path("_id").asLong()).toArray();
+    return answer.at("/hits/total/value").asLong() == expected.length
+        && Arrays.equals(hits, Arrays.copyOf(expected, Math.min(HITS, expected.length)))
+        && lots.equals(
+            Arrays.stream(expected).boxed().collect(groupingBy(LiveListings::lot, counting())));
+  }
+
+  boolean anyWrong() {
+    return wrong.sum() > 0;
+  }
+
+  String summary() {
+    return String.format(
+        Locale.ROOT,
+        "%,d searches, %d wrong, %d incomplete, p50 %.1f ms, p99 %.1f ms",
+        micros.getTotalCount(),
+        wrong.sum(),
+        incomplete.sum(),
+        micros.getValueAtPercentile(50) / 1e3,
+        micros.getValueAtPercentile(99) / 1e3);
+  }
+}

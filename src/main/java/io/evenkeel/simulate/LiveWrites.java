@@ -1,0 +1,128 @@
+package io.evenkeel.simulate;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.client.ClusterClient;
+import io.evenkeel.client.CommandException;
+import io.evenkeel.client.Request;
+import io.evenkeel.client.Response;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/** Builds a scenario's bulks and sends them. Only the counting of replies is thread-safe. */
+final class LiveWrites {
+  private static final String BULK = LiveListings.INDEX + "/_bulk?filter_path=items.*.status";
+  private static final int MAX_IN_FLIGHT = 256;
+  private static final int LOAD_TRIES = 60;
+
+  private final ClusterClient client;
+  private final LiveListings listings;
+  private final SplittableRandom random = new SplittableRandom();
+  private final Semaphore inFlight = new Semaphore(MAX_IN_FLIGHT);
+  private final LongAdder done = new LongAdder();
+
+  /** Added listings are numbered from the time, so that no run repeats an earlier one's. */
+  private long nextNumber = System.currentTimeMillis() << 20;
+
+  private long nextToExpire;
+
+  LiveWrites(ClusterClient client, LiveListings listings) {
+    this.client = client;
+    this.listings = listings;
+  }
+
+  /** How many writes were acknowledged. */
+  long done() {
+    return done.sum();
+  }
+
+  double chance() {
+    return random.nextDouble();
+  }
+
+  void add(StringBuilder bulk, int kind, String extraWord) {
+    listings.index(bulk, nextNumber++, kind, extraWord);
+  }
+
+  void edit(StringBuilder bulk, String extraWord) {
+    listings.index(bulk, anyChangeable(), Texts.PLAIN, extraWord);
+  }
+
+  void mixed(StringBuilder bulk) {
+    switch (random.nextInt(3)) {
+      case 0 -> add(bulk, Texts.PLAIN, "");
+      case 1 -> edit(bulk, "");
+      default -> LiveListings.delete(bulk, anyChangeable());
+    }
+  }
+
+  void expire(StringBuilder bulk) {
+    LiveListings.delete(bulk, LiveListings.changeable(nextToExpire++ % listings.changeableCount()));
+  }
+
+  private long anyChangeable() {
+    return LiveListings.changeable(random.nextLong(listings.changeableCount()));
+  }
+
+  /** Sends a bulk without waiting. It is skipped if the cluster is far behind. */
+  void send(int writes, Consumer<StringBuilder> write) {
+    if (writes > 0 && inFlight.tryAcquire()) {
+      var bulk = new StringBuilder();
+      for (int i = 0; i < writes; i++) {
+        write.accept(bulk);
+      }
+      client
+          .sendAsync(Request.ndjson(BULK, bulk))
+          .thenAccept(reply -> done.add(acknowledged(reply)))
+          .whenComplete((_, _) -> inFlight.release());
+    }
+  }
+
+  /** Deletes some of the listings that one server serves, kept ones aside. */
+  void hollow(String server, int writes) {
+    String path = LiveListings.INDEX + "/_search?preference=_only_nodes:" + Request.escape(server);
+    String body =
+        "{\"query\":{\"term\":{\"kept\":false}},\"_source\":false,\"size\":" + writes + "}";
+    client
+        .sendAsync(Request.post(path, body))
+        .thenAccept(
+            reply -> {
+              JsonNode hits = reply.json().at("/hits/hits");
+              var each = hits.iterator();
+              send(
+                  hits.size(), bulk -> LiveListings.delete(bulk, each.next().path("_id").asLong()));
+            });
+  }
+
+  /** Writes loaded listings, again if need be until every one is acknowledged. Thread-safe. */
+  void load(long from, long to) {
+    var bulk = new StringBuilder();
+    for (long number = from; number < to; number++) {
+      listings.index(bulk, number, Texts.PLAIN, "");
+    }
+    for (int tries = 1;
+        acknowledged(client.send(Request.ndjson(BULK, bulk))) < to - from;
+        tries++) {
+      if (tries == LOAD_TRIES) {
+        throw new CommandException("The cluster keeps refusing listings; see 'evenkeel status'.");
+      }
+      LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+    }
+    done.add(to - from);
+  }
+
+  void awaitReplies() {
+    inFlight.acquireUninterruptibly(MAX_IN_FLIGHT);
+    inFlight.release(MAX_IN_FLIGHT);
+  }
+
+  /** A delete of a listing that is already gone is acknowledged with a 404. */
+  private static long acknowledged(Response reply) {
+    return reply.json().path("items").findValues("status").stream()
+        .filter(status -> status.asInt() < 300 || status.asInt() == 404)
+        .count();
+  }
+}
