@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One round of changes to groups' members, most urgent first: groups with one copy left, other lost
- * members, drains, and then size, zones and evenness.
+ * members, groups that are too small, drains, and then zones and evenness.
  *
  * <p>Changing {@code members} takes no copy away. The old member stays in sync and an owner until
  * its group has moved its share and brought the new one in.
@@ -58,6 +58,7 @@ final class MemberPlan {
     List<Group> hurt = map.groups().stream().filter(this::hasAbsentMember).toList();
     hurt.stream().filter(g -> copies(g) == 1).forEach(g -> repair(g, _ -> true, LAST_COPY_LIMIT));
     hurt.forEach(group -> repair(group, pastGrace, REPAIR_LIMIT));
+    map.groups().forEach(this::grow);
     map.groups().forEach(this::drain);
     Map<String, Double> fairShares = fairShares();
     int fewest = chooser.fewestGroups();
@@ -104,6 +105,15 @@ final class MemberPlan {
     }
   }
 
+  /** It waits for no other change: a group of one cannot commit the moves that would end those. */
+  private void grow(Group group) {
+    if (group.members().size() < groupSize
+        && !planned.containsKey(group.id())
+        && copies(group) > 0) {
+      replace(group, NOBODY, REPAIR_LIMIT, _ -> true);
+    }
+  }
+
   private void drain(Group group) {
     for (int member : group.members()) {
       if (map.server(member).state() == State.DRAINING && mayChange(group, member)) {
@@ -114,9 +124,6 @@ final class MemberPlan {
 
   private void improve(Group group, Map<String, Double> fairShares, int fewest) {
     List<Integer> members = group.members();
-    if (members.size() < Math.min(groupSize, chooser.machines())) {
-      attempt(group, NOBODY, _ -> true);
-    }
     int zones = chooser.zonesOf(members);
     for (int member : busiestFirst(members)) {
       if (zones < Math.min(members.size(), chooser.zones())
@@ -140,7 +147,7 @@ final class MemberPlan {
   /** Whether a change that can wait may start now. At most an eighth of the groups change. */
   private boolean mayChange(Group group, int leaver) {
     return traffic.changingGroups() < Math.max(4, map.groups().size() / 8)
-        && (leaver == NOBODY || traffic.handovers(leaver) < HANDOVERS_PER_SERVER)
+        && traffic.handovers(leaver) < HANDOVERS_PER_SERVER
         && !planned.containsKey(group.id())
         && !traffic.isChanging(group)
         && copies(group) > 0;
