@@ -6,11 +6,14 @@ import io.evenkeel.fanout.Answer;
 import io.evenkeel.index.Recheck;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Hit;
+import io.evenkeel.query.result.Partial;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Futures;
+import io.evenkeel.runtime.Loop;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.search.SearchResult.Shown;
 import io.evenkeel.store.Listing;
@@ -59,7 +62,33 @@ final class Search {
     startNanos = parts.loop().nowNanos();
   }
 
-  CompletableFuture<SearchResult> run(ClusterMap asOf) {
+  /** Searches, for no longer than the request allows. */
+  CompletableFuture<SearchResult> start() {
+    ClusterMap asOf = parts.settled().having(index);
+    CompletableFuture<SearchResult> result = run(asOf);
+    Duration timeout = request.timeout();
+    if (timeout != null) {
+      Loop.Timer timer = parts.loop().schedule(timeout, () -> result.complete(timedOut(asOf)));
+      result.whenComplete((_, _) -> timer.cancel());
+    }
+    return result;
+  }
+
+  private SearchResult timedOut(ClusterMap asOf) {
+    Set<Integer> asked = asked(asOf);
+    return new SearchResult(
+        request, Partial.EMPTY, List.of(), Float.NaN, asked.size(), named(asked), true);
+  }
+
+  private Set<Integer> asked(ClusterMap asOf) {
+    return onlyServers == null ? parts.ownership().in(asOf).keySet() : onlyServers;
+  }
+
+  private List<ServerInfo> named(Set<Integer> servers) {
+    return servers.stream().map(parts.maps().current()::server).toList();
+  }
+
+  private CompletableFuture<SearchResult> run(ClusterMap asOf) {
     if (!SettledMap.has(asOf, index)) {
       throw new ApiException(
           404, "index_not_found_exception", "no such index [" + index.name() + "]");
@@ -167,15 +196,9 @@ final class Search {
     List<Hit> best =
         request.from() == 0 ? shown.stream().map(Shown::hit).toList() : answer.partial().hits();
     float maxScore = (float) best.stream().mapToDouble(Hit::score).max().orElse(Double.NaN);
-    int servers = onlyServers == null ? parts.ownership().in(asOf).size() : onlyServers.size();
-    ClusterMap current = parts.maps().current();
+    int servers = Math.max(asked(asOf).size(), missing.size());
     return new SearchResult(
-        request,
-        answer.partial(),
-        shown,
-        maxScore,
-        Math.max(servers, missing.size()),
-        missing.stream().map(current::server).toList());
+        request, answer.partial(), shown, maxScore, servers, named(missing), false);
   }
 
   private CompletableFuture<Void> pause() {

@@ -15,6 +15,7 @@ import java.util.List;
  * @param maxScore the best score of any hit, or NaN if there is none
  * @param servers how many servers were asked
  * @param missing the servers of which some listings may be left out
+ * @param timedOut whether the request's own timeout ended it, which leaves every server missing
  */
 public record SearchResult(
     SearchRequest request,
@@ -22,7 +23,8 @@ public record SearchResult(
     List<Shown> page,
     float maxScore,
     int servers,
-    List<ServerInfo> missing) {
+    List<ServerInfo> missing,
+    boolean timedOut) {
 
   /** A hit with the current version of its listing. */
   public record Shown(Hit hit, Listing listing) {}

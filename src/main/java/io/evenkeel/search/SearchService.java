@@ -60,7 +60,7 @@ public final class SearchService {
           ApiException.overloaded("too many searches are waiting"));
     }
     return Futures.attempt(() -> plan(index, parse, onlyServers))
-        .thenComposeAsync(search -> search.run(parts.settled.having(index)), parts.loop)
+        .thenComposeAsync(Search::start, parts.loop)
         .whenComplete((_, _) -> admission.leave());
   }
 
