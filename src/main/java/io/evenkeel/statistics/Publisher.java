@@ -23,6 +23,7 @@ import org.apache.lucene.index.IndexReader;
 public final class Publisher {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final Duration MAX_AGE = Duration.ofMinutes(10);
+  private static final Duration SIZE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(30);
   private static final int VERSIONS_KEPT = 16;
 
@@ -32,7 +33,7 @@ public final class Publisher {
   private static final double DRIFT_UNDER_WRITES = 0.05;
   private static final double DRIFT_AT_REST = 0.002;
 
-  /** Unasked recounts take at most one part in this many of the time. */
+  /** Under writes, recounts take at most one part in this many of the time. */
   private static final int REST_FACTOR = 10;
 
   /** Lends out the index of the listings that this server serves. */
@@ -63,6 +64,7 @@ public final class Publisher {
   private CompletableFuture<Void> lastReview = completedFuture(null);
   private Size lastSeen = new Size(0, 0);
   private Size lastCounted = lastSeen;
+  private boolean askedReviewWaits;
   private long countedAtNanos;
   private long restUntilNanos;
 
@@ -94,7 +96,7 @@ public final class Publisher {
   }
 
   private void tick() {
-    if (lastReview.isDone() && loop.nowNanos() - restUntilNanos >= 0 && tree.isRoot()) {
+    if (lastReview.isDone() && tree.isRoot()) {
       lastReview = review(false);
     }
   }
@@ -110,7 +112,10 @@ public final class Publisher {
                       .orElse(null)));
       case Fetch.Newest(int held, boolean recount) when recount -> {
         // A review under way may have looked before the caller's writes were searchable.
-        lastReview = lastReview.thenComposeAsync(_ -> review(true), loop);
+        if (!askedReviewWaits) {
+          askedReviewWaits = true;
+          lastReview = lastReview.thenComposeAsync(_ -> review(true), loop);
+        }
         yield lastReview.thenApplyAsync(_ -> newestUnless(held), loop);
       }
       case Fetch.Newest newest -> completedFuture(newestUnless(newest.held()));
@@ -123,12 +128,13 @@ public final class Publisher {
   }
 
   private CompletableFuture<Void> review(boolean asked) {
+    askedReviewWaits = askedReviewWaits && !asked;
     IndexInfo index = maps.current().index();
     if (index == null) {
       return completedFuture(null);
     }
     versions.removeIf(version -> version.indexId() != index.id());
-    return tree.gather(new AskSize(), PERIOD)
+    return tree.gather(new AskSize(), SIZE_TIMEOUT)
         .thenComposeAsync(
             gathered -> {
               Size size = gathered.answer();
@@ -143,8 +149,11 @@ public final class Publisher {
     boolean atRest = asked || size.equals(lastSeen);
     lastSeen = size;
     double drift = Math.abs(size.listings - lastCounted.listings) / (size.listings + 1.0);
+    // Resting is for a load under way. Once it ends, the last count is not left standing.
+    boolean rested = atRest || loop.nowNanos() - restUntilNanos >= 0;
     return versions.isEmpty()
-        || (!size.equals(lastCounted)
+        || (rested
+            && !size.equals(lastCounted)
             && (size.listings < SMALL_INDEX
                 || drift >= (atRest ? DRIFT_AT_REST : DRIFT_UNDER_WRITES)
                 || loop.nowNanos() - countedAtNanos > MAX_AGE.toNanos()));

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 /** A router's copy of the statistics. When the root cannot be reached, it keeps what it has. */
 public final class StatisticsClient {
   private static final Duration PERIOD = Duration.ofMillis(500);
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration TIMEOUT = Duration.ofSeconds(6);
   private static final int VERSIONS_KEPT = 4;
 
   private final Calls calls;
