@@ -63,7 +63,10 @@ final class Admissions {
     }
     if (receipt == null) {
       int[] candidates = leader.moves().candidates();
-      Obstacle obstacle = obstacle(member, attempt, part, leader.admits() && candidates.length > 0);
+      Obstacle obstacle =
+          candidates.length == 0
+              ? Obstacle.TOO_FEW_REPLICAS
+              : obstacle(member, leader, attempt, part);
       if (obstacle != null) {
         return obstacle;
       }
@@ -71,19 +74,20 @@ final class Admissions {
     } else if (!leader.writable()) {
       return Obstacle.TOO_FEW_REPLICAS;
     }
-    acknowledgeLater(from, attempt.attempt(), leader, receipt);
+    RequestId number = attempt.attempt();
+    leader.acknowledgeLater(receipt, verdict -> reply(from, number, List.of(verdict)));
     return null;
   }
 
   private @Nullable Obstacle obstacle(
-      Member member, WriteAttempt attempt, Part part, boolean canCommit) {
+      Member member, Leader leader, WriteAttempt attempt, Part part) {
     if (!hasMapping(part)) {
       return host.map.version() >= attempt.mapVersion() ? Obstacle.NO_INDEX : Obstacle.NOT_LEADER;
     }
-    if (!canCommit) {
+    if (!leader.admits()) {
       return Obstacle.TOO_FEW_REPLICAS;
     }
-    return member.log().unappliedBytes() > GROUP_BACKLOG_BYTES || member.releases().lagging()
+    return member.log().unappliedBytes() > GROUP_BACKLOG_BYTES || leader.congested()
         ? Obstacle.OVERLOADED
         : null;
   }
@@ -93,11 +97,6 @@ final class Admissions {
     return index != null
         && index.id() == part.indexId()
         && part.ops().stream().allMatch(op -> op.mappingVersion() <= index.mappingVersion());
-  }
-
-  private void acknowledgeLater(Address to, RequestId attempt, Leader leader, Receipt receipt) {
-    leader.whenAcknowledged(
-        () -> reply(to, attempt, List.of(new Verdict.Done(receipt, leader.needed().size() + 1))));
   }
 
   private void reply(Address to, RequestId attempt, List<Verdict> verdicts) {

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Cuts one call's writes into parts by group, and sends each group's parts one after another. */
 final class Bulk {
-  private static final long PART_BYTES = 1 << 20;
+  private static final long PART_BYTES = 256 << 10;
 
   private final WriteSender sender;
   private final List<WriteOp> ops;

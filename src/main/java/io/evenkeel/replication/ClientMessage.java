@@ -38,6 +38,9 @@ sealed interface ClientMessage extends Message {
     /** Acknowledged. */
     record Done(Receipt receipt, int copies) implements Verdict {}
 
+    /** Logged, and waiting for a member. There is no need to send it again yet. */
+    record Waiting(RequestId request) implements Verdict {}
+
     /** This attempt was not admitted and never will be. It says nothing of other attempts. */
     record Declined(RequestId request, Obstacle obstacle) implements Verdict {}
   }

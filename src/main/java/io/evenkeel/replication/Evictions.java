@@ -3,9 +3,12 @@ package io.evenkeel.replication;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.PeerMessage.Health;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** An in-sync member's watch on its peers. Any member may propose; the first proposal wins. */
 final class Evictions {
@@ -20,21 +23,18 @@ final class Evictions {
   /** Proposes a set without the peers that have failed, and says whether any have. */
   boolean tick() {
     List<Replica> peers = member.peers();
-    if (peers.stream().noneMatch(peer -> failed(peer, Timing.SILENCE))) {
+    if (faults(peers, Timing.SILENCE).isEmpty()) {
       return false;
     }
     // Peers that fell silent together pass the limit a heartbeat apart, and leave together.
+    Map<Replica, String> faults = faults(peers, Timing.SILENCE - 2 * Timing.HEARTBEAT);
     Group group = member.group();
-    List<Replica> kept = without(peer -> failed(peer, Timing.SILENCE - 2 * Timing.HEARTBEAT));
-    if (kept.size() * 2 <= group.inSync().size()) {
-      long limit = Timing.MINORITY_SILENCE + (host.neighbours.mostlySilent() ? Timing.SECOND : 0);
-      if (peers.stream().noneMatch(peer -> failed(peer, limit))) {
-        return true;
-      }
+    List<Replica> kept = without(faults::containsKey);
+    long limit = Timing.MINORITY_SILENCE + (host.neighbours.mostlySilent() ? Timing.SECOND : 0);
+    if (kept.size() * 2 > group.inSync().size() || !faults(peers, limit).isEmpty()) {
+      String why = "evicting " + String.join(" and ", faults.values());
+      member.proposer.change(group, leaderOf(group, kept), kept, false, why);
     }
-    List<String> names =
-        peers.stream().filter(p -> !kept.contains(p)).map(p -> host.name(p.server())).toList();
-    member.proposer.change(group, leaderOf(group, kept), kept, false, "evicting " + names);
     return true;
   }
 
@@ -44,20 +44,35 @@ final class Evictions {
         .toList();
   }
 
-  private boolean failed(Replica peer, long silenceNanos) {
-    return host.ended(peer)
-        || host.neighbours.health(peer) == Health.STOPPED
-        || host.neighbours.silenceNanos(peer) > silenceNanos
-        || holdsUpWrites(peer);
+  private Map<Replica, String> faults(List<Replica> peers, long silenceNanos) {
+    var faults = new LinkedHashMap<Replica, String>();
+    for (Replica peer : peers) {
+      String fault = fault(peer, silenceNanos);
+      if (fault != null) {
+        faults.put(peer, host.name(peer.server()) + " (" + fault + ")");
+      }
+    }
+    return faults;
   }
 
-  /** A stuck peer is evicted by a server that is well, if writes can go on without it. */
-  private boolean holdsUpWrites(Replica peer) {
+  private @Nullable String fault(Replica peer, long silenceNanos) {
+    Health health = host.neighbours.health(peer);
     Leader leader = member.leader();
-    boolean stuck =
-        host.neighbours.health(peer) == Health.AILING || (leader != null && leader.waitsFor(peer));
-    return stuck
-        && host.neighbours.health(host.self) == Health.WELL
+    if (host.ended(peer) || health == Health.STOPPED) {
+      return "it has stopped";
+    } else if (host.neighbours.silenceNanos(peer) > silenceNanos) {
+      return "it does not answer";
+    } else if (health == Health.AILING && canSpare(peer)) {
+      return "its disk or index is stuck";
+    } else if (leader != null && leader.waitsFor(peer) && canSpare(peer)) {
+      return "it takes no entries";
+    }
+    return null;
+  }
+
+  /** A stuck peer is evicted only by a server that is well, and if writes can go on without it. */
+  private boolean canSpare(Replica peer) {
+    return host.neighbours.health(host.self) == Health.WELL
         && without(each -> each.equals(peer) || host.neighbours.health(each) != Health.WELL).size()
             >= 2;
   }

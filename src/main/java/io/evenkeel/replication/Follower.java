@@ -114,6 +114,7 @@ final class Follower {
             member.group().epoch(),
             member.host.self,
             Math.min(matched, member.log().durable()),
+            member.log().applied(),
             member.releases().released(),
             wantsSearchable ? member.searchable() : IndexProgress.NOT_READY,
             member.fence.holds(),

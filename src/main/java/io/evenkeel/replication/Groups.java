@@ -25,10 +25,13 @@ final class Groups {
   private final Set<Integer> unopened;
 
   private final Map<Integer, Long> unwantedSince = new HashMap<>();
+  private final StallWatch indexWatch;
+  private long indexSteps;
 
   Groups(Host host, Map<Integer, Member> members) {
     this.host = host;
     this.members = members;
+    indexWatch = new StallWatch(host.loop);
     unopened = new TreeSet<>(host.store.groups());
   }
 
@@ -71,12 +74,20 @@ final class Groups {
     return found;
   }
 
+  void indexProgressed() {
+    indexSteps++;
+  }
+
   void tick() {
-    boolean ailing = false;
+    boolean diskStuck = false;
+    boolean holding = false;
     for (Member member : members.values()) {
-      ailing |= member.stuck();
+      diskStuck |= member.diskStuck();
+      holding |= member.releases().released() < member.log().applied();
     }
-    host.neighbours.tick(ailing);
+    // A slow index only slows writes. One that has stopped altogether takes the server out.
+    boolean indexStuck = indexWatch.stalled(holding, indexSteps);
+    host.neighbours.ailing(diskStuck || indexStuck);
     for (Member member : members.values()) {
       member.tick();
       if (!unwanted(member)) {

@@ -6,13 +6,18 @@ import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/** A loop whose tasks stop for good when told to, or when one of them finds the store failing. */
+/**
+ * Replication's view of its loop. Its tasks stop for good when told to, or when one finds the store
+ * failing. Urgent work runs before each of them, so a queue of bulk writes cannot delay it.
+ */
 final class GuardedLoop implements Loop {
   private final Loop loop;
+  private final Runnable urgent;
   private final Consumer<StoreException> onFailure;
   private boolean stopped;
 
-  GuardedLoop(Loop loop, Consumer<StoreException> onFailure) {
+  GuardedLoop(Loop loop, Runnable urgent, Consumer<StoreException> onFailure) {
+    this.urgent = urgent;
     this.loop = loop;
     this.onFailure = onFailure;
   }
@@ -45,6 +50,7 @@ final class GuardedLoop implements Loop {
   private void run(Runnable task) {
     try {
       if (!stopped) {
+        urgent.run();
         task.run();
       }
     } catch (StoreException e) {

@@ -3,6 +3,7 @@ package io.evenkeel.replication;
 import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.map.Replica;
+import io.evenkeel.replication.ClientMessage.Verdict;
 import io.evenkeel.replication.PeerMessage.GroupMessage;
 import io.evenkeel.replication.PeerMessage.Health;
 import io.evenkeel.store.Edit;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  * they have all dropped any entries that this log lacks, none of which was ever committed.
  */
 final class Leader {
-  private record Waiter(long position, Runnable acknowledge) {}
+  private record Waiter(
+      long position, long sinceNanos, Receipt receipt, Consumer<Verdict> router) {}
+
+  private static final long REASSURE = 400 * Timing.MILLI;
 
   private final Member member;
   private final Host host;
@@ -38,6 +43,7 @@ final class Leader {
   private List<Link> needed = List.of();
   private long epochStart;
   private long epochNanos;
+  private long reassuredNanos;
   private volatile long reign;
   private boolean flushDue;
   private boolean closed;
@@ -46,6 +52,7 @@ final class Leader {
     this.member = member;
     host = member.host;
     log = member.log();
+    reassuredNanos = host.now();
     joins = new Joins(member);
     moves = new Moves(member, this);
     upkeep = new Upkeep(member, this);
@@ -128,9 +135,9 @@ final class Leader {
     flushSoon();
   }
 
-  /** Runs the task once everything logged so far can be acknowledged; never, if deposed first. */
-  void whenAcknowledged(Runnable task) {
-    waiters.add(new Waiter(log.last().position(), task));
+  /** Tells the router once everything logged so far can be acknowledged; never, if deposed. */
+  void acknowledgeLater(Receipt receipt, Consumer<Verdict> router) {
+    waiters.add(new Waiter(log.last().position(), host.now(), receipt, router));
     flushSoon();
   }
 
@@ -180,7 +187,25 @@ final class Leader {
       released = Math.min(released, link.released);
     }
     while (!waiters.isEmpty() && waiters.getFirst().position <= released) {
-      waiters.removeFirst().acknowledge.run();
+      Waiter waiter = waiters.removeFirst();
+      waiter.router.accept(new Verdict.Done(waiter.receipt, needed.size() + 1));
+    }
+  }
+
+  /** Whether writes wait longer than a failover would explain, so that more would only pile up. */
+  boolean congested() {
+    return !waiters.isEmpty() && host.now() - waiters.getFirst().sinceNanos > 3 * Timing.SECOND;
+  }
+
+  /** Spares the routers from sending their parts again while an index is slow. */
+  private void reassure() {
+    if (host.now() - reassuredNanos >= REASSURE) {
+      reassuredNanos = host.now();
+      waiters.stream()
+          .takeWhile(
+              each ->
+                  each.position <= log.committed() && reassuredNanos - each.sinceNanos >= REASSURE)
+          .forEach(each -> each.router.accept(new Verdict.Waiting(each.receipt.request())));
     }
   }
 
@@ -196,6 +221,7 @@ final class Leader {
 
   void tick() {
     if (established()) {
+      reassure();
       moves.tick();
       upkeep.tick();
     }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's view of one follower, and the sending of the log or of a copy to it. */
 final class Link {
-  private static final long BATCH_BYTES = 1 << 20;
+  private static final long BATCH_BYTES = 512 << 10;
   private static final long PROBE = 150 * Timing.MILLI;
 
   final Replica replica;
@@ -34,6 +34,7 @@ final class Link {
 
   // What the follower has reported in this epoch.
   long durable;
+  long applied;
   long released;
   long searchable;
   boolean fenced;
@@ -50,6 +51,7 @@ final class Link {
 
   void beginEpoch() {
     durable = -1;
+    applied = -1;
     released = -1;
     searchable = IndexProgress.NOT_READY;
     fenced = true;
@@ -91,12 +93,17 @@ final class Link {
     }
     GroupLog log = member.log();
     boolean needed = needed();
-    while (sent < log.last().position() && (needed || durable >= sent) && copy == null) {
+    while (sent < log.last().position() && (needed || digested()) && copy == null) {
       send(true);
     }
     if (sentCommitted < log.committed() && durable >= 0) {
       probe();
     }
+  }
+
+  /** Catching up goes at the pace of the follower's index, which its other groups depend on. */
+  private boolean digested() {
+    return durable >= sent && released >= Math.min(sent, sentCommitted);
   }
 
   void probe() {
@@ -151,6 +158,7 @@ final class Link {
 
   private void progressed(Progress progress) {
     durable = Math.max(durable, progress.durable());
+    applied = Math.max(applied, progress.applied());
     released = Math.max(released, progress.released());
     searchable = progress.searchable();
     fenced &= progress.fenced();
@@ -211,7 +219,7 @@ final class Link {
     GroupLog log = member.log();
     boolean unsynced = durable < log.last().position();
     boolean unreleased = released < log.committed();
-    stalled = watch.stalled(unsynced || unreleased, durable + released);
+    stalled = watch.stalled(unsynced || applied < log.committed(), durable + applied);
     boolean unpledged = member.pledge() != null && !pledged;
     if ((unsynced || unreleased || fenced || unpledged || wantsSearchable)
         && host.now() - activeNanos >= PROBE) {

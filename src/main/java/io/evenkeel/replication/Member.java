@@ -246,10 +246,10 @@ final class Member implements GroupLog.Observer {
     }
   }
 
-  /** Whether this server's disk or index has held the group up for too long. */
-  boolean stuck() {
+  /** Whether this server's disk has held the group up for too long. */
+  boolean diskStuck() {
     boolean unsynced = log.durable() < log.last().position();
-    return !copy.active() && (syncs.stalled(unsynced, log.durable()) || releases.stuck());
+    return !copy.active() && syncs.stalled(unsynced, log.durable());
   }
 
   @Override

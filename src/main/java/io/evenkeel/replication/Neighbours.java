@@ -12,6 +12,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Heartbeats and leases with each server that shares a group with this one. One lease covers all
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * any group, until the lease has ended or the holder knows that it was removed.
  */
 final class Neighbours {
+  private static final Logger LOG = LoggerFactory.getLogger(Neighbours.class);
+
   /** Time for a peer that has never answered to finish starting. */
   private static final long FIRST_CONTACT = 3 * Timing.SECOND;
 
@@ -81,13 +85,19 @@ final class Neighbours {
     peers.values().forEach(this::useGrants);
   }
 
-  void tick(boolean ailing) {
+  void ailing(boolean ailing) {
+    health = ailing ? Health.AILING : Health.WELL;
+  }
+
+  /** Sends the heartbeats that are due. Call it at least once a tick. */
+  void pulse() {
     long now = clock.nowNanos();
     if (now - tickedNanos > OWN_STALL) {
+      LOG.warn(
+          "This server's heartbeats were held up for {} ms", (now - tickedNanos) / Timing.MILLI);
       resumedNanos = now;
     }
     tickedNanos = now;
-    health = ailing ? Health.AILING : Health.WELL;
     if (now - beatNanos >= Timing.HEARTBEAT - Timing.TICK.toNanos() / 2) {
       beatNanos = now;
       peers.entrySet().removeIf(each -> forgettable(each.getKey(), each.getValue(), now));

@@ -90,6 +90,7 @@ sealed interface PeerMessage extends Message {
       long epoch,
       Replica from,
       long durable,
+      long applied,
       long released,
       long searchable,
       boolean fenced,

@@ -27,6 +27,7 @@ final class PendingPart {
 
   private long lastExpiryNanos;
   private long startedNanos;
+  private long heardNanos;
   private long dueNanos;
   private long pauseNanos = 5 * Timing.MILLI;
   private long lastAttempt = -1;
@@ -41,6 +42,7 @@ final class PendingPart {
 
   void start(long nowNanos) {
     startedNanos = nowNanos;
+    heardNanos = nowNanos;
     dueNanos = nowNanos;
   }
 
@@ -55,6 +57,16 @@ final class PendingPart {
     sentEpoch = epoch;
     lastExpiryNanos = nowNanos + Timing.ADMISSION;
     dueNanos = nowNanos + Timing.SECOND * Math.min(open.size(), 4);
+  }
+
+  void reassured(long nowNanos) {
+    heardNanos = nowNanos;
+    dueNanos = nowNanos + Timing.SECOND;
+  }
+
+  /** How long no leader has said that it holds the part. */
+  long unheardFor(long nowNanos) {
+    return nowNanos - heardNanos;
   }
 
   /** Returns the pause before the next attempt. */
@@ -73,7 +85,9 @@ final class PendingPart {
     boolean busy = obstacle == Obstacle.OVERLOADED || obstacle == Obstacle.EXPIRED;
     boolean hopeless = open.isEmpty() || (declinedLast && obstacle == Obstacle.TOO_FEW_REPLICAS);
     long limit = hopeless && !busy ? REFUSAL : Timing.WRITE_DEADLINE;
-    return obstacle == Obstacle.NO_INDEX || nowNanos - startedNanos > limit;
+    return obstacle == Obstacle.NO_INDEX
+        || unheardFor(nowNanos) > limit
+        || nowNanos - startedNanos > Timing.LONGEST_WRITE;
   }
 
   /** The failure to report, once no attempt is worth making and none can still be admitted. */

@@ -26,10 +26,10 @@ final class Releases {
   private final Host host;
   private final int group;
   private final ArrayDeque<Release> unsearchable = new ArrayDeque<>();
-  private final StallWatch watch;
+
   private long due;
   private long released;
-  private long heldNanos;
+
   private volatile Debt debt;
 
   /** Starts with what is already applied, which may have been acknowledged long ago. */
@@ -38,7 +38,7 @@ final class Releases {
     this.group = group;
     due = applied;
     released = applied;
-    watch = new StallWatch(host.loop);
+
     debt = new Debt(due, released, host.now());
   }
 
@@ -67,21 +67,11 @@ final class Releases {
       released = target;
       unsearchable.add(new Release(target, now + Timing.VISIBILITY));
     }
-    heldNanos = watch.stillNanos(released < applied, released);
+
     while (!unsearchable.isEmpty() && isSettled(unsearchable.getFirst(), searchable, now)) {
       due = Math.max(due, unsearchable.removeFirst().position);
     }
     publish();
-  }
-
-  /** Whether the index has held a release back for so long that more writes would only pile up. */
-  boolean lagging() {
-    return heldNanos > Timing.VISIBILITY;
-  }
-
-  /** Whether the index has held a release back for too long. */
-  boolean stuck() {
-    return heldNanos > Timing.STALL;
   }
 
   private static boolean isSettled(Release release, long searchable, long now) {

@@ -23,7 +23,9 @@ import io.evenkeel.store.RecordStore;
 import io.evenkeel.store.StoreException;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -72,6 +74,7 @@ public final class Replication implements ShareGuard, Mover {
   private final Reads reads;
   private final Admissions admissions;
   private final Refreshes refreshes;
+  private final Queue<Heartbeat> heartbeats = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean progressDue = new AtomicBoolean();
   private final CompletableFuture<StoreException> failure = new CompletableFuture<>();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -79,7 +82,7 @@ public final class Replication implements ShareGuard, Mover {
   /** Builds it idle, so that the listener and the placer can be given it before it starts. */
   public Replication(Replica self, Parts parts) {
     this.parts = parts;
-    loop = new GuardedLoop(parts.loop, this::fail);
+    loop = new GuardedLoop(parts.loop, this::pulse, this::fail);
     host = new Host(self, parts, loop);
     members = new ConcurrentSkipListMap<>();
     groups = new Groups(host, members);
@@ -92,7 +95,8 @@ public final class Replication implements ShareGuard, Mover {
   public void start() {
     parts.store.failure().thenAcceptAsync(this::fail, loop);
     parts.maps.subscribe(loop, groups::adopt);
-    parts.network.listen(PeerMessage.class, loop, this::receive);
+    parts.network.listen(Heartbeat.class, Runnable::run, this::queue);
+    parts.network.listen(GroupMessage.class, loop, this::receive);
     parts.network.listen(WriteAttempt.class, loop, admissions::receive);
     parts.network.listen(ReadIds.class, parts.readers, this::read);
     parts.calls.serve(ScanGroup.class, parts.readers, ask -> completedFuture(reads.scan(ask)));
@@ -174,21 +178,28 @@ public final class Replication implements ShareGuard, Mover {
     return member == null ? null : member.leader();
   }
 
-  private void receive(Address from, PeerMessage message) {
-    switch (message) {
-      case Heartbeat beat -> {
-        parts.maps.heard(from, beat.mapVersion());
-        host.neighbours.receive(beat);
-      }
-      case GroupMessage about -> {
-        if (about instanceof Append append) {
-          parts.maps.heard(from, append.mapVersion());
-        }
-        Member member = members.get(about.group());
-        if (member != null) {
-          member.receive(about);
-        }
-      }
+  private void queue(Address from, Heartbeat beat) {
+    parts.maps.heard(from, beat.mapVersion());
+    if (!stopped.isDone()) {
+      // The next task takes it, and a tick is never far off. An idle loop is not woken for it.
+      heartbeats.add(beat);
+    }
+  }
+
+  private void pulse() {
+    for (Heartbeat beat; (beat = heartbeats.poll()) != null; ) {
+      host.neighbours.receive(beat);
+    }
+    host.neighbours.pulse();
+  }
+
+  private void receive(Address from, GroupMessage message) {
+    if (message instanceof Append append) {
+      parts.maps.heard(from, append.mapVersion());
+    }
+    Member member = members.get(message.group());
+    if (member != null) {
+      member.receive(message);
     }
   }
 
@@ -205,6 +216,7 @@ public final class Replication implements ShareGuard, Mover {
       loop.execute(
           () -> {
             progressDue.set(false);
+            groups.indexProgressed();
             members.values().forEach(Member::advanced);
             refreshes.check();
           });

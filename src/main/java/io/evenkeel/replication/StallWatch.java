@@ -15,18 +15,14 @@ final class StallWatch {
     askedNanos = movedNanos;
   }
 
+  /** Ask on every tick: a gap between calls starts the time again. */
   boolean stalled(boolean behind, long newPosition) {
-    return stillNanos(behind, newPosition) > Timing.STALL;
-  }
-
-  /** How long it has stayed put. Ask on every tick: a gap between calls starts the time again. */
-  long stillNanos(boolean behind, long newPosition) {
     long now = clock.nowNanos();
     if (!behind || newPosition != position || now - askedNanos > Timing.SECOND) {
       position = newPosition;
       movedNanos = now;
     }
     askedNanos = now;
-    return now - movedNanos;
+    return now - movedNanos > Timing.STALL;
   }
 }

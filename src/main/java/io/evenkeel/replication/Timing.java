@@ -35,7 +35,12 @@ final class Timing {
   /** How long a router retries a write whose outcome it does not know. */
   static final long WRITE_DEADLINE = 20 * SECOND;
 
-  /** How long a receipt is kept. It must be well above the deadline plus the admission time. */
+  /**
+   * How long it waits for one that the leader keeps saying is committed and waiting for an index.
+   */
+  static final long LONGEST_WRITE = 50 * SECOND;
+
+  /** How long a receipt is kept. It must be above the longest write plus the admission time. */
   static final long RECEIPT_LIFE = 60 * SECOND;
 
   /** The least time for which the tombstone of an internally versioned id is kept. */

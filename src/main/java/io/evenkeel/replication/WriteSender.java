@@ -33,8 +33,8 @@ import java.util.concurrent.CompletableFuture;
  * hope. Each group has its own window, so one that is stalled holds up no other.
  */
 final class WriteSender {
-  private static final long WINDOW_BYTES = 2 << 20;
-  private static final long ATTEMPT_BYTES = 1 << 20;
+  private static final long WINDOW_BYTES = 512 << 10;
+  private static final long ATTEMPT_BYTES = 256 << 10;
   private static final long ASK_AGAIN = 200 * Timing.MILLI;
 
   private static final class Window {
@@ -178,6 +178,12 @@ final class WriteSender {
             pending.acknowledge(done);
           }
         }
+        case Verdict.Waiting(RequestId request) -> {
+          PendingPart pending = active.get(request);
+          if (pending != null) {
+            pending.reassured(loop.nowNanos());
+          }
+        }
         case Verdict.Declined(RequestId request, Obstacle obstacle) -> {
           PendingPart pending = active.get(request);
           if (pending != null) {
@@ -224,7 +230,7 @@ final class WriteSender {
     if (pending.due(now, group.epoch())) {
       sendSoon(pending);
     }
-    if (now - pending.createdNanos > Timing.SECOND) {
+    if (pending.unheardFor(now) > Timing.SECOND) {
       clocks.forgetIfOlder(group.leader(), Timing.SECOND);
       // The leader may have been replaced, and its peers would know first.
       group.members().forEach(member -> ask(map.server(member)));

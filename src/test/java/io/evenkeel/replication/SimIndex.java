@@ -36,6 +36,7 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   private final List<Runnable> watchers = new ArrayList<>();
   private boolean stalled;
   private boolean admitsStall;
+  private boolean crawling;
 
   public SimIndex(Loop loop, RecordReader store, MapSource maps) {
     this.loop = loop;
@@ -60,7 +61,14 @@ public final class SimIndex implements ChangeListener, IndexProgress {
     admitsStall = admitted;
   }
 
+  /** As an admitted stall, but it keeps reporting that it is at work. */
+  public void crawl() {
+    stall(true);
+    crawling = true;
+  }
+
   public void resume() {
+    crawling = false;
     stalled = false;
   }
 
@@ -83,6 +91,8 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   private void refresh() {
     if (!stalled) {
       groups.forEach(this::refresh);
+    }
+    if (!stalled || crawling) {
       watchers.forEach(Runnable::run);
     }
   }

@@ -155,6 +155,26 @@ class WritesTest {
   }
 
   @Test
+  void aSlowIndexGetsNobodyEvictedAndLaterWritesAreRefusedAsOverload() {
+    rig.server(1).index().crawl();
+    var first = rig.send(rig.op("a", "one"));
+    rig.run(4);
+
+    assertThat(status(rig.write(rig.op("b", "one")))).isEqualTo(429);
+    assertThat(rig.group().epoch()).isEqualTo(1);
+    rig.server(1).index().resume();
+    written(rig.await(first));
+    assertThat(rig.get("b")).isEqualTo("absent");
+  }
+
+  @Test
+  void anIndexThatHasStoppedTakesItsServerOut() {
+    rig.server(rig.leader()).index().stall(true);
+
+    assertThat(rig.put("a", "one").copies()).isEqualTo(2);
+  }
+
+  @Test
   void aServerWhoseIndexLacksAWriteForTwoSecondsStopsAnswering() {
     int slow = rig.follower(0);
     rig.server(slow).index().stall(false);
