@@ -48,7 +48,7 @@ function queriesLike(listing, f, n) {
 export function searchesFor(properties, listings) {
   const f = fieldsOf(properties);
   const aggs = {
-    agencies: { terms: { field: f.agency, size: 15 } },
+    agencies: { terms: { field: f.agency, size: 15, shard_size: 100 } },
     pay: { range: { field: f.salary, ranges: [{ to: 50000 }, { from: 50000, to: 90000 }, { from: 90000 }] } },
   };
   return listings.flatMap((listing, n) => {

@@ -224,7 +224,7 @@ class DocumentsIT {
   }
 
   private long count() {
-    return get("/jobs/_count").get("count").asLong();
+    return get("/jobs/_count?allow_partial_search_results=false").get("count").asLong();
   }
 
   private JsonNode get(String path) {

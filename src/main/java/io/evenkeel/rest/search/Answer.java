@@ -47,7 +47,7 @@ record Answer(String index, @Nullable SearchResult result) {
   /** Writes the fields of a {@code _search} response. */
   void writeSearch(JsonGenerator json, long tookMillis, Style style) throws IOException {
     json.writeNumberField("took", tookMillis);
-    json.writeBooleanField("timed_out", false);
+    json.writeBooleanField("timed_out", result != null && result.timedOut());
     shards().write(json, index, true);
     json.writeObjectFieldStart("hits");
     if (result == null || result.request().shown().total()) {
