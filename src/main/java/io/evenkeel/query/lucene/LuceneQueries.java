@@ -37,7 +37,7 @@ public final class LuceneQueries {
   static {
     // The router enforces the limit on clauses. Lucene counts some of them twice, and must not
     // refuse on a server what the router has accepted.
-    IndexSearcher.setMaxClauseCount(8192);
+    IndexSearcher.setMaxClauseCount(16_384);
   }
 
   private LuceneQueries() {}

@@ -12,7 +12,7 @@ record Fuzziness(int oneFrom, int twoFrom, int prefixLength, boolean transpositi
   private static final int NEVER = Integer.MAX_VALUE;
   private static final Pattern AUTO = Pattern.compile("(?i)auto(?::(\\d{1,4}),(\\d{1,4}))?");
 
-  /** Reads the options that the text queries share. The keys' prefix differs among them. */
+  /** Reads the fuzzy options. Query types differ in what they call transpositions. */
   static Fuzziness parse(Options options, String fallback, String transpositionsKey) {
     int prefixLength = options.integer("prefix_length", 0, 0, Integer.MAX_VALUE);
     boolean transpositions = options.flag(transpositionsKey, true);

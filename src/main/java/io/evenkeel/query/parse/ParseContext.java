@@ -139,7 +139,7 @@ public final class ParseContext {
         "too_many_clauses",
         "a search is limited to "
             + MAX_CLAUSES
-            + " clauses, where a fuzzy or wildcard term counts as "
+            + " clauses, where a fuzzy, wildcard or phrase-prefix term counts as "
             + AUTOMATON_CLAUSES);
   }
 

@@ -42,9 +42,9 @@ class TextLeaves {
             minimumShould,
             (clause, last) -> convert(clause, each || last ? kind : Match.Kind.WORDS, null));
       }
-      case TermQuery term -> alternatives(List.of(term.getTerm().text()), prefix);
+      case TermQuery term -> alternatives(List.of(term.getTerm().text()), kind);
       case SynonymQuery synonyms ->
-          alternatives(synonyms.getTerms().stream().map(Term::text).distinct().toList(), prefix);
+          alternatives(synonyms.getTerms().stream().map(Term::text).distinct().toList(), kind);
       case PhraseQuery phrase -> {
         Term[][] terms =
             Stream.of(phrase.getTerms()).map(term -> new Term[] {term}).toArray(Term[][]::new);
@@ -76,18 +76,18 @@ class TextLeaves {
         must, should, List.of(), mustNot, MinimumShouldMatch.of(minimumShould, should.size()));
   }
 
-  private Node alternatives(List<String> texts, boolean prefix) {
+  private Node alternatives(List<String> texts, Match.Kind kind) {
     texts.forEach(_ -> context.countClause());
-    if (!prefix) {
-      return position(texts);
-    }
-    return Nodes.anyOf(
-        texts.stream()
-            .map(
-                text ->
-                    Nodes.constant(
-                        new Node.Prefix(field, ValueQueries.limitedPattern(text)), boost))
-            .toList());
+    Stream<String> prefixes = texts.stream().map(ValueQueries::limitedPattern);
+    return switch (kind) {
+      case WORDS, PHRASE -> position(texts);
+      case WORDS_PREFIX ->
+          Nodes.anyOf(
+              prefixes.map(text -> Nodes.constant(new Node.Prefix(field, text), boost)).toList());
+      case PHRASE_PREFIX ->
+          Nodes.anyOf(
+              prefixes.map(text -> context.weights().completions(field, text, boost)).toList());
+    };
   }
 
   /** The node for the terms at one position. */

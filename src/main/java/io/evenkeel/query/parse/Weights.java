@@ -2,6 +2,7 @@ package io.evenkeel.query.parse;
 
 import io.evenkeel.query.plan.Bm25;
 import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.query.plan.TermStatistics;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -71,6 +72,16 @@ final class Weights {
     }
     float weight = phrase(field, weighed, slop, boost).weight();
     return new Node.PhrasePrefix(new Node.Phrase(field, words, slop, weight, averageLength(field)));
+  }
+
+  /** An unfinished word on its own. All its completions match, and the first ones score. */
+  Node completions(String field, String prefix, float boost) {
+    List<Node> scoring =
+        Dictionary.of(statistics, field).startingWith(prefix, COMPLETIONS_WEIGHED).stream()
+            .map(text -> term(field, text, boost))
+            .toList();
+    countAutomaton.run();
+    return Nodes.bool(List.of(), scoring, List.of(new Node.Prefix(field, prefix)), List.of(), 0);
   }
 
   /** Every near term weighs as the commonest of them, so that a rare misspelling does not win. */

@@ -35,7 +35,10 @@ sealed interface DateSpelling {
       case "date_optional_time", "date_optional_time_nanos", "iso8601" -> Calendar.iso(strict);
       case "date_time", "rfc3339_lenient" ->
           new Calendar(Calendar.isoWithTime(), Calendar.ISO_PRINTER);
-      case "date_time_no_millis" -> Calendar.of("uuuu-MM-dd'T'HH:mm:ssXXX");
+      case "date_time_no_millis" ->
+          new Calendar(
+              Calendar.pattern("uuuu-MM-dd'T'HH:mm:ss[XXX][X]"),
+              Calendar.pattern("uuuu-MM-dd'T'HH:mm:ssXXX"));
       case "date", "year_month_day" ->
           new Calendar(
               Calendar.pattern(strict ? "uuuu-MM-dd" : "u-M-d"), Calendar.pattern("uuuu-MM-dd"));
@@ -123,7 +126,7 @@ sealed interface DateSpelling {
     }
 
     private static DateTimeFormatterBuilder appendZone(DateTimeFormatterBuilder builder) {
-      return builder.appendPattern("[XXX][X][VV]");
+      return builder.appendPattern("[XXXXX][X][VV]");
     }
 
     private static DateTimeFormatter finish(DateTimeFormatterBuilder builder) {
@@ -157,14 +160,13 @@ sealed interface DateSpelling {
     private static LocalTime time(TemporalAccessor fields, boolean roundUp) {
       LocalTime filler = roundUp ? LocalTime.MAX : LocalTime.MIN;
       return LocalTime.of(
-          field(fields, ChronoField.HOUR_OF_DAY, hourOfHalfDay(fields, filler.getHour())),
+          field(
+              fields,
+              ChronoField.HOUR_OF_DAY,
+              field(fields, ChronoField.HOUR_OF_AMPM, filler.getHour())),
           field(fields, ChronoField.MINUTE_OF_HOUR, filler.getMinute()),
           field(fields, ChronoField.SECOND_OF_MINUTE, filler.getSecond()),
           field(fields, ChronoField.NANO_OF_SECOND, filler.get(ChronoField.NANO_OF_SECOND)));
-    }
-
-    private static int hourOfHalfDay(TemporalAccessor fields, int fallback) {
-      return field(fields, ChronoField.HOUR_OF_AMPM, fallback);
     }
 
     private static int field(TemporalAccessor fields, ChronoField field, int fallback) {

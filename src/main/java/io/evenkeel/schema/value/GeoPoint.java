@@ -28,6 +28,9 @@ public record GeoPoint(double latitude, double longitude) {
     if (isPair(value) && value.size() >= 2 && value.size() <= 3) {
       return new GeoPoint(degrees(value.get(1)), degrees(value.get(0)));
     }
+    if (value.size() == 1 && value.has("geohash")) {
+      return geohash(value.get("geohash").asText());
+    }
     if (value.size() == 2 && value.has("lat") && value.has("lon")) {
       return new GeoPoint(degrees(value.get("lat")), degrees(value.get("lon")));
     }
