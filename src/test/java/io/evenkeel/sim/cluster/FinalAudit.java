@@ -60,10 +60,8 @@ final class FinalAudit {
     var found = new ArrayList<Object>();
     for (Group group : map.groups()) {
       var copies = new LinkedHashSet<List<String>>();
-      for (ServerProcess server : cluster.servers) {
-        if (server.run() != null && group.inSync().contains(server.run().self())) {
-          copies.add(contents(server.run(), group));
-        }
+      for (int server : group.inSyncServers()) {
+        copies.add(contents(cluster.at(map.server(server)).run(), group));
       }
       if (copies.size() != 1) {
         found.add(copies);

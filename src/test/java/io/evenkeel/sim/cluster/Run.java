@@ -108,10 +108,10 @@ final class Run {
   private void startLoad() {
     var shuffler = new Shuffler(cluster, tally);
     double moveChance = pick(0, 5, 30) / 100.0;
-    repeat(pick(30, 100, 500), () -> loaded(() -> clients.writeSome(ledger)));
-    repeat(pick(30, 100), () -> loaded(() -> clients.readSome(ledger)));
-    repeat(100, () -> loaded(() -> searches.search(ledger)));
-    repeat(500, () -> shuffler.moveSome(loading ? moveChance : 0));
+    cluster.repeat(pick(30, 100, 500), () -> loaded(() -> clients.writeSome(ledger)));
+    cluster.repeat(pick(30, 100), () -> loaded(() -> clients.readSome(ledger)));
+    cluster.repeat(100, () -> loaded(() -> searches.search(ledger)));
+    cluster.repeat(500, () -> shuffler.moveSome(loading ? moveChance : 0));
   }
 
   private void loaded(Runnable task) {
@@ -126,7 +126,7 @@ final class Run {
     List<Faults.Kind> kinds = new ArrayList<>(Arrays.asList(Faults.Kind.values()));
     Faults.Kind certain = cluster.any(kinds);
     kinds.removeIf(kind -> kind != certain && random.nextDouble() > share);
-    repeat(
+    cluster.repeat(
         pick(400, 1_000, 2_000, 4_000),
         () -> {
           if (faulting) {
@@ -136,15 +136,5 @@ final class Run {
           }
         });
     return faults;
-  }
-
-  /** Runs the task for ever, at random moments that are the given time apart on average. */
-  private void repeat(int meanMillis, Runnable task) {
-    world.after(
-        Duration.ofNanos((long) (random.nextExponential() * meanMillis * 1_000_000)),
-        () -> {
-          task.run();
-          repeat(meanMillis, task);
-        });
   }
 }

@@ -19,15 +19,12 @@ final class Shuffler {
 
   /** Has each leader log one batch per group, moving any listing with the given chance. */
   void moveSome(double chance) {
-    for (ServerProcess server : cluster.servers) {
-      SimServer run = server.run();
-      ClusterMap map = server.maps.current();
-      if (run != null && !run.node().isPaused() && map.index() != null) {
-        for (Group group : map.groups()) {
-          if (group.leader() == run.self().server()
-              && (chance > 0 || !group.leavingOwners().isEmpty())) {
-            moveSome(run, group, map.index().id(), chance);
-          }
+    ClusterMap map = cluster.map();
+    for (Group group : map.groups()) {
+      if (map.index() != null && (chance > 0 || !group.leavingOwners().isEmpty())) {
+        SimServer leader = cluster.at(map.server(group.leader())).run();
+        if (leader != null && !leader.node().isPaused()) {
+          moveSome(leader, group, map.index().id(), chance);
         }
       }
     }

@@ -3,6 +3,7 @@ package io.evenkeel.sim.cluster;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.coordinator.Tuning;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
 import io.evenkeel.map.Health;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
@@ -60,6 +61,21 @@ final class SimCluster {
     }
   }
 
+  /** The process that runs, or ran, as that server. */
+  ServerProcess at(ServerInfo server) {
+    return servers.get(Integer.parseInt(server.name().substring("server-".length())));
+  }
+
+  /** Runs the task for ever, at random moments that are the given time apart on average. */
+  void repeat(double meanMillis, Runnable task) {
+    world.after(
+        Duration.ofNanos((long) (random().nextExponential() * meanMillis * 1_000_000)),
+        () -> {
+          task.run();
+          repeat(meanMillis, task);
+        });
+  }
+
   RandomGenerator random() {
     return world.random();
   }
@@ -100,7 +116,7 @@ final class SimCluster {
     if (map.groups().stream().anyMatch(g -> !g.members().containsAll(g.inSyncServers()))) {
       found.add("a former member is still in sync");
     }
-    for (ServerProcess server : servers) {
+    for (ServerProcess server : found.isEmpty() ? servers : List.<ServerProcess>of()) {
       ServerInfo entry = server.entryIn(map);
       if (entry == null || (entry.state() != ServerInfo.State.GONE && !server.ready())) {
         found.add(server + " is not ready");
@@ -110,7 +126,18 @@ final class SimCluster {
   }
 
   void awaitRest(Duration limit) {
-    await(() -> unrest().isEmpty(), limit, () -> "no rest: " + unrest());
+    await(() -> unrest().isEmpty(), limit, () -> "no rest: " + unrest() + " " + unsettledGroups());
+  }
+
+  private List<Group> unsettledGroups() {
+    ClusterMap map = map();
+    return map.groups().stream()
+        .filter(
+            g ->
+                !g.leavingOwners().isEmpty()
+                    || !g.members().stream().allMatch(id -> map.serves(id, g)))
+        .limit(10)
+        .toList();
   }
 
   /** Runs until the condition holds, which is asked a few times a second. */
