@@ -8,12 +8,10 @@ export function startSearch() {
   const input = byId("words");
   byId("search").addEventListener("submit", (event) => {
     event.preventDefault();
-    const address = new URL(location.href);
-    address.searchParams.set("q", input.value);
-    history.replaceState(null, "", address);
+    location.hash = new URLSearchParams({ q: input.value });
     search(input.value);
   });
-  input.value = new URLSearchParams(location.search).get("q") ?? "";
+  input.value = new URLSearchParams(location.hash.slice(1)).get("q") ?? "";
   if (input.value) {
     search(input.value);
   }

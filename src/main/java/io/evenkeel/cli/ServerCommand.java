@@ -6,6 +6,7 @@ import io.evenkeel.local.NodeLog;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.server.ServerNode;
 import java.io.IOException;
+import java.util.logging.Level;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -15,6 +16,11 @@ import picocli.CommandLine.Option;
 @Command(name = "server", description = "Run one server, which stores and searches listings.")
 final class ServerCommand extends NodeCommand {
   private static final Logger LOG = LoggerFactory.getLogger(ServerCommand.class);
+
+  // Lucene warns that the incubating vector module is absent. It made no search faster here, and
+  // the JVM warns when it is present.
+  private static final java.util.logging.Logger VECTOR_LOG =
+      java.util.logging.Logger.getLogger("org.apache.lucene.internal.vectorization");
 
   @Option(
       names = "--address",
@@ -28,6 +34,7 @@ final class ServerCommand extends NodeCommand {
 
   @Override
   AutoCloseable start(ClusterConfig cluster) throws IOException {
+    VECTOR_LOG.setLevel(Level.SEVERE);
     NodeConfig node = node(Address.parse(address), location.machine(), location.zone());
     metrics.serve(node, settings());
     ServerNode server = ServerNode.start(cluster, node);

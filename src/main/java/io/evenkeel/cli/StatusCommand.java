@@ -6,6 +6,7 @@ import io.evenkeel.client.ClusterClient;
 import io.evenkeel.client.Request;
 import io.evenkeel.client.Response;
 import io.evenkeel.client.Terminal;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine.Command;
@@ -15,6 +16,12 @@ import picocli.CommandLine.Option;
 @Command(name = "status", description = "Show the cluster's health, balance and nodes.")
 final class StatusCommand implements Runnable {
   private static final int SERVERS_SHOWN = 50;
+
+  /** Shorter names first, so that server-10 follows server-9. */
+  private static final Comparator<JsonNode> BY_NAME =
+      Comparator.comparing(
+          server -> server.path("name").asText(),
+          Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
 
   @Option(names = "--all", description = "In a large cluster, list the healthy servers too.")
   private boolean all;
@@ -44,7 +51,7 @@ final class StatusCommand implements Runnable {
       for (JsonNode each : status.path("coordinators")) {
         System.out.println(each.path("name").asText() + ": " + each.path("detail").asText());
       }
-      showServers(status.path("servers").valueStream().toList());
+      showServers(status.path("servers").valueStream().sorted(BY_NAME).toList());
     }
   }
 

@@ -56,8 +56,7 @@ public final class DemoCommand implements Callable<Integer> {
     try (var ports = PortBlock.claim()) {
       Path dir = Files.createTempDirectory("evenkeel-demo-");
       var layout = new Layout(servers, 1, ports.port());
-      var cluster =
-          LocalCluster.create(dir, layout, Placement.TWO_CHOICE, false, Lifetime.WITH_THIS_PROCESS);
+      var cluster = LocalCluster.create(dir, layout, Placement.TWO_CHOICE, false, Lifetime.BRIEF);
       // A hook, so that Ctrl-C leaves nothing behind either.
       Runtime.getRuntime().addShutdownHook(new Thread(() -> remove(cluster, dir)));
       return tour(cluster, page) ? 0 : 1;

@@ -62,7 +62,7 @@ record BulkSender(ClusterClient client, String index, Tally tally) {
         idsAgain.add(item.id());
         trouble = trouble.isEmpty() ? reason(result) : trouble;
       } else {
-        tally.add(item.line(), status, reason(result));
+        tally.add(item.line(), status, reason(result), retry.hasWaited());
       }
     }
     if (!again.isEmpty()) {

@@ -154,7 +154,7 @@ final class FieldPlan {
   private List<String> notes(String path, String type) {
     FieldSurvey field = field(path);
     var notes = new ArrayList<String>();
-    if (Converter.WHOLE_NUMBERS.contains(type) && "double".equals(field.type(choices.mark()))) {
+    if (Converter.WHOLE_NUMBERS.contains(type) && field.hasFractions(choices.mark())) {
       notes.add(" is of type " + type + ", so searches will ignore its fractions.");
     }
     if (Converter.converts(type)) {

@@ -21,6 +21,8 @@ final class FieldSurvey {
   private static final Pattern CODE_NAME =
       Pattern.compile(
           "(.*[._ -])?(?i:id|uuid|code|no|zip|zipcode|postcode|phone|sku|url)|.*[a-z](Id|ID|Code)");
+  private static final Pattern MONEY_NAME =
+      Pattern.compile("(?i)(^|[._ -])(salary|pay|wage|rate|price|amount)");
   private static final Pattern LEADING_ZERO = Pattern.compile("0\\d+");
   private static final Pattern AMOUNT =
       Pattern.compile("\\p{Sc} ?\\d[\\d.,]*|\\d[\\d.,]* ?(\\p{Sc}|%|\\p{L}{1,5})");
@@ -53,6 +55,7 @@ final class FieldSurvey {
   }
 
   private final boolean namedLikeCode;
+  private final boolean namedLikeMoney;
   private final Fit booleans = new Fit();
   private final Fit points = new Fit();
   private final Fit dates = new Fit();
@@ -73,6 +76,7 @@ final class FieldSurvey {
 
   FieldSurvey(String path) {
     namedLikeCode = CODE_NAME.matcher(path).matches();
+    namedLikeMoney = MONEY_NAME.matcher(path).find();
   }
 
   void addObject() {
@@ -115,7 +119,8 @@ final class FieldSurvey {
     }
     boolean point = mark(given) == DecimalMark.POINT;
     if (!digitsAreCodes && (point ? pointNumbers : commaNumbers).all()) {
-      return (point ? pointFractions : commaFractions) ? "double" : "long";
+      // Whole amounts of money today say little about tomorrow's.
+      return namedLikeMoney || hasFractions(given) ? "double" : "long";
     }
     if (booleans.all() || dates.all() || points.all()) {
       return booleans.all() ? "boolean" : dates.all() ? "date" : "geo_point";
@@ -124,6 +129,10 @@ final class FieldSurvey {
       return "keyword";
     }
     return 10 * longValues > values ? "text" : SHORT_TEXT;
+  }
+
+  boolean hasFractions(@Nullable DecimalMark given) {
+    return mark(given) == DecimalMark.POINT ? pointFractions : commaFractions;
   }
 
   /** The decimal mark given, or else the one that fits the most values. */

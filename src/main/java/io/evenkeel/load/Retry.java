@@ -13,10 +13,11 @@ import java.util.concurrent.ThreadLocalRandom;
 final class Retry {
   private static final Set<Integer> PASSING = Set.of(429, 502, 503, 504);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final long FIRST_PAUSE_MILLIS = 25;
   private static final long LONGEST_PAUSE_MILLIS = 1000;
 
   private final long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
-  private long pauseMillis = 25;
+  private long pauseMillis = FIRST_PAUSE_MILLIS;
 
   static boolean mayPass(int status) {
     return PASSING.contains(status);
@@ -37,6 +38,10 @@ final class Retry {
       }
       pause(trouble);
     }
+  }
+
+  boolean hasWaited() {
+    return pauseMillis > FIRST_PAUSE_MILLIS;
   }
 
   /** Waits longer each time, and throws once it has waited enough. */

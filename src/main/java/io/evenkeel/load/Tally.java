@@ -8,6 +8,7 @@ final class Tally {
   private final PrintStream errors;
   private long created;
   private long replaced;
+  private long resent;
   private long notNewer;
   private long refused;
 
@@ -15,10 +16,17 @@ final class Tally {
     this.errors = errors;
   }
 
-  synchronized void add(long line, int status, String reason) {
+  /** A row that was sent again may have replaced only its own first copy. */
+  synchronized void add(long line, int status, String reason, boolean sentAgain) {
     switch (status) {
       case 201 -> created++;
-      case 200 -> replaced++;
+      case 200 -> {
+        if (sentAgain) {
+          resent++;
+        } else {
+          replaced++;
+        }
+      }
       case 409 -> notNewer++;
       default -> refuse(line, reason);
     }
@@ -30,7 +38,7 @@ final class Tally {
   }
 
   synchronized long loaded() {
-    return created + replaced;
+    return created + replaced + resent;
   }
 
   synchronized long refused() {
@@ -41,6 +49,9 @@ final class Tally {
     String text = "%,d new".formatted(created);
     if (replaced > 0) {
       text += ", %,d replaced a listing with the same id".formatted(replaced);
+    }
+    if (resent > 0) {
+      text += ", %,d were there already when sent again".formatted(resent);
     }
     if (notNewer > 0) {
       text += ", %,d skipped because the index has that version or a later one".formatted(notNewer);

@@ -22,10 +22,10 @@ class InferenceTest {
         Sample.read(
             folder,
             """
-            {"job_id":"17","room":"007","pay":{"from":"10","to":"12.5"},"remote":"TRUE","tags":["a b"],\
+            {"job_id":"17","room":"007","hours":{"from":"10","to":"12.5"},"remote":"TRUE","tags":["a b"],\
             "at":{"lat":40.7,"lon":-74},"on":{"type":"Point","coordinates":[-74,40.7]},\
             "posted":"21-JUL-2026","text":"%s","big":"123456789012345678901","none":null}
-            {"job_id":"18","room":"12","pay":{"from":11,"to":13},"remote":false,"posted":""}
+            {"job_id":"18","room":"12","hours":{"from":11,"to":13},"remote":false,"posted":"","salary":5}
             """
                 .formatted("word ".repeat(60)));
 
@@ -33,17 +33,18 @@ class InferenceTest {
         .containsExactly(
             entry("job_id", "keyword"),
             entry("room", "keyword"),
-            entry("pay.from", "long"),
-            entry("pay.to", "double"),
+            entry("hours.from", "long"),
+            entry("hours.to", "double"),
             entry("remote", "boolean"),
             entry("tags", "text+keyword"),
             entry("at", "geo_point"),
             entry("on", "geo_point"),
             entry("posted", "date"),
             entry("text", "text"),
-            entry("big", "keyword"));
+            entry("big", "keyword"),
+            entry("salary", "double"));
     assertThat(sample.rows().getFirst())
-        .contains("'room':'007','pay':{'from':10,'to':12.5},'remote':true", "'2026-07-21'");
+        .contains("'room':'007','hours':{'from':10,'to':12.5},'remote':true", "'2026-07-21'");
   }
 
   @ParameterizedTest

@@ -23,6 +23,7 @@ public final class Launcher {
       var builder =
           new ProcessBuilder(command).redirectOutput(out.toFile()).redirectError(err.toFile());
       builder.environment().put("EVENKEEL_NO_BUILD", "1");
+      builder.environment().put("EVENKEEL_BRIEF", "1");
       int exit = builder.start().onExit().join().exitValue();
       var outcome = new Outcome(exit, Files.readString(out), Files.readString(err));
       Files.delete(out);

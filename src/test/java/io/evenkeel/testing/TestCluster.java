@@ -32,7 +32,7 @@ public final class TestCluster implements AutoCloseable {
     ports = PortBlock.claim();
     Path dir = Files.createTempDirectory(Files.createDirectories(Path.of("target/clusters")), "");
     var layout = new Layout(servers, routers, ports.port());
-    cluster = LocalCluster.create(dir, layout, placement, secure, Lifetime.WITH_THIS_PROCESS);
+    cluster = LocalCluster.create(dir, layout, placement, secure, Lifetime.BRIEF);
     client = new ClusterClient(cluster.endpoint());
     try {
       cluster.up();

@@ -1,0 +1,90 @@
+package io.evenkeel.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.client.ClusterClient;
+import io.evenkeel.client.Endpoint;
+import io.evenkeel.client.Request;
+import io.evenkeel.local.Layout;
+import io.evenkeel.local.NodeFolder;
+import io.evenkeel.local.PortBlock;
+import io.evenkeel.local.SettingsFolder;
+import io.evenkeel.testing.Launcher;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Deploys as the manual says, with two folders standing in for two machines. */
+class MachinesIT {
+  @TempDir Path dir;
+
+  @AfterEach
+  void stopEverything() {
+    for (Path machine : List.of(dir.resolve("a"), dir.resolve("b"))) {
+      if (Files.exists(machine.resolve("nodes"))) {
+        NodeFolder.allUnder(machine).forEach(NodeFolder::kill);
+      }
+    }
+  }
+
+  @Test
+  void initAndOneStartPerMachineGiveASecureCluster() throws IOException {
+    try (PortBlock ports = PortBlock.claim()) {
+      var settings = new SettingsFolder(dir.resolve("settings"));
+      var layout = new Layout(1, 1, ports.port());
+      String coordinators =
+          IntStream.range(0, 3)
+              .mapToObj(i -> "127.0.0.1:" + layout.coordinatorPort(i))
+              .collect(Collectors.joining(","));
+      Launcher.succeed(
+          "init",
+          "--dir",
+          settings.dir(),
+          "--coordinators",
+          coordinators,
+          "--servers=2",
+          "--router-hosts=localhost");
+      start("a", "--host=127.0.0.1", "--port=" + ports.port(), "--routers=1");
+      start("b", "--host=localhost", "--port=" + (ports.port() + 1), "--routers=0");
+      URI url = URI.create("https://localhost:" + ports.port());
+      var admin = Endpoint.of(List.of(url), settings.credentials("admin"), settings.authority());
+      try (var client = new ClusterClient(admin)) {
+        client.send(Request.get("/_cluster/health?wait_for_status=green&timeout=55s")).orThrow();
+        client.send(Request.put("/jobs/_doc/1?refresh=true", "{\"title\":\"Nurse\"}")).orThrow();
+      }
+
+      String trust = "--ca=" + settings.authority();
+      String reader = "--credentials=" + settings.credentials("read");
+      assertThat(Launcher.succeed("search", "nurse", "--url", url, trust, reader))
+          .contains("1 matches");
+      assertThat(Launcher.succeed("status", "--url", url, trust, reader))
+          .contains("green", "server-a-0", "server-b-0");
+      assertThat(Launcher.run("pin", "nurse", "--url", url, trust, reader).err()).contains("403");
+      assertThat(Launcher.run("status", "--url", url, trust).err()).contains("--credentials");
+      assertThat(Launcher.run("status", "--url", url, reader).err()).contains("--ca");
+      assertThat(Launcher.succeed("down", "--dir", dir.resolve("a"))).contains("Stopped 5 nodes");
+    }
+  }
+
+  private void start(String machine, String host, String port, String routers) {
+    Launcher.succeed(
+        "start",
+        "--new-cluster",
+        "--config",
+        dir.resolve("settings"),
+        "--dir",
+        dir.resolve(machine),
+        "--machine",
+        machine,
+        host,
+        port,
+        routers);
+  }
+}
