@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class Backlog {
   private static final int BYTES_PER_CHANGE = 200;
 
-  /** One log entry's changes, with the number of resets that came before it. */
+  /** One log entry's changes, with what had been heard of its group once it came. */
   record Entry(
-      int group, int resets, long position, List<Change> changes, long bytes, long arrivedNanos) {}
+      int group, Heard heard, long position, List<Change> changes, long bytes, long arrivedNanos) {}
 
   /**
    * What has been reported of a group: its number of resets, and its newest move since the last.
@@ -55,7 +55,7 @@ final class Backlog {
       note(group, new Heard(heard.resets(), generation));
     }
     bytes.addAndGet(size);
-    entries.add(new Entry(group, heard.resets(), position, changes, size, nowNanos));
+    entries.add(new Entry(group, heard(group), position, changes, size, nowNanos));
   }
 
   synchronized void reset(int group) {

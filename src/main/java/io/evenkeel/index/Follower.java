@@ -41,7 +41,12 @@ final class Follower implements AutoCloseable {
   /** Indexes an entry, unless a scan has covered it or will. The map must be no older than it. */
   void apply(Backlog.Entry entry, ClusterMap map) throws IOException {
     Mark mark = marks.get(entry.group());
-    if (mark == null || mark.resets() != entry.resets() || entry.position() <= mark.position()) {
+    if (mark == null || mark.resets() != entry.heard().resets()) {
+      return;
+    }
+    mark = mark.withGeneration(entry.heard().generation());
+    if (entry.position() <= mark.position()) {
+      marks.put(entry.group(), mark);
       return;
     }
     IndexInfo index = map.index();
@@ -121,10 +126,11 @@ final class Follower implements AutoCloseable {
     }
     for (int group : backlog.groups()) {
       if (reconciling == null && isWaiting(group) && group < map.groups().size()) {
-        int resets = backlog.heard(group).resets();
+        Backlog.Heard heard = backlog.heard(group);
         RecordReader.Scan scan = records.scan(group, indexes.indexId());
         reconciling = new Reconciliation(group, scan);
-        marks.put(group, new Mark(resets, scan.position(), map.group(group).generation(), 0));
+        long floor = map.group(group).generation();
+        marks.put(group, new Mark(heard.resets(), scan.position(), floor, heard.generation()));
         reconciling.start(indexes);
       }
     }

@@ -8,7 +8,7 @@ import io.evenkeel.store.Listing;
  *
  * @param resets how many resets of the group there had been when it was reconciled
  * @param floor the oldest placement generation that can be answered
- * @param generation the newest placement generation that a listing has had
+ * @param generation the newest placement generation whose moves are known to be indexed
  */
 record Mark(int resets, long position, long floor, long generation) {
   Mark at(long newPosition) {
@@ -27,11 +27,8 @@ record Mark(int resets, long position, long floor, long generation) {
   Mark after(Change change) {
     Listing before = change.before();
     Listing after = change.after();
-    if (after == null) {
-      return this;
-    }
-    boolean moved = before != null && !before.owner().equals(after.owner());
-    Mark mark = before != null && moved ? withFloor(before.owner().generation()) : this;
-    return mark.withGeneration(after.owner().generation());
+    return before != null && after != null && !before.owner().equals(after.owner())
+        ? withFloor(before.owner().generation())
+        : this;
   }
 }

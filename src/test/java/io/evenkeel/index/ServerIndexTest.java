@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -209,6 +210,20 @@ class ServerIndexTest {
     try (View view = server.index().open(old, Shares.OWN)) {
       assertThat(view.refused()).hasSize(IndexedServer.GROUPS);
     }
+  }
+
+  @Test
+  void movesOfADeletedIndexDoNotHoldUpTheNextOne() {
+    server.start();
+    write("a", "nurse", 0);
+    server.move(IndexedServer.groupOf("a"), Map.of("a", 1));
+    server.refresh();
+    server.publishNextGeneration(IndexedServer.groupOf("a"));
+
+    server.replaceIndex(IndexedServer.indexInfo(2, Sample.MAPPINGS));
+    write("a", "cook", 0);
+
+    assertAgreesWithStore();
   }
 
   @Test
