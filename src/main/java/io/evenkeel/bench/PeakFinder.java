@@ -12,15 +12,16 @@ record PeakFinder(double shortSeconds, double longSeconds) {
   private static final double CLOSE_ENOUGH = 1.08;
   private static final double RETREAT = 0.9;
   private static final int MAX_SHORT_STEPS = 16;
-  private static final int MAX_LONG_STEPS = 6;
+  private static final int MAX_LONG_STEPS = 8;
 
   /** Returns whether there is a peak. If so, it is the last step that {@code holds} ran. */
   boolean find(double guess, Predicate<Pace.Open> holds) {
     double rate = bracket(guess, holds);
-    for (int tries = 0; rate > 0 && tries < MAX_LONG_STEPS; tries++, rate *= RETREAT) {
+    for (int tries = 0; rate > 0 && tries < MAX_LONG_STEPS; tries++) {
       if (holds.test(new Pace.Open(rate, longSeconds, true))) {
         return true;
       }
+      rate *= tries < 2 ? RETREAT : RETREAT * RETREAT;
     }
     return false;
   }

@@ -96,12 +96,17 @@ public final class Target implements AutoCloseable {
 
   /** The number of the last add or edit that an earlier run left in the index. */
   long lastRevision() {
-    JsonNode newest = search("{\"size\": 1, \"sort\": [{\"revision\": \"desc\"}]}");
+    JsonNode newest =
+        search("{\"size\": 1, \"track_total_hits\": true, \"sort\": [{\"revision\": \"desc\"}]}");
     return newest.at("/hits/hits/0/_source/revision").asLong();
   }
 
   private JsonNode search(String body) {
-    return client.send(Request.post(searchPath(0), body)).orThrow().json();
+    JsonNode answer = client.send(Request.post(searchPath(0), body)).orThrow().json();
+    if (!Answer.isComplete(answer)) {
+      throw new CommandException("The cluster's answers are incomplete; check its health.");
+    }
+    return answer;
   }
 
   @Override

@@ -6,17 +6,21 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.ClusterClient;
 import io.evenkeel.client.CommandException;
 import io.evenkeel.client.Request;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
 /** Sets the cluster's own word counts beside those that hashing would give the same listings. */
 record BalanceTour(ClusterClient client, HashBaseline hashing, Page page) {
   private static final double PROMISE = 1.3;
+  private static final Duration SETTLING = Duration.ofSeconds(15);
 
   void run() {
-    List<JsonNode> tracked = get("?size=10000").path("words").valueStream().toList();
+    JsonNode balance = settled();
+    List<JsonNode> tracked = balance.path("words").valueStream().toList();
     if (tracked.isEmpty()) {
       throw new CommandException("The cluster tracks no words yet.");
     }
@@ -30,11 +34,26 @@ record BalanceTour(ClusterClient client, HashBaseline hashing, Page page) {
         tracked.stream().map(each -> each.path("ratio").asDouble()).toList());
     row("plain hashing, computed", words.stream().map(this::hashedRatio).toList());
     page.say("");
+    page.say(
+        "Evenkeel placed each listing as it arrived, and moved %s since.", balance.path("moved"));
     String worst = words.stream().max(Comparator.comparingDouble(this::hashedRatio)).orElseThrow();
     JsonNode counted = get("?word=" + Request.escape(worst)).path("counts");
     page.say("Listings on each server with '%s', the worst word for hashing:", worst);
     counts("Evenkeel", counted.valueStream().mapToInt(JsonNode::asInt).toArray());
     counts("plain hashing", hashing.counts(worst));
+  }
+
+  /** A word becomes tracked moments after the load, and may then need a few moves. */
+  private JsonNode settled() {
+    long deadline = System.nanoTime() + SETTLING.toNanos();
+    while (true) {
+      JsonNode balance = get("?size=10000");
+      boolean level = balance.at("/worst/ratio").asDouble(Double.NaN) <= PROMISE;
+      if (level || System.nanoTime() > deadline) {
+        return balance;
+      }
+      LockSupport.parkNanos(SETTLING.toNanos() / 30);
+    }
   }
 
   private double hashedRatio(String word) {

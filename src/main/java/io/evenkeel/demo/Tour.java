@@ -19,8 +19,9 @@ import io.evenkeel.corpus.Searches.Mix;
 /** What the demo does with a running cluster. */
 record Tour(Target target, Corpus corpus, int servers, Page page) {
   private static final int LOAD_CONNECTIONS = 2;
-  private static final int SEARCHES_PER_SECOND = 40;
-  private static final int WRITES_PER_SECOND = 20;
+  private static final int SEARCHES_PER_SECOND =
+      Math.min(100, 10 * Runtime.getRuntime().availableProcessors());
+  private static final int WRITES_PER_SECOND = 10;
   private static final String NURSES_NEAR_NEW_YORK =
       """
       {"query": {"bool": {
@@ -95,6 +96,7 @@ record Tour(Target target, Corpus corpus, int servers, Page page) {
         step.writing().latency().p99Millis(),
         step.writing().visibility().count(),
         step.writing().visibility().maxMillis() / 1e3);
+    page.say("These JVMs are cold and share a machine; 'bench' measures a warm cluster.");
     step.problems().forEach(problem -> page.say("%s", problem));
   }
 }
