@@ -1,7 +1,6 @@
 package io.evenkeel.fanout;
 
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.query.plan.Plan;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,13 +33,12 @@ final class Dispatcher {
       ClusterMap asOf,
       Scope scope,
       boolean costly,
-      List<Plan> plans,
+      List<Job> jobs,
       Consumer<List<Answer>> whenDone) {
     var owners = ownership.in(asOf).subMap(scope.first(), true, scope.last(), true);
     List<Source> sources = sources(owners);
     sources.forEach(source -> budget.earn(source.owners().size()));
-    var gather =
-        new Gather(peers, Frame.of(asOf.version(), costly, plans), plans, sources, whenDone);
+    var gather = new Gather(peers, Frame.of(asOf.version(), costly, jobs), jobs, sources, whenDone);
     out.add(gather);
     gather.start();
     if (!ticking) {

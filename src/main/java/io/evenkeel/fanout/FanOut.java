@@ -2,7 +2,6 @@ package io.evenkeel.fanout;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
-import io.evenkeel.query.plan.Plan;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
@@ -32,7 +31,7 @@ public final class FanOut {
   private final Lane cheap = new Lane(false, 256);
   private final Lane costly = new Lane(true, 16);
 
-  private record Batch(ClusterMap asOf, SequencedMap<Plan, CompletableFuture<Answer>> plans) {}
+  private record Batch(ClusterMap asOf, SequencedMap<Job, CompletableFuture<Answer>> jobs) {}
 
   public FanOut(Loop loop, Calls calls, MapSource maps, Tuning tuning) {
     this.loop = loop;
@@ -42,28 +41,27 @@ public final class FanOut {
   /**
    * Answers the plan over the owners with ids in the range. Call it on the loop; it never fails.
    */
-  public CompletableFuture<Answer> search(
-      Plan plan, ClusterMap asOf, int firstOwner, int lastOwner) {
-    Lane lane = PlanCost.isCostly(plan) ? costly : cheap;
-    return lane.add(plan, asOf, new Scope(asOf.version(), firstOwner, lastOwner));
+  public CompletableFuture<Answer> search(Job job, ClusterMap asOf, int firstOwner, int lastOwner) {
+    Lane lane = PlanCost.isCostly(job.ownersPlan()) ? costly : cheap;
+    return lane.add(job, asOf, new Scope(asOf.version(), firstOwner, lastOwner));
   }
 
   private final class Lane {
     private final boolean isCostly;
-    private final int plansPerFrame;
+    private final int jobsPerFrame;
     private final SequencedMap<Scope, Batch> waiting = new LinkedHashMap<>();
     private final List<Object> fresh = new ArrayList<>();
     private int framesOut;
     private boolean sendIsDue;
 
-    Lane(boolean isCostly, int plansPerFrame) {
+    Lane(boolean isCostly, int jobsPerFrame) {
       this.isCostly = isCostly;
-      this.plansPerFrame = plansPerFrame;
+      this.jobsPerFrame = jobsPerFrame;
     }
 
-    CompletableFuture<Answer> add(Plan plan, ClusterMap asOf, Scope scope) {
+    CompletableFuture<Answer> add(Job job, ClusterMap asOf, Scope scope) {
       Batch batch = waiting.computeIfAbsent(scope, _ -> new Batch(asOf, new LinkedHashMap<>()));
-      var answer = batch.plans.computeIfAbsent(plan, _ -> new CompletableFuture<>());
+      var answer = batch.jobs.computeIfAbsent(job, _ -> new CompletableFuture<>());
       sendSoon();
       return answer;
     }
@@ -89,14 +87,14 @@ public final class FanOut {
     private void sendOne() {
       Map.Entry<Scope, Batch> oldest = waiting.pollFirstEntry();
       Batch batch = oldest.getValue();
-      List<Plan> plans = new ArrayList<>();
+      List<Job> jobs = new ArrayList<>();
       List<CompletableFuture<Answer>> futures = new ArrayList<>();
-      while (!batch.plans.isEmpty() && plans.size() < plansPerFrame) {
-        var next = batch.plans.pollFirstEntry();
-        plans.add(next.getKey());
+      while (!batch.jobs.isEmpty() && jobs.size() < jobsPerFrame) {
+        var next = batch.jobs.pollFirstEntry();
+        jobs.add(next.getKey());
         futures.add(next.getValue());
       }
-      if (!batch.plans.isEmpty()) {
+      if (!batch.jobs.isEmpty()) {
         waiting.putFirst(oldest.getKey(), batch);
       }
       Runnable release = admit();
@@ -104,7 +102,7 @@ public final class FanOut {
           batch.asOf,
           oldest.getKey(),
           isCostly,
-          plans,
+          jobs,
           answers -> {
             release.run();
             for (int i = 0; i < answers.size(); i++) {

@@ -1,6 +1,5 @@
 package io.evenkeel.fanout;
 
-import io.evenkeel.query.plan.Plan;
 import io.evenkeel.wire.Codec;
 import java.util.List;
 
@@ -9,16 +8,16 @@ import java.util.List;
  *
  * @param costly whether they run apart from the cheap ones, see {@link PlanCost}
  */
-record Frame(long mapVersion, boolean costly, byte[] encodedPlans) {
-  private record Plans(List<Plan> plans) {}
+record Frame(long mapVersion, boolean costly, byte[] encodedJobs) {
+  private record Jobs(List<Job> jobs) {}
 
-  private static final Codec<Plans> CODEC = Codec.of(Plans.class);
+  private static final Codec<Jobs> CODEC = Codec.of(Jobs.class);
 
-  static Frame of(long mapVersion, boolean costly, List<Plan> plans) {
-    return new Frame(mapVersion, costly, CODEC.encode(new Plans(plans)));
+  static Frame of(long mapVersion, boolean costly, List<Job> jobs) {
+    return new Frame(mapVersion, costly, CODEC.encode(new Jobs(jobs)));
   }
 
-  List<Plan> decodePlans() {
-    return CODEC.decode(encodedPlans).plans;
+  List<Job> decodeJobs() {
+    return CODEC.decode(encodedJobs).jobs;
   }
 }

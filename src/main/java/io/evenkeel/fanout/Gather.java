@@ -1,7 +1,6 @@
 package io.evenkeel.fanout;
 
 import io.evenkeel.fanout.Protocol.Reply;
-import io.evenkeel.query.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,7 +19,7 @@ final class Gather {
   private static final int OVERDUE_FACTOR = 10;
 
   private final Peers peers;
-  private final List<Plan> plans;
+  private final List<Job> jobs;
   private final Consumer<List<Answer>> whenDone;
   private final List<Race> races = new ArrayList<>();
   private final List<Reply> replies = new ArrayList<>();
@@ -32,11 +31,11 @@ final class Gather {
   Gather(
       Peers peers,
       Frame frame,
-      List<Plan> plans,
+      List<Job> jobs,
       List<Source> sources,
       Consumer<List<Answer>> whenDone) {
     this.peers = peers;
-    this.plans = plans;
+    this.jobs = jobs;
     this.whenDone = whenDone;
     startMillis = peers.watchedMillis();
     for (Source source : sources) {
@@ -84,13 +83,13 @@ final class Gather {
   }
 
   private List<Answer> merge() {
-    List<Answer> merged = new ArrayList<>(plans.size());
-    for (int i = 0; i < plans.size(); i++) {
+    List<Answer> merged = new ArrayList<>(jobs.size());
+    for (int i = 0; i < jobs.size(); i++) {
       List<Answer> parts = new ArrayList<>(replies.size());
       for (Reply reply : replies) {
         parts.add(reply.answers().get(i));
       }
-      merged.add(Answer.merge(plans.get(i), parts, missing));
+      merged.add(Answer.merge(jobs.get(i).plan(), parts, missing));
     }
     return merged;
   }

@@ -33,8 +33,8 @@ public final class Relay {
 
   private CompletableFuture<Reply> answer(AskRange ask, ClusterMap asOf) {
     var answers =
-        ask.frame().decodePlans().stream()
-            .map(plan -> fanOut.search(plan, asOf, ask.first(), ask.last()))
+        ask.frame().decodeJobs().stream()
+            .map(job -> fanOut.search(job, asOf, ask.first(), ask.last()))
             .toList();
     return Futures.all(answers).thenApply(all -> mapWait.reply(all, List.of()));
   }

@@ -73,7 +73,7 @@ public final class ShareServer {
    * If a lease ends during the search, the answers cannot be unmixed, so it starts over without.
    */
   private Reply answer(AskShares ask, ClusterMap asOf) {
-    List<Plan> plans = ask.frame().decodePlans();
+    List<Plan> plans = ask.frame().decodeJobs().stream().map(Job::ownersPlan).toList();
     List<Integer> groups = allowed(ask.groups(), asOf);
     while (!groups.isEmpty()) {
       try (ShareIndex.Snapshot snapshot = index.open(asOf, ask.owner(), groups)) {
@@ -92,7 +92,7 @@ public final class ShareServer {
     List<Answer> answers = new ArrayList<>(plans.size());
     for (Plan plan : plans) {
       try {
-        answers.add(Answer.of(snapshot.search(plan)));
+        answers.add(Answer.of(plan, snapshot.search(plan)));
       } catch (ApiException failure) {
         answers.add(Answer.failed(failure));
       } catch (UncheckedIOException damage) {

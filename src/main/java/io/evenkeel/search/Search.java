@@ -3,6 +3,7 @@ package io.evenkeel.search;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.fanout.Answer;
+import io.evenkeel.fanout.Job;
 import io.evenkeel.index.Recheck;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
@@ -97,49 +98,44 @@ final class Search {
           503, "cluster_block_exception", "the cluster is waiting for its first servers");
     }
     Plan deeper = plan.withTopN(request.size() == 0 ? 0 : plan.topN() + spareHits);
-    return fanOut(deeper, asOf).thenCompose(answer -> answered(deeper, asOf, answer));
+    Job job =
+        spareHits == SPARE_HITS && deeper.topN() > 0
+            ? Job.sparing(deeper, plan.topN(), asked(asOf).size())
+            : Job.inFull(deeper);
+    return fanOut(job, asOf).thenCompose(answer -> answered(asOf, answer));
   }
 
-  private CompletableFuture<Answer> fanOut(Plan deeper, ClusterMap asOf) {
+  private CompletableFuture<Answer> fanOut(Job job, ClusterMap asOf) {
     if (onlyServers == null) {
-      return parts.fanOut().search(deeper, asOf, 0, Integer.MAX_VALUE);
+      return parts.fanOut().search(job, asOf, 0, Integer.MAX_VALUE);
     }
     var answers =
         onlyServers.stream()
-            .map(server -> parts.fanOut().search(deeper, asOf, server, server))
+            .map(server -> parts.fanOut().search(job, asOf, server, server))
             .toList();
-    return Futures.all(answers).thenApply(all -> Answer.merge(deeper, all, List.of()));
+    return Futures.all(answers).thenApply(all -> Answer.merge(job.plan(), all, List.of()));
   }
 
-  private CompletableFuture<SearchResult> answered(Plan deeper, ClusterMap asOf, Answer answer) {
+  private CompletableFuture<SearchResult> answered(ClusterMap asOf, Answer answer) {
     Answer.Problem problem = answer.problem();
     if (problem != null) {
       throw problem.toException();
     }
     if (answer.missing().isEmpty() || mapRetries++ >= MAP_RETRIES) {
-      return confirm(deeper, asOf, answer);
+      return confirm(asOf, answer);
     }
     // The servers may have refused an old map version, and their replies make this node catch up.
     return pause()
         .thenCompose(
             _ -> {
               ClusterMap newest = parts.maps().current();
-              return newest.version() > asOf.version()
-                  ? run(newest)
-                  : confirm(deeper, asOf, answer);
+              return newest.version() > asOf.version() ? run(newest) : confirm(asOf, answer);
             });
   }
 
-  private CompletableFuture<SearchResult> confirm(Plan deeper, ClusterMap asOf, Answer answer) {
+  private CompletableFuture<SearchResult> confirm(ClusterMap asOf, Answer answer) {
     List<Hit> hits = answer.partial().hits();
-    var page =
-        new Page(
-            plan,
-            hits,
-            hits.size() == deeper.topN(),
-            request.from(),
-            request.size(),
-            this::recheck);
+    var page = new Page(plan, hits, answer.more(), request.from(), request.size(), this::recheck);
     return fill(page)
         .thenCompose(
             _ -> {

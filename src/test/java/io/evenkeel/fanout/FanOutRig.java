@@ -67,7 +67,11 @@ final class FanOutRig {
   }
 
   CompletableFuture<Answer> begin(int topN) {
-    return fanOut.search(Plan.of(Node.ALL, topN), map, 0, Integer.MAX_VALUE);
+    return begin(Job.inFull(Plan.of(Node.ALL, topN)));
+  }
+
+  CompletableFuture<Answer> begin(Job job) {
+    return fanOut.search(job, map, 0, Integer.MAX_VALUE);
   }
 
   /** Searches for every listing, and fails if that takes longer than the limit. */

@@ -2,6 +2,9 @@ package io.evenkeel.fanout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.Hit;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
@@ -31,6 +34,29 @@ class FanOutTest {
     assertThat(rig.world.runUntil(answers::isDone, QUICKLY)).isTrue();
     assertThat(rig.router.messagesSent()).isEqualTo(12);
     assertThat(rig.plansRun).isEqualTo(10 * 12);
+  }
+
+  @Test
+  void askingEachOwnerForFewHitsNeverSkipsOneWhenTheBestCrowdOnAFew() {
+    for (FanOutRig each : List.of(rig, new FanOutRig(1, 100, RELAYED))) {
+      List<Hit> all = each.search(QUICKLY).partial().hits();
+      var answer = each.begin(new Job(Plan.of(Node.ALL, 20), 3));
+      each.world.runFor(QUICKLY);
+
+      assertThat(answer.join().partial().hits()).isEqualTo(all.subList(0, 3));
+      assertThat(answer.join().more()).isTrue();
+      assertThat(answer.join().partial().total()).isEqualTo(all.size());
+    }
+  }
+
+  @Test
+  void theMoreOwnersTheFewerHitsEachIsAskedFor() {
+    Plan page = Plan.of(Node.ALL, 12);
+    assertThat(Job.sparing(page, 10, 1).hitsPerOwner()).isEqualTo(12);
+    assertThat(Job.sparing(page, 10, 12).hitsPerOwner()).isEqualTo(7);
+    assertThat(Job.sparing(page, 10, 2000).hitsPerOwner()).isEqualTo(3);
+    assertThat(Job.sparing(Plan.of(Node.ALL, 10_002), 10_000, 12).hitsPerOwner())
+        .isBetween(900, 1000);
   }
 
   @Test

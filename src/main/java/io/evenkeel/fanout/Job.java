@@ -1,0 +1,42 @@
+package io.evenkeel.fanout;
+
+import io.evenkeel.query.plan.Plan;
+
+/**
+ * A plan, and how many hits each owner is to return.
+ *
+ * <p>The best hits are scattered over the owners as if at random, so no owner is likely to hold
+ * more than a few. Asking each for only those few saves scoring, sending and merging the rest. The
+ * guess never costs a right answer: {@link Answer#merge} keeps only hits that no unseen one could
+ * outrank, and whoever is left short asks again {@linkplain #inFull in full}.
+ */
+public record Job(Plan plan, int hitsPerOwner) {
+  /** The chance that some owner holds so many of the needed hits that the answer falls short. */
+  private static final double RISK = 0.002;
+
+  public static Job inFull(Plan plan) {
+    return new Job(plan, plan.topN());
+  }
+
+  /** Asks each of that many owners for as few hits as will almost always yield the best needed. */
+  public static Job sparing(Plan plan, int needed, int owners) {
+
+    // Poisson terms, which overstate the binomial's tail. Past the mean each is at most `ratio`
+    // times the one before, so the tail is within the geometric series that starts at this one.
+    double mean = (double) needed / owners;
+    double logChance = -mean;
+    for (int hits = 1; hits < plan.topN(); hits++) {
+      logChance += Math.log(mean / hits);
+      double ratio = mean / (hits + 1);
+      if (ratio < 1 && owners * Math.exp(logChance) / (1 - ratio) < RISK) {
+        return new Job(plan, hits);
+      }
+    }
+    return inFull(plan);
+  }
+
+  /** What one owner runs. */
+  Plan ownersPlan() {
+    return plan.withTopN(hitsPerOwner);
+  }
+}
