@@ -31,6 +31,12 @@ final class Leader {
 
   private static final long REASSURE = 400 * Timing.MILLI;
 
+  /** The epoch in which it began to lead. */
+  final long reign;
+
+  /** The last position that earlier leaders wrote. */
+  final long inherited;
+
   private final Member member;
   private final Host host;
   private final GroupLog log;
@@ -44,7 +50,7 @@ final class Leader {
   private long epochStart;
   private long epochNanos;
   private long reassuredNanos;
-  private volatile long reign;
+
   private boolean flushDue;
   private boolean closed;
 
@@ -52,6 +58,8 @@ final class Leader {
     this.member = member;
     host = member.host;
     log = member.log();
+    reign = member.group().epoch();
+    inherited = log.last().position();
     reassuredNanos = host.now();
     joins = new Joins(member);
     moves = new Moves(member, this);
@@ -85,11 +93,6 @@ final class Leader {
   /** The links that commits need. */
   List<Link> needed() {
     return needed;
-  }
-
-  /** The epoch of this leader's first commit, or 0 before it. Any thread may ask. */
-  long reign() {
-    return reign;
   }
 
   /** Whether the in-sync set is on two machines. With fewer, nothing is committed. */
@@ -173,10 +176,6 @@ final class Leader {
     if (durable >= epochStart && durable > log.committed()) {
       log.commit(durable);
       flushSoon();
-      if (reign == 0) {
-        reign = member.group().epoch();
-        member.publish();
-      }
     }
     acknowledge();
   }

@@ -187,7 +187,10 @@ final class Member implements GroupLog.Observer {
     for (Replica peer : peers()) {
       left = Math.min(left, host.neighbours.leaseEndsNanos(peer) - now);
     }
-    standing = new Standing(log, releases, now + left, leader == null ? 0 : leader.reign());
+    standing =
+        leader == null
+            ? new Standing(log, releases, now + left, 0, Long.MAX_VALUE)
+            : new Standing(log, releases, now + left, leader.reign, leader.inherited);
   }
 
   void receive(GroupMessage message) {

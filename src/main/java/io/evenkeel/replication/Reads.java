@@ -61,8 +61,7 @@ final class Reads implements ShareGuard {
     }
     GroupLog log = before.log();
     long committed = log.committed();
-    // Only the leader knows that a logged write has not been committed and shown elsewhere.
-    if (before.reign() == 0 && log.writtenAfter(id, committed)) {
+    if (committed < before.doubtful() && log.writtenBetween(id, committed, before.doubtful())) {
       return ReadResult.UNCONFIRMED;
     }
     Listing listing = log.listingAt(committed, indexId, hash, id);

@@ -49,7 +49,9 @@ final class Recovery {
 
   void tick() {
     Group group = member.group();
-    if (host.ended(host.self) || !group.inSync().stream().allMatch(host::ended)) {
+    if (host.ended(host.self)
+        || !group.involves(host.self.server())
+        || !group.inSync().stream().allMatch(host::ended)) {
       heard.clear();
       ineligibleNanos = host.now();
       return;
@@ -84,6 +86,14 @@ final class Recovery {
         || host.now() - each.nanos > REPORT_LIFE;
   }
 
+  /**
+   * Whether the map would let the server into the set. One that it would not is no holder, so its
+   * log has nothing acknowledged that the holders lack.
+   */
+  private static boolean mayEnter(Group group, int server) {
+    return group.members().contains(server) || group.holders().contains(server);
+  }
+
   /** The servers of the last set that could acknowledge writes, and of any later one. */
   private List<Integer> awaited(Group group) {
     return present(Stream.concat(group.holders().stream(), group.inSyncServers().stream()));
@@ -101,7 +111,11 @@ final class Recovery {
     List<Integer> needed = awaited.isEmpty() ? present(group.members().stream()) : awaited;
     LogPoint own = member.log().last();
     return heard.keySet().containsAll(needed)
-        && heard.values().stream().allMatch(each -> each.report.last().compareTo(own) <= 0)
+        && mayEnter(group, host.self.server())
+        && heard.values().stream()
+            .map(Heard::report)
+            .filter(report -> mayEnter(group, report.from().server()))
+            .allMatch(report -> report.last().compareTo(own) <= 0)
         && own.epoch() <= group.epoch()
         && !allLost(group, awaited)
         && member.searchable() >= member.log().applied();

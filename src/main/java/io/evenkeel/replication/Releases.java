@@ -36,7 +36,8 @@ final class Releases {
   Releases(Host host, int group, long applied) {
     this.host = host;
     this.group = group;
-    due = applied;
+    // A new group is not ready until its first entry shows, so no ready group has an empty log.
+    due = Math.max(applied, 1);
     released = applied;
 
     debt = new Debt(due, released, host.now());

@@ -6,9 +6,11 @@ import io.evenkeel.store.GroupLog;
  * What a member may tell readers, published for other threads. Immutable.
  *
  * @param leaseEndsNanos when the first of its leases ends
- * @param reign not 0 while it leads and nobody can know of a later commit than it does
+ * @param reign the epoch since which it has led, or 0
+ * @param doubtful writes up to this position may have been committed and shown without its
+ *     knowledge: all of them for a follower, and for a leader those that it inherited
  */
-record Standing(GroupLog log, Releases releases, long leaseEndsNanos, long reign) {
+record Standing(GroupLog log, Releases releases, long leaseEndsNanos, long reign, long doubtful) {
   boolean leased(long nowNanos) {
     return leaseEndsNanos - nowNanos > 0;
   }

@@ -167,9 +167,9 @@ public final class GroupLog {
     return listing;
   }
 
-  /** Whether a write to the id is logged after a position and not applied. Any thread may ask. */
-  public boolean writtenAfter(String id, long position) {
-    return pending.writtenAfter(id, position);
+  /** Whether a write to the id waits after one position, up to another. Any thread may ask. */
+  public boolean writtenBetween(String id, long after, long upTo) {
+    return pending.writtenBetween(id, after, upTo);
   }
 
   /** The receipt of a request anywhere in the log, committed or not. */

@@ -47,15 +47,19 @@ final class PendingEdits {
     }
   }
 
-  /** Whether a write to the id is logged after that position. */
-  boolean writtenAfter(String id, long position) {
+  /** Whether a write to the id is logged after one position, up to another. */
+  boolean writtenBetween(String id, long after, long upTo) {
     Chain chain = byId.get(id);
     if (chain == null) {
       return false;
     }
     synchronized (chain) {
       return chain.edits.stream()
-          .anyMatch(each -> each.position > position && each.edit instanceof Edit.Write);
+          .anyMatch(
+              each ->
+                  each.position > after
+                      && each.position <= upTo
+                      && each.edit instanceof Edit.Write);
     }
   }
 

@@ -163,6 +163,17 @@ class FailoverTest {
   }
 
   @Test
+  void aNewLeaderAnswersForIdsThatItHasLoggedWritesToWhileItWaitsOutTheOldLease() {
+    rig.put("a", "one");
+    rig.server(rig.leader()).node().pause();
+    var write = rig.send(rig.op("a", "two"));
+
+    while (!write.isDone()) {
+      assertThat(rig.get("a")).isIn("one", "two");
+    }
+  }
+
+  @Test
   void replicationBrokenOnTheVeryLastWriteIsMended() {
     rig.put("a", "one");
     rig.drop(Append.class, rig.follower(0));

@@ -193,6 +193,29 @@ class RejoinTest {
   }
 
   @Test
+  void recoveryDoesNotWaitOnTheLongerLogOfAServerThatIsNoLongerAMember() {
+    int alone = rig.leader();
+    int holder = rig.follower(0);
+    int joiner = rig.follower(1);
+    rig.kill(joiner);
+    rig.put("a", "one");
+    rig.kill(holder);
+    rig.run(4);
+    MemoryDisk beforeJoining = rig.disk(alone).backup();
+    rig.cutFromCoordinators(alone);
+    rig.coordinator.apply(
+        new Command.ChangeGroup(0, rig.group().epoch(), alone, rig.group().inSync(), false));
+    rig.start(joiner);
+    rig.run(2);
+    rig.coordinator.apply(new Command.SetMembers(0, rig.group().members(), List.of(alone, holder)));
+    rig.heal();
+    rig.disks.put(alone, beforeJoining);
+    List.of(alone, holder).forEach(rig::start);
+
+    assertThat(rig.put("a", "two").version()).isEqualTo(2);
+  }
+
+  @Test
   void emptyDisksDoNotPassForAnEmptyGroup() {
     rig.put("a", "one");
     ALL.forEach(server -> rig.disks.put(server, new MemoryDisk()));
