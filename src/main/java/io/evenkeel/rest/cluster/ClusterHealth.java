@@ -115,6 +115,7 @@ public final class ClusterHealth {
             .put("timed_out", timedOut)
             .put("number_of_nodes", liveServers(map))
             .put("number_of_data_nodes", liveServers(map))
+            .put("discovered_master", map.version() > 0)
             .put("discovered_cluster_manager", map.version() > 0)
             .put("active_primary_shards", health.groups() - health.unreadableGroups())
             .put("active_shards", copies.active())

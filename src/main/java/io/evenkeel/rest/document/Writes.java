@@ -20,7 +20,7 @@ import java.util.function.Function;
 /** The endpoints that write listings by id. */
 public final class Writes {
   private static final List<String> COMMON =
-      List.of("refresh", "timeout", "wait_for_active_shards");
+      List.of("refresh", "timeout", "wait_for_active_shards", "require_alias");
   private static final List<String> CONDITIONS =
       List.of("if_seq_no", "if_primary_term", "version", "version_type");
 
@@ -88,6 +88,7 @@ public final class Writes {
     Params params = request.params();
     String refresh = params.choice("refresh", "false", "true", "", "wait_for");
     params.choice("wait_for_active_shards", "1", "2"); // No write is acknowledged with fewer.
+    params.choice("require_alias", "false");
     params.duration("timeout", Duration.ZERO);
     SourceFilter shown =
         SourceFilter.PARAMETERS.stream().anyMatch(params::has)

@@ -59,10 +59,7 @@ public final class Analyze {
       throw Invalid.request("text is missing, or is not a string or an array of strings");
     }
     String index = request.params().get("index");
-    Schema schema =
-        index == null
-            ? Schema.parse(Schema.define(new byte[0]))
-            : indexes.named(index).join().schema();
+    Schema schema = index == null ? Indexes.NO_SCHEMA : indexes.named(index).join().schema();
     try {
       return RestResponse.ok(Json.object().set("tokens", tokens(analyzer(body, schema), texts)));
     } catch (IOException e) {

@@ -17,7 +17,9 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Finds, creates and changes the cluster's one index. */
 public final class Indexes {
-  private static final byte[] NO_SETTINGS = {'{', '}'};
+
+  /** That of an index with no settings and no fields. */
+  public static final Schema NO_SCHEMA = Schema.parse(Schema.define(new byte[0]));
 
   private final Coordination coordination;
   private final InstantSource clock;
@@ -61,7 +63,7 @@ public final class Indexes {
     if (known != null && known.name().equals(name)) {
       return OpenIndex.of(known);
     }
-    tryCreate(name, NO_SETTINGS);
+    tryCreate(name, new byte[0]);
     IndexInfo index = coordination.map().index();
     if (index != null && !index.name().equals(name)) {
       throw onlyOne(name, index);
@@ -71,7 +73,7 @@ public final class Indexes {
 
   /** Creates the index from a body of settings and mappings. Blocks. */
   void create(String name, byte[] body) {
-    if (!tryCreate(name, body.length == 0 ? NO_SETTINGS : body)) {
+    if (!tryCreate(name, body)) {
       IndexInfo other = coordination.map().index();
       throw other != null && !other.name().equals(name)
           ? onlyOne(name, other)

@@ -6,6 +6,7 @@ import io.evenkeel.http.Params;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.rest.index.Indexes;
@@ -43,7 +44,7 @@ public record Searcher(
         .thenCompose(
             index ->
                 index.isEmpty()
-                    ? completedFuture(Answer.NO_INDEX)
+                    ? completedFuture(withoutIndex(parse))
                     : search(index.get(), clock.millis(), only, parse)
                         .thenApply(result -> answer(index.get(), result, partialAllowed)));
   }
@@ -57,6 +58,21 @@ public record Searcher(
         index.info(),
         statistics -> parse.apply(new SearchParser(index.schema(), statistics, nowMillis)),
         only);
+  }
+
+  /** There is nothing to find, but a search that could never work is still refused. */
+  private Answer withoutIndex(Function<SearchParser, SearchRequest> parse) {
+    try {
+      var _ =
+          parse.apply(new SearchParser(Indexes.NO_SCHEMA, TermStatistics.EMPTY, clock.millis()));
+    } catch (ApiException e) {
+      if (!e.type()
+          .equals(
+              "query_shard_exception")) { // Those are about the fields, of which there are none.
+        throw e;
+      }
+    }
+    return Answer.NO_INDEX;
   }
 
   private static Answer answer(OpenIndex index, SearchResult result, boolean partialAllowed) {

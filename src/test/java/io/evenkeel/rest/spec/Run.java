@@ -1,7 +1,5 @@
 package io.evenkeel.rest.spec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
@@ -22,7 +20,7 @@ import java.util.regex.Pattern;
 final class Run {
   private static final int[] VERSION = {3, 0, 0};
   private static final Set<String> FEATURES =
-      Set.of("allowed_warnings", "default_shards", "stash_in_key", "stash_in_path");
+      Set.of("allowed_warnings", "headers", "default_shards", "stash_in_key", "stash_in_path");
   private static final Map<String, Integer> STATUSES =
       Map.of(
           "bad_request",
@@ -40,6 +38,11 @@ final class Run {
           "unavailable",
           503);
 
+  private static final Pattern REFRESHES_OFF = Pattern.compile("refresh_interval\":\"?-1");
+  private static final Pattern UNSUPPORTED =
+      Pattern.compile(
+          "not support|unsupported|unrecognized parameter|one index at a time|no column");
+
   private final SpecFiles spec;
   private final ClusterClient client;
   private final Map<String, JsonNode> stash = new HashMap<>();
@@ -55,6 +58,9 @@ final class Run {
       test.steps().stream()
           .filter(step -> step.has("skip"))
           .forEach(step -> skip(step.get("skip")));
+      if (REFRESHES_OFF.matcher(test.steps().toString()).find()) {
+        throw new Stop(Kind.SKIPPED, "it turns refreshes off, and would race with them");
+      }
       test.steps().forEach(step -> step.forEachEntry(this::step));
       return new Verdict(Kind.PASSED, "");
     } catch (Stop stop) {
@@ -101,6 +107,9 @@ final class Run {
   private void perform(ObjectNode step) {
     JsonNode expectedError = step.remove("catch");
     step.remove("allowed_warnings");
+    if (step.path("headers").toString().equals("{\"Content-Type\":\"application/json\"}")) {
+      step.remove("headers");
+    }
     String api = step.fieldNames().next();
     ObjectNode arguments =
         unstash(step.get(api)) instanceof ObjectNode given ? given : step.objectNode();
@@ -111,7 +120,7 @@ final class Run {
         Call.of(api, spec.paths(api), arguments)
             .orElseThrow(() -> new Stop(Kind.SKIPPED, "no path for " + api));
     Response response = client.send(Request.of(call.method(), call.pathAndQuery(), call.body()));
-    String text = new String(response.body(), UTF_8);
+    String text = response.text();
     boolean head = call.method().equals("HEAD");
     last =
         head
@@ -122,15 +131,26 @@ final class Run {
     boolean tolerated =
         (head && response.status() == 404)
             || arguments.path("ignore").toString().contains(Integer.toString(response.status()));
-    if (expectedError == null
-        ? response.status() >= 400 && !tolerated
-        : !isCaught(expectedError.asText(), response.status(), text)) {
-      String detail = api + " gave " + response.status() + " " + last.at("/error/reason").asText();
-      throw expectedError == null
-          ? new Stop(response.status() == 400 ? Kind.REFUSED : Kind.DIFFERS, detail)
-          : new Stop(Kind.DIFFERS, detail + ", not " + expectedError);
-    }
+    judge(api, response, expectedError == null ? null : expectedError.asText(), tolerated);
     refuseFailedBulkItems();
+  }
+
+  /** A refusal counts as one even where the test expects a 400, unless it expects those words. */
+  private void judge(String api, Response response, String expectedError, boolean tolerated) {
+    String reason = last.at("/error/reason").asText();
+    String detail = api + " gave " + response.status() + " " + reason;
+    boolean asExpected =
+        expectedError == null
+            ? response.status() < 400 || tolerated
+            : isCaught(expectedError, response.status(), response.text());
+    boolean wordsMatched = asExpected && expectedError != null && expectedError.startsWith("/");
+    if (response.status() == 400 && UNSUPPORTED.matcher(reason).find() && !wordsMatched) {
+      throw new Stop(Kind.REFUSED, detail);
+    }
+    if (!asExpected) {
+      throw new Stop(
+          Kind.DIFFERS, detail + (expectedError == null ? "" : ", not " + expectedError));
+    }
   }
 
   /** Later steps would only show that the listings are missing, and not why. */

@@ -4,7 +4,7 @@ package io.evenkeel.rest.spec;
 record Verdict(Kind kind, String detail) {
   enum Kind {
     PASSED,
-    /** A step that should have worked got a 400, which is how unsupported features are refused. */
+    /** A step got a 400 that names something as unsupported. */
     REFUSED,
     /** A step got another answer than OpenSearch gives. */
     DIFFERS,
