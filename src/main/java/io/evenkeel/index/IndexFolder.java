@@ -1,7 +1,9 @@
 package io.evenkeel.index;
 
+import io.evenkeel.index.kernel.Kernel;
 import io.evenkeel.index.lucene.ListingFields;
 import io.evenkeel.index.lucene.Role;
+import io.evenkeel.runtime.Clock;
 import io.evenkeel.schema.LuceneLayout;
 import java.io.Closeable;
 import java.io.IOException;
@@ -9,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.apache.lucene.document.NumericDocValuesField;
 import org.apache.lucene.index.ConcurrentMergeScheduler;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexReader;
@@ -16,7 +19,10 @@ import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.MultiDocValues;
+import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.SegmentInfos;
+import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FSDirectory;
 import org.apache.lucene.store.NRTCachingDirectory;
@@ -33,15 +39,19 @@ final class IndexFolder implements Closeable {
 
   private final Directory directory;
   private final IndexWriter writer;
+  private final Kernel kernel;
   private Segments segments = Segments.none();
+  private long nextSerial;
 
-  private IndexFolder(Directory directory, IndexWriter writer) {
+  private IndexFolder(Directory directory, IndexWriter writer, Clock clock) {
+    long heap = Runtime.getRuntime().maxMemory();
+    this.kernel = new Kernel(heap / 6, heap / 8, clock);
     this.directory = directory;
     this.writer = writer;
   }
 
   /** Opens what the folder holds if it is intact and of that index, and otherwise empties it. */
-  static IndexFolder open(Path path, long indexId) throws IOException {
+  static IndexFolder open(Path path, long indexId, Clock clock) throws IOException {
     var label = Map.of("format", "" + ListingFields.FORMAT, "index", "" + indexId);
     if (!holds(path, label)) {
       IOUtils.rm(path);
@@ -51,7 +61,23 @@ final class IndexFolder implements Closeable {
             FSDirectory.open(path), SMALL_SEGMENT_MIB, SMALL_SEGMENTS_IN_MEMORY_MIB);
     var writer = new IndexWriter(directory, config());
     writer.setLiveCommitData(label.entrySet());
-    return new IndexFolder(directory, writer);
+    var folder = new IndexFolder(directory, writer, clock);
+    try {
+      folder.nextSerial = lastSerial(folder.refresh().reader()) + 1;
+      return folder;
+    } catch (IOException | RuntimeException e) {
+      folder.close();
+      throw e;
+    }
+  }
+
+  private static long lastSerial(IndexReader reader) throws IOException {
+    long last = 0;
+    NumericDocValues serials = MultiDocValues.getNumericValues(reader, ListingFields.SERIAL);
+    while (serials != null && serials.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+      last = Math.max(last, serials.longValue());
+    }
+    return last;
   }
 
   private static boolean holds(Path path, Map<String, String> label) {
@@ -88,6 +114,7 @@ final class IndexFolder implements Closeable {
   }
 
   void put(String id, List<IndexableField> fields) throws IOException {
+    fields.add(new NumericDocValuesField(ListingFields.SERIAL, nextSerial++));
     writer.updateDocument(ListingFields.idTerm(id), fields);
   }
 
@@ -114,15 +141,18 @@ final class IndexFolder implements Closeable {
             ? DirectoryReader.openIfChanged(reader, writer)
             : DirectoryReader.open(writer);
     if (newer != null) {
-      segments = old.next(newer);
+      segments = old.next(newer, kernel);
       old.reader().decRef();
+    } else if (kernel.wantsRenumbering()) {
+      segments = old.next(old.reader(), kernel);
     }
     return segments;
   }
 
   /** Whether a refresh would see something new, such as a finished merge. */
   boolean changed() throws IOException {
-    return !(segments.reader() instanceof DirectoryReader reader && reader.isCurrent());
+    return kernel.wantsRenumbering()
+        || !(segments.reader() instanceof DirectoryReader reader && reader.isCurrent());
   }
 
   void commit() throws IOException {

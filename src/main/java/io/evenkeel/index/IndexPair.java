@@ -2,6 +2,7 @@ package io.evenkeel.index;
 
 import io.evenkeel.index.lucene.ListingFields;
 import io.evenkeel.index.lucene.Role;
+import io.evenkeel.runtime.Clock;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
@@ -42,11 +43,11 @@ final class IndexPair implements Closeable {
   private final Side serving;
   private final Side standby;
 
-  IndexPair(Path folder, int self, long indexId) throws IOException {
+  IndexPair(Path folder, int self, long indexId, Clock clock) throws IOException {
     this.indexId = indexId;
-    serving = new Side(IndexFolder.open(folder.resolve("serving"), indexId), self, true);
+    serving = new Side(IndexFolder.open(folder.resolve("serving"), indexId, clock), self, true);
     try {
-      standby = new Side(IndexFolder.open(folder.resolve("standby"), indexId), self, false);
+      standby = new Side(IndexFolder.open(folder.resolve("standby"), indexId, clock), self, false);
     } catch (IOException | RuntimeException e) {
       serving.folder().close();
       throw e;

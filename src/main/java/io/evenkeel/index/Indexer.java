@@ -118,7 +118,7 @@ final class Indexer implements AutoCloseable {
       if (failures >= FAILURES_BEFORE_EMPTYING) {
         IOUtils.rm(parts.folder());
       }
-      var indexes = new IndexPair(parts.folder(), parts.self(), indexId);
+      var indexes = new IndexPair(parts.folder(), parts.self(), indexId, clock);
       follower = new Follower(parts.self(), indexes, parts.records(), backlog);
       publishSoon();
     }

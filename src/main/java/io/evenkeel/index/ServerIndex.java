@@ -7,8 +7,6 @@ import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
 import io.evenkeel.store.IndexProgress;
 import io.evenkeel.store.RecordReader;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -62,9 +60,9 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
     Snapshot acquired = acquire();
     try {
       return new View(acquired, acquired.scope(asOf, wanted, self, backlog), indexer::suspect);
-    } catch (IOException | RuntimeException e) {
+    } catch (RuntimeException e) {
       acquired.release();
-      throw unreadable(e);
+      throw e;
     }
   }
 
@@ -150,10 +148,5 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
 
   private void progressed() {
     progressTasks.forEach(Runnable::run);
-  }
-
-  private UncheckedIOException unreadable(Exception cause) {
-    indexer.suspect();
-    return new UncheckedIOException(new IOException("the index cannot be read", cause));
   }
 }

@@ -1,10 +1,8 @@
 package io.evenkeel.index;
 
-import io.evenkeel.index.lucene.LuceneSearch;
 import io.evenkeel.index.lucene.Selection;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -69,7 +67,7 @@ final class Snapshot {
     return mark != null && mark.resets() == backlog.heard(group).resets() ? mark : null;
   }
 
-  View.Scope scope(ClusterMap asOf, Shares wanted, int self, Backlog backlog) throws IOException {
+  View.Scope scope(ClusterMap asOf, Shares wanted, int self, Backlog backlog) {
     var key = new ScopeKey(asOf.version(), wanted, backlog.revision());
     View.Scope scope = scopes.get(key);
     if (scope == null) {
@@ -93,8 +91,7 @@ final class Snapshot {
     };
   }
 
-  private View.Scope newScope(ClusterMap asOf, List<Share> shares, int self, Backlog backlog)
-      throws IOException {
+  private View.Scope newScope(ClusterMap asOf, List<Share> shares, int self, Backlog backlog) {
     List<Integer> refused =
         shares.stream()
             .map(Share::group)
@@ -114,12 +111,12 @@ final class Snapshot {
         servers.add(share.owner());
       }
     }
-    List<LuceneSearch> parts = new ArrayList<>();
+    List<Part> parts = new ArrayList<>();
     if (!own.isEmpty()) {
-      parts.add(serving.select(new Selection(own)));
+      parts.add(new Part(serving, new Selection(own)));
     }
     if (!covered.isEmpty()) {
-      parts.add(standby.select(new Selection(covered)));
+      parts.add(new Part(standby, new Selection(covered)));
     }
     return new View.Scope(parts, refused);
   }

@@ -1,6 +1,5 @@
 package io.evenkeel.index;
 
-import io.evenkeel.index.lucene.LuceneSearch;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Partial;
 import java.io.IOException;
@@ -14,7 +13,7 @@ import java.util.List;
  */
 public final class View implements AutoCloseable {
   /** What all views of the same shares of one snapshot have in common. */
-  record Scope(List<LuceneSearch> parts, List<Integer> refused) {}
+  record Scope(List<Part> parts, List<Integer> refused) {}
 
   private final Snapshot snapshot;
   private final Scope scope;
@@ -40,7 +39,7 @@ public final class View implements AutoCloseable {
   public Partial search(Plan plan) {
     try {
       List<Partial> parts = new ArrayList<>(scope.parts().size());
-      for (LuceneSearch part : scope.parts()) {
+      for (Part part : scope.parts()) {
         parts.add(part.search(plan));
       }
       return Partial.merge(plan, parts);
@@ -48,6 +47,10 @@ public final class View implements AutoCloseable {
       onSuspectedDamage.run();
       throw new UncheckedIOException(new IOException("the index cannot be read", e));
     }
+  }
+
+  List<Part> parts() {
+    return scope.parts();
   }
 
   @Override

@@ -6,6 +6,7 @@ import com.carrotsearch.hppc.LongLongHashMap;
 import com.carrotsearch.hppc.ObjectLongHashMap;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.schema.LuceneLayout;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.function.IntBinaryOperator;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.index.SortedSetDocValues;
@@ -112,8 +114,12 @@ final class Aggregator {
     ObjectLongHashMap<String> byKey =
         plan.numeric() ? countNumbers(plan.field(), docs) : countKeywords(plan.field(), docs);
     List<String> keys = List.of(byKey.keys().toArray(String.class));
-    AggPartial.Terms kept =
-        TermBuckets.limit(plan, keys, keys.stream().mapToLong(byKey::get).toArray());
+    int[] counts = keys.stream().mapToInt(key -> (int) byKey.get(key)).toArray();
+    IntBinaryOperator keyOrder =
+        plan.numeric()
+            ? (a, b) -> Long.compare(Long.parseLong(keys.get(a)), Long.parseLong(keys.get(b)))
+            : (a, b) -> SortValue.compareText(keys.get(a), keys.get(b));
+    AggPartial.Terms kept = new TermBuckets(counts, counts.length, keys::get, keyOrder).limit(plan);
     if (plan.subs().isEmpty()) {
       return kept;
     }

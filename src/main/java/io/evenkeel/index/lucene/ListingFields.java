@@ -11,6 +11,7 @@ import org.apache.lucene.document.Field;
 import org.apache.lucene.document.NumericDocValuesField;
 import org.apache.lucene.document.SortedDocValuesField;
 import org.apache.lucene.document.StringField;
+import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.util.BytesRef;
@@ -18,7 +19,7 @@ import org.apache.lucene.util.BytesRef;
 /** The Lucene document of a listing: its mapping's fields, and those that the index keeps. */
 public final class ListingFields {
   /** Changes whenever documents written before could be misread. Such an index is rebuilt. */
-  public static final int FORMAT = 1;
+  public static final int FORMAT = 2;
 
   /** A term and a sorted doc value. */
   public static final String ID = LuceneLayout.ID;
@@ -30,9 +31,12 @@ public final class ListingFields {
   public static final String SEQ_NO = "_ek_seq_no";
   public static final String STAMP = "_ek_stamp";
 
+  /** A number that rises with every document added to an index, and so outlasts merges. */
+  public static final String SERIAL = "_ek_serial";
+
   private ListingFields() {}
 
-  /** The document of a listing that is not a tombstone. */
+  /** The document of a listing that is not a tombstone, but for its serial, which can be added. */
   public static List<IndexableField> of(Schema schema, int group, Listing listing) {
     byte[] source = Objects.requireNonNull(listing.source());
     var fields = new ArrayList<IndexableField>(schema.fields(source, listing.mappingVersion()));
@@ -62,6 +66,13 @@ public final class ListingFields {
         .putInt(listing.owner().previous())
         .putLong(listing.owner().generation())
         .getAsLong();
+  }
+
+  /** Throws unless a document was found to have the fields above. */
+  public static void require(boolean present) throws CorruptIndexException {
+    if (!present) {
+      throw new CorruptIndexException("a listing lacks its identity", "doc values");
+    }
   }
 
   private static void addSorted(List<IndexableField> fields, String name, BytesRef value) {

@@ -45,10 +45,7 @@ public final class LuceneSearch {
 
   public Partial search(Plan plan) throws IOException {
     boolean scored = plan.scored() && plan.topN() > 0;
-    Weight weight =
-        scored
-            ? weight(LuceneQueries.of(plan.query()), ScoreMode.COMPLETE)
-            : unscored(plan.query());
+    Weight weight = scored ? scored(plan.query()) : unscored(plan.query());
     Node postFilter = plan.postFilter();
     FixedBitSet[] allowed = postFilter == null ? null : matching(postFilter);
     FixedBitSet[] matches = plan.aggs().isEmpty() ? null : noDocuments();
@@ -103,11 +100,13 @@ public final class LuceneSearch {
     return sets == null ? null : sets[leaf.ord];
   }
 
-  private Weight unscored(Node node) throws IOException {
-    return weight(LuceneQueries.matching(node), ScoreMode.COMPLETE_NO_SCORES);
+  private Weight scored(Node node) throws IOException {
+    Query query = StableSums.rewrite(searcher, LuceneQueries.of(node));
+    return searcher.createWeight(query, ScoreMode.COMPLETE, 1);
   }
 
-  private Weight weight(Query query, ScoreMode mode) throws IOException {
-    return searcher.createWeight(searcher.rewrite(query), mode, 1);
+  private Weight unscored(Node node) throws IOException {
+    Query query = searcher.rewrite(LuceneQueries.matching(node));
+    return searcher.createWeight(query, ScoreMode.COMPLETE_NO_SCORES, 1);
   }
 }

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
@@ -62,7 +61,7 @@ final class SegmentHits {
     }
     int keys = cursor.length;
     if (keys == 0 || Arrays.compare(ranks, 0, keys, cursor, 0, keys) > 0) {
-      require(hashes.advanceExact(doc));
+      ListingFields.require(hashes.advanceExact(doc));
       ranks[rankers.length] = hashes.longValue();
       top.offer(ranks, doc, score);
     }
@@ -80,7 +79,8 @@ final class SegmentHits {
     List<Hit> hits = new ArrayList<>(rows.size());
     for (TopRows.Row row : rows) {
       int doc = row.doc();
-      require(ids.advanceExact(doc) && roleOrdinals.advanceExact(doc) && seqNos.advanceExact(doc));
+      ListingFields.require(
+          ids.advanceExact(doc) && roleOrdinals.advanceExact(doc) && seqNos.advanceExact(doc));
       hits.add(
           new Hit(
               ids.lookupOrd(ids.ordValue()).utf8ToString(),
@@ -100,11 +100,5 @@ final class SegmentHits {
       values[i] = rankers[i].value(row.ranks()[i]);
     }
     return List.of(values);
-  }
-
-  private void require(boolean present) throws CorruptIndexException {
-    if (!present) {
-      throw new CorruptIndexException("a listing lacks its identity", segment.toString());
-    }
   }
 }

@@ -1,7 +1,6 @@
 package io.evenkeel.index.lucene;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
 
@@ -12,7 +11,7 @@ public final class TopRows {
 
   private final int size;
   private final PriorityQueue<Row> worstFirst =
-      new PriorityQueue<>((a, b) -> Arrays.compare(b.ranks(), a.ranks()));
+      new PriorityQueue<>((a, b) -> compare(b.ranks(), a.ranks()));
   private long limit = Long.MAX_VALUE;
 
   /** Keeps {@code size} rows, which is at least 1. */
@@ -25,6 +24,11 @@ public final class TopRows {
     return limit;
   }
 
+  /** Whether a row with these ranks would be kept for now. */
+  public boolean admits(long[] ranks) {
+    return worstFirst.size() < size || compare(ranks, worstFirst.element().ranks()) < 0;
+  }
+
   /** Says that rows with a first rank above this one are not needed. */
   public void lowerLimit(long rank) {
     limit = Math.min(limit, rank);
@@ -32,16 +36,24 @@ public final class TopRows {
 
   /** Considers a row. The caller may reuse {@code ranks}. */
   public void offer(long[] ranks, int doc, float score) {
-    if (worstFirst.size() == size) {
-      if (Arrays.compare(ranks, worstFirst.element().ranks()) >= 0) {
-        return;
-      }
+    if (!admits(ranks)) {
+      return;
+    } else if (worstFirst.size() == size) {
       worstFirst.remove();
     }
     worstFirst.add(new Row(ranks.clone(), doc, score));
     if (worstFirst.size() == size) {
       lowerLimit(worstFirst.element().ranks()[0]);
     }
+  }
+
+  /** For so few numbers, a plain loop is quicker than {@code Arrays.compare}. */
+  private static int compare(long[] a, long[] b) {
+    int i = 0;
+    while (i < a.length - 1 && a[i] == b[i]) {
+      i++;
+    }
+    return Long.compare(a[i], b[i]);
   }
 
   /** The rows kept, in any order. */

@@ -1,0 +1,56 @@
+package io.evenkeel.index;
+
+import io.evenkeel.index.kernel.Edition;
+import io.evenkeel.index.kernel.KernelSearch;
+import io.evenkeel.index.lucene.LuceneSearch;
+import io.evenkeel.index.lucene.Selection;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.Partial;
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.metrics.Counter;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Some shares of one index, searched by the kernel if it can and otherwise by Lucene. */
+final class Part {
+  private static final Counter SEARCHES =
+      Counter.builder()
+          .name("evenkeel_index_searches_total")
+          .help("Searches of this server's indexes, by what answered them.")
+          .labelNames("engine")
+          .withoutExemplars()
+          .register();
+  private static final CounterDataPoint BY_KERNEL = SEARCHES.labelValues("kernel");
+  private static final CounterDataPoint BY_LUCENE = SEARCHES.labelValues("lucene");
+
+  private final Segments segments;
+  private final Selection selection;
+  private final @Nullable KernelSearch kernel;
+  private volatile @Nullable LuceneSearch lucene;
+
+  Part(Segments segments, Selection selection) {
+    this.segments = segments;
+    this.selection = selection;
+    Edition edition = segments.edition();
+    this.kernel = edition == null ? null : edition.select(selection);
+  }
+
+  Partial search(Plan plan) throws IOException {
+    Partial answer = byKernel(plan);
+    (answer != null ? BY_KERNEL : BY_LUCENE).inc();
+    return answer != null ? answer : byLucene(plan);
+  }
+
+  @Nullable Partial byKernel(Plan plan) throws IOException {
+    return kernel == null ? null : kernel.search(plan);
+  }
+
+  Partial byLucene(Plan plan) throws IOException {
+    LuceneSearch search = lucene;
+    if (search == null) {
+      search = new LuceneSearch(segments.reader(), segments.roles(), selection);
+      lucene = search;
+    }
+    return search.search(plan);
+  }
+}

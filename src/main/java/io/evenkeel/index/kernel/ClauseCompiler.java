@@ -1,0 +1,139 @@
+package io.evenkeel.index.kernel;
+
+import io.evenkeel.index.lucene.ListingFields;
+import io.evenkeel.query.plan.Node;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Turns one search's nodes into clauses, and fetches the postings and columns that they read. */
+final class ClauseCompiler {
+  /** Each clause takes a bitmap, so this bounds the memory of a search. */
+  private static final int MAX_CLAUSES = 256;
+
+  private static final String NO_FIELD = "";
+
+  private final Edition edition;
+  private final Scratch scratch;
+  private int clauses;
+
+  ClauseCompiler(Edition edition, Scratch scratch) {
+    this.edition = edition;
+    this.scratch = scratch;
+  }
+
+  /** A clause with the node's matches and scores. */
+  Clause scored(Node node) throws IOException, Declined {
+    count();
+    return switch (node) {
+      case Node.Term n -> term(source(n), n.weight(), n.averageLength());
+      case Node.Synonyms n -> term(source(n), n.weight(), n.averageLength());
+      case Node.Phrase n when n.slop() == 0 -> term(source(n), n.weight(), n.averageLength());
+      case Node.Constant n -> new ConstantClause(filter(n.filter()), ordinary(n.score()));
+      case Node.Bool n -> bool(n, true);
+      case Node.DisMax n when n.tieBreaker() >= 0 && n.tieBreaker() <= 1 ->
+          new DisMaxClause(each(n.choices(), true), n.tieBreaker(), scratch);
+      case Node.Phrase _, Node.DisMax _, Node.Fuzzy _, Node.FunctionScore _ ->
+          throw new Declined("only Lucene scores this");
+      default -> filter(node);
+    };
+  }
+
+  /** A clause with the node's matches, whose scores are zero or are not to be asked for. */
+  Clause filter(Node node) throws IOException, Declined {
+    count();
+    return switch (node) {
+      case Node.All _ -> new Filters.All();
+      case Node.None _ -> new Filters.AnyOf(List.of(), scratch);
+      case Node.TermSet n -> anyTerm(n);
+      case Node.NumberRange n -> range(n.field(), n.min(), n.max());
+      case Node.Distance n ->
+          new Filters.Radius(edition.derive(new PointColumn.Of(n.field())), new Circle(n), scratch);
+      case Node.Constant n -> filter(n.filter());
+      case Node.FunctionScore n -> filter(n.query());
+      case Node.Bool n -> bool(n, false);
+      case Node.DisMax n -> new Filters.AnyOf(each(n.choices(), false), scratch);
+      default -> new Filters.AnyOf(List.of(unscored(source(node))), scratch);
+    };
+  }
+
+  Clause range(String field, long min, long max) throws IOException, Declined {
+    count();
+    try {
+      return new Filters.Slots(edition.derive(new RangeSlots(field, min, max)), scratch);
+    } catch (Declined _) {
+      return new Filters.Range(edition.derive(new NumberColumn.Of(field)).range(min, max), scratch);
+    }
+  }
+
+  private Clause unscored(PostingsSource source) throws IOException, Declined {
+    return edition.derive(source).clause(TermWeight.NONE, scratch);
+  }
+
+  /** Leaves weights out, so that all searches share the postings. */
+  private static PostingsSource source(Node node) {
+    return switch (node) {
+      case Node.Term n -> new PostingsSource.OfTerm(n.field(), n.text());
+      case Node.Synonyms n ->
+          new PostingsSource.OfNode(n.field(), new Node.Synonyms(n.field(), n.texts(), 1, 1), true);
+      case Node.Phrase n ->
+          new PostingsSource.OfNode(
+              n.field(), new Node.Phrase(n.field(), n.words(), n.slop(), 1, 1), n.slop() == 0);
+      default -> new PostingsSource.OfNode(NO_FIELD, node, false);
+    };
+  }
+
+  private Clause term(PostingsSource source, float weight, float averageLength)
+      throws IOException, Declined {
+    Postings postings = edition.derive(source);
+    Lengths lengths = edition.derive(new Lengths.Of(source.field()));
+    return postings.clause(
+        TermWeight.of(ordinary(weight), ordinary(averageLength), lengths), scratch);
+  }
+
+  private Clause anyTerm(Node.TermSet set) throws IOException, Declined {
+    if (set.field().equals(ListingFields.ID)) {
+      throw new Declined("ids are not worth caching");
+    }
+    List<Clause> choices = new ArrayList<>(set.texts().size());
+    for (String text : set.texts()) {
+      count();
+      choices.add(unscored(new PostingsSource.OfTerm(set.field(), text)));
+    }
+    return new Filters.AnyOf(choices, scratch);
+  }
+
+  private Clause bool(Node.Bool bool, boolean scored) throws IOException, Declined {
+    List<Node> should = scored || bool.minimumShould() > 0 ? bool.should() : List.of();
+    var parts =
+        new BoolClause.Parts(
+            each(bool.must(), scored),
+            each(should, scored),
+            each(bool.filter(), false),
+            each(bool.mustNot(), false),
+            Math.min(bool.minimumShould(), should.size() + 1));
+    return new BoolClause(parts, scratch);
+  }
+
+  private List<Clause> each(List<Node> nodes, boolean scored) throws IOException, Declined {
+    List<Clause> compiled = new ArrayList<>(nodes.size());
+    for (Node node : nodes) {
+      compiled.add(scored ? scored(node) : filter(node));
+    }
+    return compiled;
+  }
+
+  /** Bounds, and multiplying by zero for a non-match, need numbers that cannot overflow. */
+  private static float ordinary(float number) throws Declined {
+    if (!(number >= 0 && number < 1e30f)) {
+      throw new Declined("an extreme weight");
+    }
+    return number;
+  }
+
+  private void count() throws Declined {
+    if (++clauses > MAX_CLAUSES) {
+      throw new Declined("too many clauses");
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package io.evenkeel.index.kernel;
+
+import java.util.Arrays;
+
+/** A filter whose matches all have one score. */
+final class ConstantClause implements Clause {
+  private final Clause filter;
+  private final float score;
+  private long[] matched = {};
+
+  ConstantClause(Clause filter, float score) {
+    this.filter = filter;
+    this.score = score;
+  }
+
+  @Override
+  public boolean readsValues() {
+    return filter.readsValues();
+  }
+
+  @Override
+  public Window narrow(Window window) {
+    return filter.narrow(window);
+  }
+
+  @Override
+  public long[] match(Window window, long[] candidates) {
+    matched = filter.match(window, candidates);
+    return matched;
+  }
+
+  @Override
+  public void score(Batch batch, float needed, float[] out) {
+    Arrays.fill(out, 0, batch.size, score);
+    batch.keepOnly(matched, out);
+  }
+
+  @Override
+  public void bound(Matches matches, float[] out) {
+    Arrays.fill(out, 0, matches.window().size(), score);
+    Clause.boundOnly(matched, matches, out);
+  }
+}

@@ -1,0 +1,95 @@
+package io.evenkeel.index.kernel;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** The cache of postings and columns. A value is brought up to date by the search that needs it. */
+final class Derivations {
+  private static final int BYTES_PER_ENTRY = 300;
+
+  /**
+   * A value and what it covers.
+   *
+   * @param since the oldest edition that it is right for. Lucene may have dropped a deleted
+   *     document before the value was derived, and an older edition would still have that document
+   */
+  private record State<T>(T value, Extent covered, long since) {
+    boolean serves(Extent wanted) {
+      return covered.table() == wanted.table()
+          && covered.size() >= wanted.size()
+          && since <= wanted.edition();
+    }
+  }
+
+  private static final class Entry<T> {
+    volatile @Nullable State<T> state;
+    volatile int bytes = BYTES_PER_ENTRY;
+    boolean used;
+  }
+
+  private final Cache<Source<?>, Entry<?>> entries;
+
+  Derivations(long maxBytes) {
+    entries =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(maxBytes)
+            .weigher((Source<?> _, Entry<?> entry) -> entry.bytes)
+            .build();
+  }
+
+  <T> T get(Source<T> source, Edition edition) throws IOException, Declined {
+    @SuppressWarnings("unchecked") // Only this method adds entries, each under its own source.
+    var entry = (Entry<T>) entries.get(source, _ -> new Entry<T>());
+    State<T> state = entry.state;
+    if (state != null && state.serves(edition.extent())) {
+      return state.value();
+    }
+    synchronized (entry) {
+      return update(source, entry, edition);
+    }
+  }
+
+  private <T> T update(Source<T> source, Entry<T> entry, Edition edition)
+      throws IOException, Declined {
+    State<T> old = entry.state;
+    Extent wanted = edition.extent();
+    if (old != null && old.serves(wanted)) {
+      return old.value();
+    } else if (old != null && old.covered().edition() > wanted.edition()) {
+      throw new Declined("the edition is older than the cache");
+    } else if (!entry.used && source.awaitsSecondUse()) {
+      entry.used = true;
+      throw new Declined("first use");
+    }
+    entry.state = null; // A value whose extension fails halfway is not extended again.
+    State<T> state = next(source, old, edition);
+    entry.state = state;
+    int bytes = (int) Math.min(Integer.MAX_VALUE, BYTES_PER_ENTRY + source.bytes(state.value()));
+    if (bytes != entry.bytes) {
+      entry.bytes = bytes;
+      entries.put(source, entry);
+    }
+    return state.value();
+  }
+
+  private static <T> State<T> next(Source<T> source, @Nullable State<T> old, Edition edition)
+      throws IOException, Declined {
+    Extent wanted = edition.extent();
+    long since = wanted.edition();
+    T value;
+    if (old != null && old.covered().table() == wanted.table()) {
+      value = source.extend(old.value(), old.covered(), edition);
+      if (old.covered().size() == edition.history().sizeBefore()) {
+        since = old.since(); // No older edition has any of the added slots.
+      }
+    } else if (old != null && old.covered().table() == wanted.table() - 1) {
+      value = source.renumber(old.value(), old.covered(), edition);
+    } else {
+      value = source.create(edition);
+    }
+    return new State<>(value, wanted, since);
+  }
+}

@@ -1,0 +1,123 @@
+package io.evenkeel.index.kernel;
+
+import io.evenkeel.index.lucene.Selection;
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.DocIdSetIterator;
+
+/** A table as of one Lucene reader. */
+public final class Edition {
+  /**
+   * How an edition follows from those before it.
+   *
+   * @param sizeBefore the size of the last edition
+   * @param slotsOfLastTable where the slots of the table before this one went
+   */
+  record History(Extent extent, int sizeBefore, int[] slotsOfLastTable) {}
+
+  /** Reads a segment's documents from {@code firstDoc} on. */
+  interface SegmentReader {
+    void read(LeafReaderContext segment, int firstDoc, int[] slots) throws IOException;
+  }
+
+  /** Takes the slot of the document that an iterator is on. */
+  interface SlotSink {
+    void accept(int slot) throws IOException;
+  }
+
+  private final IndexReader reader;
+  private final List<SegmentSlots> segments;
+  private final Table table;
+  private final History history;
+  private final long[] live;
+  private final int roleCount;
+  private final Derivations derivations;
+
+  Edition(
+      IndexReader reader,
+      List<SegmentSlots> segments,
+      Table table,
+      History history,
+      long[] live,
+      Derivations derivations) {
+    this.reader = reader;
+    this.segments = segments;
+    this.table = table;
+    this.history = history;
+    this.live = live;
+    this.roleCount = table.roleCount();
+    this.derivations = derivations;
+  }
+
+  /** Searches over the listings that the selection sees. */
+  public KernelSearch select(Selection selection) {
+    long[] seen = new long[roleCount];
+    int[] owners = new int[roleCount];
+    boolean all = true;
+    for (int role = 0; role < roleCount; role++) {
+      seen[role] = selection.sees(table.role(role)) ? 1 : 0;
+      owners[role] = seen[role] == 0 ? -1 : selection.ownerOf(table.role(role));
+      all &= seen[role] != 0;
+    }
+    return new KernelSearch(this, owners, all ? live : liveWithRoles(seen));
+  }
+
+  private long[] liveWithRoles(long[] seen) {
+    long[] visible = new long[live.length];
+    for (int word = 0; word < visible.length; word++) {
+      long bits = 0;
+      for (long rest = live[word]; rest != 0; rest &= rest - 1) {
+        int slot = Words.lowest(word, rest);
+        bits |= seen[table.roleNumber(slot)] << slot;
+      }
+      visible[word] = bits;
+    }
+    return visible;
+  }
+
+  IndexReader reader() {
+    return reader;
+  }
+
+  Table table() {
+    return table;
+  }
+
+  History history() {
+    return history;
+  }
+
+  Extent extent() {
+    return history.extent();
+  }
+
+  /** The source's value, up to date for this edition. */
+  <T> T derive(Source<T> source) throws IOException, Declined {
+    return derivations.get(source, this);
+  }
+
+  /** Visits the segments that have documents from that serial on. */
+  void readFrom(long serial, SegmentReader segmentReader) throws IOException {
+    List<LeafReaderContext> leaves = reader.leaves();
+    for (int i = 0; i < leaves.size(); i++) {
+      SegmentSlots segment = segments.get(i);
+      int firstDoc = segment.firstFrom(serial);
+      if (firstDoc >= 0) {
+        segmentReader.read(leaves.get(i), firstDoc, segment.slots());
+      }
+    }
+  }
+
+  /** Gives the sink each of the iterator's documents whose slot is {@code firstSlot} or later. */
+  static void forEachSlot(
+      DocIdSetIterator docs, int firstDoc, int[] slots, int firstSlot, SlotSink sink)
+      throws IOException {
+    for (int doc = docs.advance(firstDoc); doc < slots.length; doc = docs.nextDoc()) {
+      if (slots[doc] >= firstSlot) {
+        sink.accept(slots[doc]);
+      }
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package io.evenkeel.index.kernel;
+
+import io.evenkeel.runtime.Clock;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.util.Bits;
+import org.jspecify.annotations.Nullable;
+
+/** Follows one Lucene index, and makes an edition of each of its refreshes. */
+public final class Kernel {
+  /** A slot's row, id and entries in the numbering, with room for the tail. */
+  private static final int BYTES_PER_DOCUMENT = 100;
+
+  private static final int LEAST_TAIL = 512;
+  private static final long RATE_SPAN_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final int CALM_SPANS = 48;
+
+  private final long maxDocuments;
+  private final Clock clock;
+  private final Derivations derivations;
+  private @Nullable Numbering numbering;
+  private int[] slotsOfLastTable = new int[0];
+  private long tables;
+  private long editions;
+  private int sortedSize;
+  private long spanStartNanos;
+  private int sizeAtSpanStart;
+  private boolean untidy;
+
+  /**
+   * Starts with nothing in memory.
+   *
+   * @param tableBytes an index whose table would be larger is left to Lucene
+   * @param cacheBytes the most to spend on postings and columns
+   */
+  public Kernel(long tableBytes, long cacheBytes, Clock clock) {
+    this.maxDocuments = Math.min(tableBytes / BYTES_PER_DOCUMENT, Arrivals.MAX_COUNT / 2);
+    this.derivations = new Derivations(cacheBytes);
+    this.clock = clock;
+  }
+
+  /**
+   * Whether the next edition should get a new table even though the tail has room. That is when the
+   * tail is long and, at the present rate of writes, the work would be enjoyed for minutes.
+   */
+  public boolean wantsRenumbering() {
+    long now = clock.nowNanos();
+    if (numbering != null && now - spanStartNanos >= RATE_SPAN_NANOS) {
+      int tail = numbering.size() - sortedSize;
+      long spans = (now - spanStartNanos) / RATE_SPAN_NANOS;
+      long perSpan = (numbering.size() - sizeAtSpanStart) / spans;
+      untidy = tail > LEAST_TAIL + sortedSize / 32 && tail > perSpan * CALM_SPANS;
+      spanStartNanos = now;
+      sizeAtSpanStart = numbering.size();
+    }
+    return untidy;
+  }
+
+  /** The edition of a reader, usable while that is open, or null if the index is too large. */
+  public @Nullable Edition advance(IndexReader reader) throws IOException {
+    if (reader.numDocs() > maxDocuments) {
+      numbering = null;
+      untidy = false;
+      tables++; // No later table is the successor of the last, so nothing is carried over.
+      return null;
+    }
+    Numbering current = numbering;
+    int sizeBefore = current == null ? 0 : current.size();
+    boolean keep = current != null && !untidy && sizeBefore <= 2 * (reader.numDocs() + LEAST_TAIL);
+    List<SegmentSlots> segments = current != null && keep ? current.follow(reader) : null;
+    if (current == null || segments == null) {
+      int capacity = reader.numDocs() + reader.numDocs() / 4 + LEAST_TAIL;
+      current = new Numbering(new Table(++tables, capacity));
+      segments = Objects.requireNonNull(current.follow(reader));
+      replaceNumbering(current);
+    }
+    var extent =
+        new Extent(current.table().number(), ++editions, current.size(), current.nextSerial());
+    return new Edition(
+        reader,
+        segments,
+        current.table(),
+        new Edition.History(extent, sizeBefore, slotsOfLastTable),
+        live(reader, segments, current.table()),
+        derivations);
+  }
+
+  private void replaceNumbering(Numbering newer) {
+    slotsOfLastTable = numbering == null ? new int[0] : newer.slotsOf(numbering);
+    numbering = newer;
+    untidy = false;
+    sortedSize = newer.size();
+    sizeAtSpanStart = sortedSize;
+    spanStartNanos = clock.nowNanos();
+  }
+
+  private static long[] live(IndexReader reader, List<SegmentSlots> segments, Table table) {
+    long[] live = new long[table.words()];
+    for (LeafReaderContext leaf : reader.leaves()) {
+      Bits liveDocs = leaf.reader().getLiveDocs();
+      int[] slots = segments.get(leaf.ord).slots();
+      for (int doc = 0; doc < slots.length; doc++) {
+        if (liveDocs == null || liveDocs.get(doc)) {
+          Words.set(live, slots[doc]);
+        }
+      }
+    }
+    return live;
+  }
+}

@@ -1,0 +1,141 @@
+package io.evenkeel.index.kernel;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * A numeric or date field. Its slots of one value are cut into <em>bins</em> of about equal size,
+ * so that a range or a sort has to read the values of only a bin or two.
+ */
+final class NumberColumn {
+  private static final int BINS = 32;
+  private static final int SAMPLES = 2048;
+
+  record Of(String field) implements Source<NumberColumn> {
+    @Override
+    public NumberColumn create(Edition edition) throws IOException {
+      var values = new SlotValues(edition.table());
+      values.extend(field, Extent.NOTHING, edition);
+      var column = new NumberColumn(values, edition.extent().size());
+      column.bin(0, edition.extent().size());
+      return column;
+    }
+
+    @Override
+    public NumberColumn extend(NumberColumn column, Extent covered, Edition edition)
+        throws IOException {
+      column.values.extend(field, covered, edition);
+      column.bin(covered.size(), edition.extent().size());
+      return column;
+    }
+
+    @Override
+    public long bytes(NumberColumn column) {
+      return column.values.bytes() + 8L * column.fromBin.length * column.fromBin[0].length;
+    }
+  }
+
+  private final SlotValues values;
+  private final long[] lowest;
+
+  /** For each bin, the slots in it or in a later one. One more at the end is empty. */
+  private final long[][] fromBin;
+
+  private NumberColumn(SlotValues values, int size) {
+    this.values = values;
+    long[] sample =
+        IntStream.iterate(0, slot -> slot < size, slot -> slot + 1 + size / SAMPLES)
+            .filter(slot -> Words.get(values.present(), slot))
+            .mapToLong(values::first)
+            .sorted()
+            .toArray();
+    LongStream cuts =
+        IntStream.range(1, sample.length == 0 ? 1 : BINS)
+            .mapToLong(bin -> sample[bin * sample.length / BINS]);
+    lowest = LongStream.concat(LongStream.of(Long.MIN_VALUE), cuts).distinct().toArray();
+    fromBin = new long[lowest.length + 1][values.present().length];
+  }
+
+  private void bin(int firstSlot, int endSlot) {
+    long[] inBin = new long[lowest.length];
+    for (int word = firstSlot >>> 6; word < Words.toHold(endSlot); word++) {
+      Arrays.fill(inBin, 0);
+      long single = values.present()[word] & ~values.hasSeveral()[word];
+      for (long rest = single; rest != 0; rest &= rest - 1) {
+        inBin[binOf(values.first(Words.lowest(word, rest)))] |= Long.lowestOneBit(rest);
+      }
+      long later = 0;
+      for (int bin = inBin.length - 1; bin >= 0; bin--) {
+        later |= inBin[bin];
+        fromBin[bin][word] = later;
+      }
+    }
+  }
+
+  SlotValues values() {
+    return values;
+  }
+
+  int bins() {
+    return lowest.length;
+  }
+
+  int binOf(long value) {
+    int found = Arrays.binarySearch(lowest, value);
+    return found >= 0 ? found : -2 - found;
+  }
+
+  long lowest(int bin) {
+    return lowest[bin];
+  }
+
+  long highest(int bin) {
+    return bin + 1 < lowest.length ? lowest[bin + 1] - 1 : Long.MAX_VALUE;
+  }
+
+  /** A bitmap of the slots of one value, in that bin or a later one. */
+  long[] fromBin(int bin) {
+    return fromBin[bin];
+  }
+
+  Range range(long min, long max) {
+    return new Range(min, max);
+  }
+
+  /** The values from {@code min} to {@code max}. */
+  final class Range {
+    private final long min;
+    private final long max;
+    private final long[] mayReachMin;
+    private final long[] reachMin;
+    private final long[] mayPassMax;
+    private final long[] passMax;
+    private final LongPredicate contains;
+
+    private Range(long min, long max) {
+      this.min = min;
+      this.max = max;
+      int low = binOf(min);
+      int high = binOf(max);
+      mayReachMin = fromBin[low];
+      reachMin = fromBin[min == lowest(low) ? low : low + 1];
+      mayPassMax = fromBin[max == highest(high) ? high + 1 : high];
+      passMax = fromBin[high + 1];
+      contains = value -> value >= min && value <= max;
+    }
+
+    /** Those of a word's slots that have such a value. */
+    long within(int word, long slots) {
+      long found = slots & reachMin[word] & ~mayPassMax[word];
+      long unsure = slots & mayReachMin[word] & ~passMax[word] & ~found;
+      for (; unsure != 0; unsure &= unsure - 1) {
+        long value = values.first(Words.lowest(word, unsure));
+        found |= value >= min && value <= max ? unsure & -unsure : 0;
+      }
+      return found | values.severalWithAny(word, slots, contains);
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.evenkeel.index.kernel;
+
+import com.carrotsearch.hppc.LongIntHashMap;
+import io.evenkeel.index.lucene.ListingFields;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.util.Bits;
+import org.jspecify.annotations.Nullable;
+
+/** Fills one table, and follows its documents from segment to segment by their serials. */
+final class Numbering {
+  private final Table table;
+  private final LongIntHashMap slotOfSerial;
+  private Map<IndexReader.CacheKey, SegmentSlots> known = Map.of();
+  private int size;
+  private long nextSerial;
+
+  Numbering(Table table) {
+    this.table = table;
+    this.slotOfSerial = new LongIntHashMap(table.capacity(), 0.85);
+  }
+
+  Table table() {
+    return table;
+  }
+
+  int size() {
+    return size;
+  }
+
+  /** Above the serial of every document seen. */
+  long nextSerial() {
+    return nextSerial;
+  }
+
+  /** The slots of each of the reader's segments, or null if the new documents do not fit. */
+  @Nullable List<SegmentSlots> follow(IndexReader reader) throws IOException {
+    Map<IndexReader.CacheKey, SegmentSlots> current = new HashMap<>();
+    List<SegmentSlots> segments = new ArrayList<>();
+    var arrivals = new Arrivals(reader);
+    for (LeafReaderContext leaf : reader.leaves()) {
+      IndexReader.CacheKey key = leaf.reader().getCoreCacheHelper().getKey();
+      SegmentSlots slots = known.get(key);
+      segments.add(slots != null ? slots : locate(leaf.reader(), arrivals));
+      current.put(key, segments.getLast());
+    }
+    int end = size + arrivals.count();
+    if (end > table.capacity()) {
+      return null;
+    }
+    arrivals.seat(table, size);
+    for (; size < end; size++) {
+      slotOfSerial.put(table.serial(size), size);
+    }
+    known = current;
+    return segments;
+  }
+
+  private SegmentSlots locate(LeafReader segment, Arrivals arrivals) throws IOException {
+    long[] serials = new long[segment.maxDoc()];
+    int[] slots = new int[segment.maxDoc()];
+    Bits live = segment.getLiveDocs();
+    NumericDocValues values = DocValues.getNumeric(segment, ListingFields.SERIAL);
+    for (int doc = 0; doc < slots.length; doc++) {
+      slots[doc] = SegmentSlots.NONE;
+      if ((live == null || live.get(doc)) && values.advanceExact(doc)) {
+        serials[doc] = values.longValue();
+        nextSerial = Math.max(nextSerial, serials[doc] + 1);
+        slots[doc] = slotOfSerial.getOrDefault(serials[doc], Arrivals.WAITING);
+      }
+    }
+    arrivals.add(segment, slots, serials);
+    return SegmentSlots.of(slots, serials);
+  }
+
+  /** For each of the first slots of an earlier table, its slot in this one, or NONE. */
+  int[] slotsOf(Numbering earlier) {
+    int[] slots = new int[earlier.size];
+    for (int slot = 0; slot < slots.length; slot++) {
+      slots[slot] = slotOfSerial.getOrDefault(earlier.table.serial(slot), SegmentSlots.NONE);
+    }
+    return slots;
+  }
+}

@@ -1,0 +1,129 @@
+package io.evenkeel.index.kernel;
+
+import io.evenkeel.query.lucene.LuceneQueries;
+import io.evenkeel.query.plan.Node;
+import java.io.IOException;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.CollectionStatistics;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Scorer;
+import org.apache.lucene.search.TermStatistics;
+import org.apache.lucene.search.Weight;
+import org.apache.lucene.search.similarities.Similarity;
+import org.apache.lucene.util.BytesRef;
+
+/** Something whose matches Lucene finds once for each document, and the kernel then remembers. */
+sealed interface PostingsSource extends Source<Postings> {
+  /** The field whose lengths enter scores. */
+  String field();
+
+  /**
+   * Adds the matches from {@code firstSlot} on: all from that serial on, and perhaps older ones.
+   */
+  void read(Edition edition, long fromSerial, int firstSlot, PostingsBuilder builder)
+      throws IOException;
+
+  @Override
+  default Postings create(Edition edition) throws IOException, Declined {
+    return renumber(SparsePostings.empty(0), Extent.NOTHING, edition);
+  }
+
+  @Override
+  default Postings extend(Postings postings, Extent covered, Edition edition)
+      throws IOException, Declined {
+    PostingsBuilder builder = builder(covered.size(), edition);
+    read(edition, covered.nextSerial(), covered.size(), builder);
+    return builder.appendTo(postings);
+  }
+
+  @Override
+  default Postings renumber(Postings earlier, Extent covered, Edition edition)
+      throws IOException, Declined {
+    PostingsBuilder builder = builder(0, edition);
+    earlier.renumber(edition.history().slotsOfLastTable(), builder);
+    read(edition, covered.nextSerial(), 0, builder);
+    return builder.build(edition.table());
+  }
+
+  private PostingsBuilder builder(int firstSlot, Edition edition) throws IOException, Declined {
+    Lengths lengths = edition.derive(new Lengths.Of(field()));
+    return new PostingsBuilder(firstSlot, edition.extent().size(), lengths);
+  }
+
+  @Override
+  default long bytes(Postings postings) {
+    return postings.bytes();
+  }
+
+  /** One term. */
+  record OfTerm(String field, String text) implements PostingsSource {
+    @Override
+    public void read(Edition edition, long fromSerial, int firstSlot, PostingsBuilder builder)
+        throws IOException {
+      var term = new BytesRef(text);
+      edition.readFrom(
+          fromSerial,
+          (segment, firstDoc, slots) -> {
+            TermsEnum terms = Terms.getTerms(segment.reader(), field).iterator();
+            if (terms.seekExact(term)) {
+              PostingsEnum docs = terms.postings(null, PostingsEnum.FREQS);
+              for (int doc = docs.advance(firstDoc); doc < slots.length; doc = docs.nextDoc()) {
+                if (slots[doc] >= firstSlot) {
+                  builder.add(slots[doc], docs.freq());
+                }
+              }
+            }
+          });
+    }
+  }
+
+  /**
+   * Any node.
+   *
+   * @param counted whether it is an exact phrase or a set of synonyms, which has a frequency
+   */
+  record OfNode(String field, Node node, boolean counted) implements PostingsSource {
+    @Override
+    public boolean awaitsSecondUse() {
+      return true;
+    }
+
+    @Override
+    public void read(Edition edition, long fromSerial, int firstSlot, PostingsBuilder builder)
+        throws IOException {
+      edition.readFrom(
+          fromSerial,
+          (segment, firstDoc, slots) -> {
+            // A searcher of the whole index would look each term up in every segment.
+            var searcher = new IndexSearcher(segment.reader());
+            searcher.setQueryCache(null);
+            searcher.setSimilarity(new FrequencyAsScore());
+            Query query = searcher.rewrite(LuceneQueries.matching(node));
+            ScoreMode mode = counted ? ScoreMode.COMPLETE : ScoreMode.COMPLETE_NO_SCORES;
+            Weight weight = searcher.createWeight(query, mode, 1);
+            Scorer scorer = weight.scorer(segment.reader().getContext());
+            if (scorer != null) {
+              Edition.SlotSink sink = slot -> builder.add(slot, counted ? (int) scorer.score() : 1);
+              Edition.forEachSlot(scorer.iterator(), firstDoc, slots, firstSlot, sink);
+            }
+          });
+    }
+  }
+
+  /** The only way to learn a phrase's frequency from Lucene. */
+  final class FrequencyAsScore extends Similarity {
+    @Override
+    public SimScorer scorer(float boost, CollectionStatistics field, TermStatistics... terms) {
+      return new SimScorer() {
+        @Override
+        public float score(float frequency, long norm) {
+          return frequency;
+        }
+      };
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package io.evenkeel.index.kernel;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.evenkeel.index.lucene.Role;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+
+/** What a hit says of each slot's listing. One thread adds rows, while others read earlier ones. */
+final class Table {
+  // A row is four adjacent longs, so that a hit costs one cache miss and its id another.
+  private static final int ROW = 4;
+  private static final int HASH = 0;
+  private static final int SEQ_NO = 1;
+  private static final int ID = 2;
+  private static final int SERIAL = 3;
+
+  private final long number;
+  private final int capacity;
+  private final long[] rows;
+  private final int[] roleOfSlot;
+  private final byte[] hashHeads;
+  private final Map<Role, Integer> roleNumbers = new HashMap<>();
+  private volatile Role[] roles = new Role[0];
+  private volatile byte[] ids = new byte[0];
+  private int idsEnd;
+
+  /** {@code number} is one more than that of the table before it. */
+  Table(long number, int capacity) {
+    this.number = number;
+    this.capacity = Words.toHold(capacity) * Long.SIZE;
+    this.rows = new long[this.capacity * ROW];
+    this.roleOfSlot = new int[this.capacity];
+    this.hashHeads = new byte[this.capacity];
+  }
+
+  long number() {
+    return number;
+  }
+
+  /** The most slots, which is a whole number of words. */
+  int capacity() {
+    return capacity;
+  }
+
+  int words() {
+    return capacity / Long.SIZE;
+  }
+
+  long hash(int slot) {
+    return rows[slot * ROW + HASH];
+  }
+
+  /**
+   * A hash that the slot's is not below. It settles most ties, and is far likelier to be cached.
+   */
+  long hashAtLeast(int slot) {
+    return (long) hashHeads[slot] << 56;
+  }
+
+  long seqNo(int slot) {
+    return rows[slot * ROW + SEQ_NO];
+  }
+
+  long serial(int slot) {
+    return rows[slot * ROW + SERIAL];
+  }
+
+  String id(int slot) {
+    long span = rows[slot * ROW + ID];
+    return new String(ids, (int) (span >>> 32), (int) span, UTF_8);
+  }
+
+  int roleNumber(int slot) {
+    return roleOfSlot[slot];
+  }
+
+  Role role(int roleNumber) {
+    return roles[roleNumber];
+  }
+
+  /** For the writing thread. */
+  int roleCount() {
+    return roleNumbers.size();
+  }
+
+  int numberOf(Role role) {
+    return roleNumbers.computeIfAbsent(role, this::addRole);
+  }
+
+  private int addRole(Role role) {
+    int next = roleNumbers.size();
+    Role[] grown = next < roles.length ? roles : Arrays.copyOf(roles, 2 * next + 8);
+    grown[next] = role;
+    roles = grown;
+    return next;
+  }
+
+  void setRow(int slot, long serial, long hash, long seqNo, int roleNumber) {
+    rows[slot * ROW + SERIAL] = serial;
+    rows[slot * ROW + HASH] = hash;
+    rows[slot * ROW + SEQ_NO] = seqNo;
+    roleOfSlot[slot] = roleNumber;
+    hashHeads[slot] = (byte) (hash >> 56);
+  }
+
+  void setId(int slot, BytesRef id) {
+    byte[] grown = ArrayUtil.grow(ids, idsEnd + id.length);
+    System.arraycopy(id.bytes, id.offset, grown, idsEnd, id.length);
+    ids = grown;
+    rows[slot * ROW + ID] = (long) idsEnd << 32 | id.length;
+    idsEnd += id.length;
+  }
+}

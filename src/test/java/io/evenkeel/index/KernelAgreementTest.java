@@ -1,0 +1,116 @@
+package io.evenkeel.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.Partial;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Holds the kernel to Lucene's answers, to the last bit of every score. */
+class KernelAgreementTest {
+  private static final int IDS = 9_000;
+  private static final List<Shares> SHARES =
+      List.of(Shares.OWN, new Shares.Own(List.of(1)), IndexedServer.sharesOf(List.of(2)));
+
+  @TempDir Path folder;
+  private final AtomicInteger compared = new AtomicInteger();
+  private final AtomicInteger declined = new AtomicInteger();
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource(Seeds.SOURCE)
+  void agreesInOldAndNewViewsThroughMergesAndRenumbering(long seed) {
+    var random = new Random(seed);
+    var plans = new RandomPlans(random);
+    List<Plan> recurring = Sample.some(25, plans::plan);
+    Deque<View> views = new ArrayDeque<>();
+    try (var server = new IndexedServer(folder, Sample.MAPPINGS).start()) {
+      for (int round = 0; round < 24; round++) {
+        write(server, random, round == 2 ? IDS : 1 + random.nextInt(round % 3 == 0 ? 900 : 40));
+        server.skip(Duration.ofSeconds(random.nextInt(4) == 0 ? 3_000 : 0));
+        views.add(server.index().open(server.current(), SHARES.get(random.nextInt(3))));
+        for (View view : List.of(views.getLast(), views.getFirst())) {
+          recurring.stream().filter(_ -> random.nextBoolean()).forEach(plan -> compare(view, plan));
+          Sample.some(12, plans::plan).forEach(plan -> compare(view, plan));
+        }
+        while (views.size() > random.nextInt(4)) {
+          views.remove().close();
+        }
+      }
+      views.forEach(View::close);
+    }
+    assertThat(compared.get()).isGreaterThan(declined.get() / 3);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource(Seeds.SOURCE)
+  void agreesWhileOtherThreadsExtendWhatItReads(long seed) {
+    var random = new Random(seed);
+    List<Plan> plans = Sample.some(20, new RandomPlans(random)::plan);
+    var done = new AtomicBoolean();
+    try (var server = new IndexedServer(folder, Sample.MAPPINGS).start()) {
+      write(server, random, 500);
+      Runnable searching =
+          () -> {
+            do {
+              try (View view = server.index().open(server.current(), Shares.OWN)) {
+                plans.forEach(plan -> compare(view, plan));
+              }
+            } while (!done.get());
+          };
+      var searchers =
+          IntStream.range(0, 3)
+              .mapToObj(_ -> CompletableFuture.runAsync(searching, Thread.ofPlatform()::start))
+              .toList();
+      try {
+        IntStream.range(0, 40).forEach(_ -> write(server, random, 1 + random.nextInt(80)));
+      } finally {
+        done.set(true);
+      }
+      searchers.forEach(CompletableFuture::join);
+    }
+    assertThat(compared.get()).isPositive();
+  }
+
+  private static void write(IndexedServer server, Random random, int count) {
+    for (int i = 0; i < count; i++) {
+      byte[] source = random.nextInt(8) == 0 ? null : Sample.random(random).json();
+      // Most are this server's, so that its table gets more than one run of words.
+      int owner = Math.max(0, random.nextInt(10) - 7);
+      server.write("id" + random.nextInt(random.nextInt(8) == 0 ? 100 : IDS), source, owner);
+    }
+    server.refresh();
+  }
+
+  private void compare(View view, Plan plan) {
+    try {
+      Part part = view.parts().getFirst();
+      Partial first = part.byKernel(plan);
+      Partial kernel = first != null ? first : part.byKernel(plan);
+      (kernel == null ? declined : compared).incrementAndGet();
+      if (kernel != null) {
+        Partial lucene = part.byLucene(plan);
+        assertThat(kernel.total()).as(plan::toString).isEqualTo(lucene.total());
+        assertThat(kernel.hits()).as(plan::toString).isEqualTo(lucene.hits());
+        assertThat(PlainScan.comparable(kernel.aggs()))
+            .as(plan::toString)
+            .isEqualTo(PlainScan.comparable(lucene.aggs()));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
