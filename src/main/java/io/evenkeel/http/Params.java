@@ -76,7 +76,7 @@ public record Params(Map<String, String> values) {
     String value = values.getOrDefault(name, allowed[0]);
     if (!Arrays.asList(allowed).contains(value)) {
       throw ApiException.badRequest(
-          "[" + name + "] must be one of " + Arrays.toString(allowed) + " but was [" + value + "]");
+          "[" + name + "] does not support [" + value + "]; it takes " + Arrays.toString(allowed));
     }
     return value;
   }

@@ -49,7 +49,7 @@ final class SpecFiles implements AutoCloseable {
   List<Case> cases(String suite) throws IOException {
     var cases = new ArrayList<Case>();
     try (Stream<Path> files = Files.list(jar.getPath("/rest-api-spec/test", suite))) {
-      for (Path file : files.sorted().toList()) {
+      for (Path file : files.filter(path -> path.toString().endsWith(".yml")).sorted().toList()) {
         Map<String, JsonNode> sections = sections(file);
         JsonNode setup = sections.getOrDefault("setup", MissingNode.getInstance());
         sections.keySet().removeAll(List.of("setup", "teardown"));
