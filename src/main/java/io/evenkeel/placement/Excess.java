@@ -47,13 +47,7 @@ final class Excess {
 
   /** The server's worst load in a word that another member could relieve, or 0 if none is hot. */
   float worstOn(int server) {
-    View source = loads.view(server);
-    float worst = 0;
-    float crowding = crowding(source);
-    for (int slot = 1; source.known && slot < source.estimate.length; slot++) {
-      worst = Math.max(worst, heat(source, slot, crowding));
-    }
-    return worst;
+    return loads.view(server).known ? worstOf(server, loads.suspects(server)) : 0;
   }
 
   /** The same over one listing's words. */

@@ -139,6 +139,10 @@ public final class Loads {
     return means.mean[SteeredWords.TOTAL];
   }
 
+  int[] suspects(int server) {
+    return view(server).suspects(means);
+  }
+
   float hot() {
     return means.hot;
   }

@@ -37,6 +37,9 @@ public final class Means {
    */
   final float hot;
 
+  /** The highest count that is not hot. */
+  final int[] coolUpTo;
+
   public Means(SteeredWords words, float[] mean) {
     if (mean.length != words.size()) {
       throw new IllegalArgumentException(mean.length + " means for " + words.size() + " words");
@@ -52,6 +55,10 @@ public final class Means {
       step[slot] = 1 / Math.max(mean[slot], FLOOR);
     }
     hot = Math.clamp(USUAL_EXCESS / rarestTracked(rounded), LEAST_HOT, MOST_HOT);
+    coolUpTo = new int[mean.length];
+    for (int slot = 0; slot < mean.length; slot++) {
+      coolUpTo[slot] = (int) (level[slot] + hot / step[slot]);
+    }
   }
 
   private static int rarestTracked(int[] means) {

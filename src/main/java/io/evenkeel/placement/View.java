@@ -1,6 +1,8 @@
 package io.evenkeel.placement;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a leader knows of one server's counts: its last report, and the leader's own choices that
@@ -26,6 +28,9 @@ final class View {
   int totalAtCensus;
 
   int totalAtMeans;
+
+  private int[] suspects = {};
+  private @Nullable Means suspectsBy;
 
   /** A server of which nothing is known, taken to be at the mean. */
   View(Means means) {
@@ -56,6 +61,7 @@ final class View {
     }
     Arrays.fill(sinceReport, 0);
     reported = counts;
+    suspectsBy = null;
     if (!known) {
       totalAtCensus = total();
       totalAtMeans = total();
@@ -66,6 +72,21 @@ final class View {
   void add(int slot, int weight) {
     estimate[slot] += weight;
     sinceReport[slot] += weight;
+  }
+
+  /** The slots whose reported counts are hot by these means. Usually there are none. */
+  int[] suspects(Means means) {
+    if (!means.equals(suspectsBy)) {
+      IntStream.Builder found = IntStream.builder();
+      for (int slot = 1; slot < reported.length; slot++) {
+        if (reported[slot] > means.coolUpTo[slot]) {
+          found.add(slot);
+        }
+      }
+      suspects = found.build().toArray();
+      suspectsBy = means;
+    }
+    return suspects;
   }
 
   int total() {

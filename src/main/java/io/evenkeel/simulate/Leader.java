@@ -32,6 +32,17 @@ final class Leader {
       Traffic traffic,
       boolean sketches) {}
 
+  /** What the next census will hear from a run of leaders, as if they were one subtree. */
+  static final class Notes {
+    private final FrequentLongsSketch written = Sketch.open();
+    private long changes;
+    private long writes;
+
+    News news() {
+      return new News(changes, writes, Sketch.of(written), Sketch.EMPTY);
+    }
+  }
+
   /** One group's work in a tick. */
   record Duty(int group, Roster roster, int adds, int edits, int deletes) {}
 
@@ -46,9 +57,7 @@ final class Leader {
   private final Loads loads;
   private final SplittableRandom random;
   private final Map<Integer, Plans> plans = new HashMap<>();
-  private FrequentLongsSketch written = Sketch.open();
-  private long changes;
-  private long writes;
+  private Notes notes = new Notes();
 
   Leader(World world, Method method, Rule rule, SplittableRandom random) {
     this.world = world;
@@ -58,8 +67,9 @@ final class Leader {
     this.random = random;
   }
 
-  /** Does the tick's duties, and returns what the next census will hear of them. */
-  News work(Briefing briefing) {
+  /** Does the tick's duties. */
+  void work(Briefing briefing, Notes shared) {
+    notes = shared;
     if (method != Method.HASHING) {
       loads.steer(briefing.means());
       duties.stream()
@@ -78,11 +88,6 @@ final class Leader {
       write(duty, shelf, candidates, briefing);
     }
     duties.clear();
-    var news = new News(changes, writes, Sketch.of(written), Sketch.EMPTY);
-    written = Sketch.open();
-    changes = 0;
-    writes = 0;
-    return news;
   }
 
   private void write(Duty duty, Shelf shelf, int[] candidates, Briefing briefing) {
@@ -105,8 +110,8 @@ final class Leader {
         shelf.delete(at);
       }
     }
-    writes += duty.adds() + duty.edits();
-    changes += duty.adds() + duty.edits() + duty.deletes();
+    notes.writes += duty.adds() + duty.edits();
+    notes.changes += duty.adds() + duty.edits() + duty.deletes();
   }
 
   /** An edit changes no word, unless it brings in the rising one. */
@@ -151,7 +156,7 @@ final class Leader {
   private void sketch(int[] ranks, Briefing briefing) {
     for (int i = 0; briefing.sketches() && i < ranks.length; i++) {
       if (ranks[i] >= Texts.COUNTED || briefing.slotOfRank()[ranks[i]] < 0) {
-        written.update(Texts.hashOf(ranks[i]));
+        notes.written.update(Texts.hashOf(ranks[i]));
       }
     }
   }
@@ -211,7 +216,7 @@ final class Leader {
         movedAgain += shelf.move(at, move.target()) ? 1 : 0;
       }
       moved += batch.size();
-      changes += 2L * batch.size();
+      notes.changes += 2L * batch.size();
     }
 
     private List<GroupMover.Planned<Entry>> plan(

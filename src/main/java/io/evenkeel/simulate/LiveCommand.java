@@ -40,8 +40,8 @@ final class LiveCommand implements Callable<Integer> {
   @Option(names = "--writes", paramLabel = "N", description = "A second. Default: 20 per server.")
   private int writes;
 
-  @Option(names = "--searches", paramLabel = "N", description = "A second. Default: 50.")
-  private int searches = 50;
+  @Option(names = "--searches", paramLabel = "N", description = "A second. Default: 10.")
+  private int searches = 10;
 
   @Override
   public Integer call() {

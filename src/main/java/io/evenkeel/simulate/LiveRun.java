@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 
 /** One scenario on a real cluster: keeps up its writes and searches, and watches the balance. */
 final class LiveRun implements AutoCloseable {
-  private static final int BULKS_PER_SECOND = 20;
+  private static final int BULKS_PER_SECOND = 2;
 
   final LiveCluster cluster;
   final LiveWrites writes;

@@ -26,7 +26,11 @@ final class Simulation {
   /** Loading adds this part of the corpus per tick, once that is more than the usual rate. */
   private static final int LOAD_ONE_IN = 100;
 
-  private static final int TREE_FAN_IN = 16;
+  /** Leaders work in this many runs, in parallel. Each run fills one sketch. */
+  private static final int SUBTREES = 24;
+
+  /** Enough to learn the list of a cluster that is already loaded. */
+  private static final int FIRST_CENSUSES = 8;
 
   /** Every counted word's hash, in the order that the steered list requires. */
   private static final long[] ALL_WORDS =
@@ -53,8 +57,9 @@ final class Simulation {
     random = new SplittableRandom(world.seed());
     membership = new Membership(world.map(), world.shelves(), random.split());
     Tally truth = world.counts().tally(membership.up());
-    census(truth); // The first census only nominates words, and the second counts them.
-    census(truth);
+    for (int i = 0; i < FIRST_CENSUSES; i++) {
+      census(truth);
+    }
   }
 
   /** The number of ticks run, which is the time in seconds. */
@@ -89,7 +94,7 @@ final class Simulation {
     census(truth);
     assignDuties(traffic);
     Leader.Briefing briefing = brief(traffic, sketches);
-    news = gather(leaders.parallelStream().map(leader -> leader.work(briefing)).toList());
+    news = work(briefing);
     tick++;
   }
 
@@ -103,12 +108,14 @@ final class Simulation {
 
   private void census(Tally truth) {
     WordList.Question asked = list.question(Set.of());
-    boolean frozen = method == Method.FIXED_LIST && means.words().size() > 1;
+    boolean frozen = method == Method.FIXED_LIST && !leaders.isEmpty();
     Sketch nominees = frozen ? Sketch.EMPTY : nominees(truth, asked);
     var heard =
         new News(news.changes(), news.writes(), frozen ? Sketch.EMPTY : news.written(), nominees);
     means = list.update(asked, select(truth, asked.words()), heard, Set.of(), nowNanos());
-    if (risingSteeredAt < 0 && means.words().slotOf(Texts.hashOf(Texts.RISING_WORD)) >= 0) {
+    if (risingSteeredAt < 0
+        && method != Method.HASHING
+        && means.words().slotOf(Texts.hashOf(Texts.RISING_WORD)) >= 0) {
       risingSteeredAt = tick;
     }
   }
@@ -178,17 +185,18 @@ final class Simulation {
     return new Leader.Briefing(nowNanos(), means, slotOfRank, reports, traffic, sketches);
   }
 
-  /** Merges in the shape of the cluster's tree, since a sketch loses a little at each merge. */
-  private static News gather(List<News> parts) {
-    if (parts.size() <= TREE_FAN_IN) {
-      return parts.stream().reduce(News.NONE, News::merge);
+  private News work(Leader.Briefing briefing) {
+    List<News> parts =
+        IntStream.range(0, SUBTREES).parallel().mapToObj(first -> work(briefing, first)).toList();
+    return parts.stream().reduce(News.NONE, News::merge);
+  }
+
+  private News work(Leader.Briefing briefing, int first) {
+    var notes = new Leader.Notes();
+    for (int server = first; server < leaders.size(); server += SUBTREES) {
+      leaders.get(server).work(briefing, notes);
     }
-    int each = Math.ceilDiv(parts.size(), TREE_FAN_IN);
-    return gather(
-        IntStream.range(0, Math.ceilDiv(parts.size(), each))
-            .parallel()
-            .mapToObj(i -> gather(parts.subList(i * each, Math.min(parts.size(), (i + 1) * each))))
-            .toList());
+    return notes.news();
   }
 
   private long nowNanos() {

@@ -45,7 +45,7 @@ final class Texts {
     var random = new SplittableRandom(seed);
     general =
         random
-            .longs(1 << 22)
+            .longs(1 << 20)
             .mapToInt(new Zipf(WORDS, 1.0)::draw)
             .map(rank -> rank < RISING_WORD ? rank : rank + 2)
             .toArray();
@@ -97,22 +97,24 @@ final class Texts {
     }
   }
 
-  /** Collects ranks without repeats, and without a branch to mispredict. */
+  /** Collects ranks with no repeat of a counted one, and no branch to mispredict. */
   private static final class Draft {
-    private final byte[] seen = new byte[WORDS + 2];
+    private final byte[] seen = new byte[COUNTED + 1];
     private final int[] ranks = new int[256];
     private int size;
 
     void add(int rank) {
       ranks[size] = rank;
-      size += 1 - seen[rank];
-      seen[rank] = 1;
+      int flag = Math.min(rank, COUNTED);
+      size += 1 - seen[flag];
+      seen[flag] = 1;
+      seen[COUNTED] = 0;
     }
 
     int[] take() {
       int[] taken = Arrays.copyOf(ranks, size);
       for (int rank : taken) {
-        seen[rank] = 0;
+        seen[Math.min(rank, COUNTED)] = 0;
       }
       size = 0;
       return taken;
