@@ -3,10 +3,11 @@ package io.evenkeel.rest;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
-import io.evenkeel.map.CoordinatorClient;
+import io.evenkeel.map.CoordinatorCalls.Standing;
 import io.evenkeel.map.Health;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Outcome;
+import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.ApiException;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The router's map, and changes to it that this router has seen by the time they return. */
 public final class Coordination {
@@ -22,14 +24,18 @@ public final class Coordination {
   public static final List<String> TIMEOUT_PARAMETERS =
       List.of("cluster_manager_timeout", "master_timeout");
 
+  private static final String UNCOORDINATED =
+      "No majority of the coordinators answers this router. Searches and writes go on, but a failed server is neither reported here nor replaced, and the index cannot be changed.";
+
   private static final Duration MAP_WAIT = Duration.ofSeconds(10);
   private static final Duration CATCH_UP_WAIT = Duration.ofSeconds(1);
 
   private final ClusterConfig cluster;
   private final MapSource maps;
-  private final CoordinatorClient coordinators;
+  private final RemoteCoordinators coordinators;
+  private volatile boolean coordinated = true;
 
-  public Coordination(ClusterConfig cluster, MapSource maps, CoordinatorClient coordinators) {
+  public Coordination(ClusterConfig cluster, MapSource maps, RemoteCoordinators coordinators) {
     this.cluster = cluster;
     this.maps = maps;
     this.coordinators = coordinators;
@@ -41,6 +47,25 @@ public final class Coordination {
 
   public Health health(ClusterMap map) {
     return Health.of(map, cluster.initialServers());
+  }
+
+  /** Asks the coordinators how they are, for {@link #isCoordinated}. To be called regularly. */
+  public void checkCoordinators() {
+    coordinators
+        .standings()
+        .thenAccept(standings -> coordinated = standings.stream().anyMatch(Standing::working));
+  }
+
+  /** Whether some coordinator was in touch with a leader at the last check. */
+  public boolean isCoordinated() {
+    return coordinated;
+  }
+
+  /** The map's problems, after that of the map itself if it can no longer change. */
+  public List<String> problems(Health health) {
+    return Stream.concat(
+            coordinated ? Stream.empty() : Stream.of(UNCOORDINATED), health.problems().stream())
+        .toList();
   }
 
   /** The servers that are part of the cluster, running or not. */
@@ -60,6 +85,9 @@ public final class Coordination {
    * just have changed the map, so this is asked before saying that something does not exist.
    */
   public CompletableFuture<ClusterMap> latest() {
+    if (!coordinated) {
+      return CompletableFuture.completedFuture(maps.current());
+    }
     return coordinators
         .submit(new Command.PinWords(List.of(), List.of()))
         .thenCompose(

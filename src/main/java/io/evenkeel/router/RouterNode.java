@@ -46,6 +46,8 @@ import java.util.stream.Stream;
 public final class RouterNode implements AutoCloseable {
   private static final Duration LATENCY_WINDOW = Duration.ofSeconds(2);
 
+  private static final Duration COORDINATOR_CHECK_PERIOD = Duration.ofSeconds(1);
+
   private final NettyNetwork network;
   private final ThreadLoop loop;
   private final HttpServer http;
@@ -89,6 +91,7 @@ public final class RouterNode implements AutoCloseable {
     var refresher = new Refresher(documents, searchService, coordination);
     var searches = new Traffic("search");
     var writes = new Traffic("write");
+    loop.every(COORDINATOR_CHECK_PERIOD, coordination::checkCoordinators);
     loop.every(LATENCY_WINDOW, searches::closeWindow);
     loop.every(LATENCY_WINDOW, writes::closeWindow);
     return Stream.of(

@@ -76,7 +76,7 @@ public record Cat(Coordination coordination, Searcher searcher) {
             health.status(),
             servers,
             servers,
-            map.version() > 0,
+            coordination.isCoordinated(),
             copies.active(),
             health.groups() - health.unreadableGroups(),
             copies.relocating(),

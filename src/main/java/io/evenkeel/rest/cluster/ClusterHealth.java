@@ -115,8 +115,8 @@ public final class ClusterHealth {
             .put("timed_out", timedOut)
             .put("number_of_nodes", liveServers(map))
             .put("number_of_data_nodes", liveServers(map))
-            .put("discovered_master", map.version() > 0)
-            .put("discovered_cluster_manager", map.version() > 0)
+            .put("discovered_master", coordination.isCoordinated())
+            .put("discovered_cluster_manager", coordination.isCoordinated())
             .put("active_primary_shards", health.groups() - health.unreadableGroups())
             .put("active_shards", copies.active())
             .put("relocating_shards", copies.relocating())
@@ -127,7 +127,7 @@ public final class ClusterHealth {
             .put("number_of_in_flight_fetch", 0)
             .put("task_max_waiting_in_queue_millis", 0)
             .put("active_shards_percent_as_number", copies.activePercent());
-    health.problems().forEach(body.putArray("problems")::add);
+    coordination.problems(health).forEach(body.putArray("problems")::add);
     return body;
   }
 }
