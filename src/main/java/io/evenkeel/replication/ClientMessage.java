@@ -6,6 +6,7 @@ import io.evenkeel.runtime.Request;
 import io.evenkeel.store.Receipt;
 import io.evenkeel.store.RequestId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What routers and servers send each other about listings. */
 sealed interface ClientMessage extends Message {
@@ -55,11 +56,24 @@ sealed interface ClientMessage extends Message {
   }
 
   /** Asks for listings by id. */
-  record ReadIds(long number, long indexId, List<String> ids) implements ClientMessage {}
+  record ReadIds(long number, long indexId, List<Wanted> ids) implements ClientMessage {}
 
-  /** One result for each id asked for. */
-  record ReadReply(long number, long mapVersion, List<ReadResult> results)
-      implements ClientMessage {}
+  /**
+   * An id, and the epoch and position of the router's last finding for it; epoch 0 if it has none.
+   */
+  record Wanted(String id, long epoch, long position) {}
+
+  /**
+   * What a member found, and the group's epoch and commit at the time.
+   *
+   * @param result null if the listing that the router has is still the newest
+   */
+  record Finding(@Nullable ReadResult result, long epoch, long position) {
+    static final Finding UNCONFIRMED = new Finding(ReadResult.UNCONFIRMED, 0, 0);
+  }
+
+  /** One finding for each id asked for. */
+  record ReadReply(long number, long mapVersion, List<Finding> findings) implements ClientMessage {}
 
   /** Asks for a page of one group, from a hash on. The page's next hash is null at its end. */
   record ScanGroup(int group, long indexId, long fromHash, int limit)

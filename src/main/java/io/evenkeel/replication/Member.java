@@ -187,10 +187,9 @@ final class Member implements GroupLog.Observer {
     for (Replica peer : peers()) {
       left = Math.min(left, host.neighbours.leaseEndsNanos(peer) - now);
     }
-    standing =
-        leader == null
-            ? new Standing(log, releases, now + left, 0, Long.MAX_VALUE)
-            : new Standing(log, releases, now + left, leader.reign, leader.inherited);
+    long reign = leader == null ? 0 : leader.reign;
+    long doubtful = leader == null ? Long.MAX_VALUE : leader.inherited;
+    standing = new Standing(log, releases, group.epoch(), now + left, reign, doubtful);
   }
 
   void receive(GroupMessage message) {

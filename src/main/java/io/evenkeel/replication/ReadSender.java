@@ -3,8 +3,10 @@ package io.evenkeel.replication;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.map.Replica;
 import io.evenkeel.replication.ClientMessage.ReadIds;
 import io.evenkeel.replication.ClientMessage.ReadReply;
+import io.evenkeel.replication.ClientMessage.Wanted;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
@@ -20,6 +22,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads listings by id for every caller on a router. The ids that are waiting travel together, one
@@ -64,6 +67,7 @@ final class ReadSender {
     final int slot;
     final String id;
     final int group;
+    ListingCache.@Nullable Kept kept;
     int tries;
     int lastServer = -1;
     long dueNanos;
@@ -73,6 +77,10 @@ final class ReadSender {
       this.slot = slot;
       this.id = id;
       this.group = group;
+    }
+
+    Wanted wanted() {
+      return kept == null ? new Wanted(id, 0, 0) : new Wanted(id, kept.epoch, kept.position);
     }
 
     boolean open() {
@@ -87,6 +95,7 @@ final class ReadSender {
   private final Loop loop;
   private final Network network;
   private final MapSource maps;
+  private final ListingCache cache;
   private final Queue<Read> arrivals = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean flushDue = new AtomicBoolean();
   private final Map<Destination, List<Lookup>> outbox = new LinkedHashMap<>();
@@ -96,7 +105,8 @@ final class ReadSender {
   private long nextNumber;
   private boolean sweeping;
 
-  ReadSender(Loop loop, Network network, MapSource maps) {
+  ReadSender(Loop loop, Network network, MapSource maps, ListingCache cache) {
+    this.cache = cache;
     this.loop = loop;
     this.network = network;
     this.maps = maps;
@@ -118,12 +128,19 @@ final class ReadSender {
     flushDue.set(false);
     ClusterMap map = maps.current();
     long now = loop.nowNanos();
+    var cached = new ArrayList<Lookup>();
     for (Read read; (read = arrivals.poll()) != null; ) {
       reads.add(read);
       for (Lookup lookup : read.lookups) {
-        route(map, lookup, now);
+        lookup.kept = cache.find(read.indexId, lookup.id);
+        if (lookup.kept == null) {
+          route(map, lookup, now);
+        } else {
+          cached.add(lookup);
+        }
       }
     }
+    cached.forEach(lookup -> route(map, lookup, now));
     flush(map, now);
     if (!sweeping) {
       sweeping = true;
@@ -140,8 +157,19 @@ final class ReadSender {
     outbox.computeIfAbsent(destination, _ -> new ArrayList<>()).add(lookup);
   }
 
-  /** The leader first, which never waits for a write; then each member in turn. */
+  /**
+   * The leader first, which never waits for a write and keeps the listing in its page cache; then
+   * each member in turn. A cached listing needs no disk, so it rides with any member's message.
+   */
   private int choose(ClusterMap map, Group group, Lookup lookup, long now) {
+    if (lookup.tries == 0 && lookup.kept != null) {
+      for (Replica replica : group.inSync()) {
+        if (outbox.containsKey(new Destination(replica.server(), lookup.read.indexId))
+            && promising(map, group, replica.server(), now)) {
+          return replica.server();
+        }
+      }
+    }
     if (lookup.tries == 0 && promising(map, group, group.leader(), now)) {
       return group.leader();
     }
@@ -166,8 +194,8 @@ final class ReadSender {
         (to, all) -> {
           for (int from = 0; from < all.size(); from += IDS_PER_MESSAGE) {
             List<Lookup> some = all.subList(from, Math.min(all.size(), from + IDS_PER_MESSAGE));
-            var ids = new ArrayList<String>(some.size());
-            some.forEach(lookup -> ids.add(lookup.id));
+            var ids = new ArrayList<Wanted>(some.size());
+            some.forEach(lookup -> ids.add(lookup.wanted()));
             sent.put(nextNumber, new Sent(to.server, now, some));
             network.send(
                 map.server(to.server).address(), new ReadIds(nextNumber++, to.indexId, ids));
@@ -190,7 +218,8 @@ final class ReadSender {
     for (int i = 0; i < message.lookups.size(); i++) {
       Lookup lookup = message.lookups.get(i);
       if (lookup.open()) {
-        answer(map, lookup, message.server, reply.results().get(i), now);
+        ReadResult result = cache.resolve(lookup.id, lookup.kept, reply.findings().get(i));
+        answer(map, lookup, message.server, result, now);
       }
     }
     flush(map, now);

@@ -22,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
 /** The {@link DocumentClient} that talks to the servers. A node has at most one. */
 public final class RemoteDocuments implements DocumentClient {
   private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(3);
+  private static final long CACHE_BYTES =
+      Long.getLong("evenkeel.listingCacheBytes", Runtime.getRuntime().maxMemory() / 8);
   private static final int SCAN_TRIES = 8;
   private static final Duration RETRY = Duration.ofMillis(500);
 
@@ -37,7 +39,7 @@ public final class RemoteDocuments implements DocumentClient {
     this.calls = calls;
     this.maps = maps;
     writes = new WriteSender(loop, network, maps);
-    reads = new ReadSender(loop, network, maps);
+    reads = new ReadSender(loop, network, maps, new ListingCache(CACHE_BYTES));
     refreshes = new RefreshSender(loop, calls, maps);
   }
 

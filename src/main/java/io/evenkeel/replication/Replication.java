@@ -25,8 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +84,7 @@ public final class Replication implements ShareGuard, Mover {
     this.parts = parts;
     loop = new GuardedLoop(parts.loop, this::pulse, this::fail);
     host = new Host(self, parts, loop);
-    members = new ConcurrentSkipListMap<>();
+    members = new ConcurrentHashMap<>();
     groups = new Groups(host, members);
     reads = new Reads(host, members);
     admissions = new Admissions(host, members);
@@ -98,7 +98,7 @@ public final class Replication implements ShareGuard, Mover {
     parts.network.listen(Heartbeat.class, Runnable::run, this::queue);
     parts.network.listen(GroupMessage.class, loop, this::receive);
     parts.network.listen(WriteAttempt.class, loop, admissions::receive);
-    parts.network.listen(ReadIds.class, parts.readers, this::read);
+    parts.network.listen(ReadIds.class, Runnable::run, reads::receive);
     parts.calls.serve(ScanGroup.class, parts.readers, ask -> completedFuture(reads.scan(ask)));
     parts.calls.serve(AwaitSearchable.class, loop, refreshes::await);
     parts.index.onProgress(this::indexProgressed);
@@ -200,14 +200,6 @@ public final class Replication implements ShareGuard, Mover {
     Member member = members.get(message.group());
     if (member != null) {
       member.receive(message);
-    }
-  }
-
-  private void read(Address from, ReadIds request) {
-    try {
-      parts.network.send(from, reads.read(request));
-    } catch (StoreException e) {
-      loop.execute(() -> fail(e));
     }
   }
 

@@ -10,7 +10,8 @@ import io.evenkeel.store.GroupLog;
  * @param doubtful writes up to this position may have been committed and shown without its
  *     knowledge: all of them for a follower, and for a leader those that it inherited
  */
-record Standing(GroupLog log, Releases releases, long leaseEndsNanos, long reign, long doubtful) {
+record Standing(
+    GroupLog log, Releases releases, long epoch, long leaseEndsNanos, long reign, long doubtful) {
   boolean leased(long nowNanos) {
     return leaseEndsNanos - nowNanos > 0;
   }

@@ -34,6 +34,7 @@ public final class GroupLog {
   private final Observer observer;
   private final PendingEdits pending = new PendingEdits();
   private final Receipts receipts;
+  private final RecentEdits recent;
   private final List<Entry> tail = new ArrayList<>();
   private volatile GroupState state;
   private volatile long committed;
@@ -54,6 +55,7 @@ public final class GroupLog {
     this.state = state;
     receipts = new Receipts(store, group, loop);
     start = state.applied();
+    recent = new RecentEdits(start.position());
     nextStart = start;
     committed = start.position();
     durable = committed;
@@ -172,6 +174,13 @@ public final class GroupLog {
     return pending.writtenBetween(id, after, upTo);
   }
 
+  /**
+   * True only if no edit of an id with that hash is logged after the position. Any thread may ask.
+   */
+  public boolean uneditedAfter(long position, long hash) {
+    return recent.noneAfter(position, hash);
+  }
+
   /** The receipt of a request anywhere in the log, committed or not. */
   public @Nullable Receipt receipt(RequestId request) {
     return receipts.find(request);
@@ -278,6 +287,7 @@ public final class GroupLog {
   private void hold(Entry entry) {
     tail.add(entry);
     tailBytes += entry.bytes();
+    recent.add(entry);
     pending.add(entry);
     receipts.logged(entry);
   }

@@ -143,7 +143,7 @@ class FailoverTest {
     assertThat(rig.get("a")).as("the leader has committed it").isEqualTo("two");
     rig.server(rig.leader()).node().pause();
 
-    assertThat(rig.get("a")).isEqualTo("unconfirmed");
+    assertThat(rig.get(rig.otherRouter, "a")).isEqualTo("unconfirmed");
     assertThat(rig.get("b")).isEqualTo("one");
     rig.heal();
     rig.run(3);

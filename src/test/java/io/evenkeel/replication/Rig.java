@@ -201,7 +201,11 @@ final class Rig {
 
   /** The listing's text, "absent" or "unconfirmed". */
   String get(String id) {
-    return text(await(router.read(indexId(), List.of(id), Duration.ofMillis(300))).getFirst());
+    return get(router, id);
+  }
+
+  String get(DocumentClient through, String id) {
+    return text(await(through.read(indexId(), List.of(id), Duration.ofMillis(300))).getFirst());
   }
 
   static String text(ReadResult result) {
