@@ -1,5 +1,6 @@
 package io.evenkeel.schema;
 
+import io.evenkeel.schema.analysis.StandardTerms;
 import io.evenkeel.schema.value.GeoPoint;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +54,10 @@ final class LuceneFields implements ValueSink {
 
     @Override
     public TokenStream tokenStream(Analyzer writersAnalyzer, TokenStream reuse) {
+      if (StandardTerms.replaces(analyzer)) {
+        return (reuse instanceof StandardStream stream ? stream : new StandardStream())
+            .over(stringValue());
+      }
       return analyzer.tokenStream(name(), stringValue());
     }
   }

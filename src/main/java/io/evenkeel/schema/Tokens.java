@@ -1,5 +1,6 @@
 package io.evenkeel.schema;
 
+import io.evenkeel.schema.analysis.StandardTerms;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
@@ -20,6 +21,13 @@ public final class Tokens {
    * for any token that Lucene would refuse to index.
    */
   public static void forEach(Analyzer analyzer, String text, Consumer<BytesRef> sink) {
+    if (StandardTerms.replaces(analyzer)) {
+      var terms = new StandardTerms(text);
+      for (BytesRef term = terms.next(); term != null; term = terms.next()) {
+        sink.accept(term);
+      }
+      return;
+    }
     try (TokenStream stream = analyzer.tokenStream("", text)) {
       var term = stream.getAttribute(TermToBytesRefAttribute.class);
       OffsetAttribute offsets = stream.addAttribute(OffsetAttribute.class);

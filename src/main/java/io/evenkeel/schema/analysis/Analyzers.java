@@ -27,7 +27,7 @@ import org.apache.lucene.analysis.standard.StandardAnalyzer;
 /** The analyzers and normalizers of one index: the built-in ones and those it defines. */
 public final class Analyzers {
   private static final String ERROR = "illegal_argument_exception";
-  private static final Analyzer STANDARD = new StandardAnalyzer();
+  static final Analyzer STANDARD = new StandardAnalyzer();
   private static final Map<String, Analyzer> BUILT_IN =
       Map.of(
           "standard", STANDARD,

@@ -1,0 +1,137 @@
+package io.evenkeel.schema.analysis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.standard.StandardAnalyzer;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The terms that {@code StandardAnalyzer} gives for a text, found several times faster. It applies
+ * Unicode's word rules to ASCII itself, and hands every other stretch to the analyzer. Confined to
+ * one thread.
+ */
+public final class StandardTerms {
+  private static final int LETTER = 1;
+  private static final int DIGIT = 2;
+  private static final int UNDERSCORE = 4;
+  private static final int WORD = LETTER | DIGIT | UNDERSCORE;
+
+  /**
+   * Shifts {@code LETTER} or {@code DIGIT} to mean: joins two of those, as in "it's" or "1,000".
+   */
+  private static final int JOINS = 3;
+
+  /** Part of a character beyond ASCII. */
+  private static final int FOREIGN = 32;
+
+  private static final byte[] KINDS = kinds();
+
+  private final byte[] text;
+  private final BytesRef slice;
+  private final Deque<BytesRef> analyzed = new ArrayDeque<>(0);
+  private int at;
+
+  public StandardTerms(String value) {
+    text = value.getBytes(UTF_8);
+    slice = new BytesRef(text);
+  }
+
+  /** Whether this class stands in for the analyzer. */
+  public static boolean replaces(Analyzer analyzer) {
+    return Analyzers.STANDARD.equals(analyzer);
+  }
+
+  /** The next term, valid until the next call, or null at the end. */
+  public @Nullable BytesRef next() {
+    while (analyzed.isEmpty() && at < text.length) {
+      int kind = kindAt(at);
+      if ((kind & WORD) != 0) {
+        if (scanWord()) {
+          return slice;
+        }
+      } else if (kind == FOREIGN) {
+        analyze(at > 0 && startsEmoji(text[at - 1]) ? at - 1 : at);
+      } else {
+        at++;
+      }
+    }
+    return analyzed.poll();
+  }
+
+  /** Reads one word, lowering its case in place, and tells whether it is now in the slice. */
+  private boolean scanWord() {
+    int start = at;
+    int end = start;
+    int seen = 0;
+    int kind = kindAt(end);
+    int previous = 0;
+    while ((kind & WORD) != 0
+        || ((kind >> JOINS) & previous & kindAt(end + 1) & ~UNDERSCORE) != 0) {
+      text[end] |= (byte) ((kind & LETTER) << 5);
+      seen |= kind;
+      previous = kind;
+      kind = kindAt(++end);
+    }
+    boolean mayGoOn = kind == FOREIGN || (kind != 0 && kindAt(end + 1) == FOREIGN);
+    if (mayGoOn || end - start >= StandardAnalyzer.DEFAULT_MAX_TOKEN_LENGTH) {
+      analyze(start);
+      return false;
+    }
+    at = end;
+    slice.offset = start;
+    slice.length = end - start;
+    return (seen & (LETTER | DIGIT)) != 0;
+  }
+
+  /** Analyses up to a space that is followed by ASCII. No word spans a space. */
+  private void analyze(int start) {
+    int end = start + 1;
+    while (end < text.length && !(text[end] == ' ' && kindAt(end + 1) != FOREIGN)) {
+      end++;
+    }
+    at = end;
+    try (TokenStream stream =
+        Analyzers.STANDARD.tokenStream("", new String(text, start, end - start, UTF_8))) {
+      CharTermAttribute term = stream.getAttribute(CharTermAttribute.class);
+      stream.reset();
+      while (stream.incrementToken()) {
+        analyzed.add(new BytesRef(term));
+      }
+      stream.end();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private int kindAt(int index) {
+    return index < text.length ? KINDS[text[index] & 0xff] : 0;
+  }
+
+  private static boolean startsEmoji(byte b) {
+    return b == '#' || b == '*';
+  }
+
+  private static byte[] kinds() {
+    var kinds = new byte[256];
+    Arrays.fill(kinds, 'a', 'z' + 1, (byte) LETTER);
+    Arrays.fill(kinds, 'A', 'Z' + 1, (byte) LETTER);
+    Arrays.fill(kinds, '0', '9' + 1, (byte) DIGIT);
+    Arrays.fill(kinds, 128, 256, (byte) FOREIGN);
+    kinds['_'] = UNDERSCORE;
+    kinds[':'] = LETTER << JOINS;
+    kinds[','] = DIGIT << JOINS;
+    kinds[';'] = DIGIT << JOINS;
+    kinds['.'] = (LETTER | DIGIT) << JOINS;
+    kinds['\''] = (LETTER | DIGIT) << JOINS;
+    return kinds;
+  }
+}
