@@ -128,7 +128,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   }
 
   private void mapChanged(ClusterMap map) {
-    counter.followIndex();
+    counter.mapChanged(map);
     List<Group> own = map.groupsOf(host.server());
     neighbours.mapChanged(map, steers ? own : List.of());
     MoveDriver moves = driver;

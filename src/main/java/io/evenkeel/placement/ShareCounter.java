@@ -1,6 +1,8 @@
 package io.evenkeel.placement;
 
 import com.carrotsearch.hppc.LongHashSet;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Loop;
@@ -12,10 +14,12 @@ import io.evenkeel.store.RecordReader;
 import io.evenkeel.store.StoreException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.datasketches.frequencies.FrequentLongsSketch;
@@ -48,6 +52,7 @@ final class ShareCounter {
   private final Map<Integer, Long> scannedAt = new HashMap<>();
   private final SequencedSet<Integer> toRecount = new LinkedHashSet<>();
   private RecordReader.@Nullable Scan scan;
+  private final Set<Integer> leftBehind = new HashSet<>();
   private CompletableFuture<Void> exact = CompletableFuture.completedFuture(null);
 
   private long changes;
@@ -134,8 +139,29 @@ final class ShareCounter {
     return news;
   }
 
+  /**
+   * Leaves out the groups that have replaced this server while it was out of sync. Their old copies
+   * stay here for a while, and do not show that their listings have moved away.
+   */
+  void mapChanged(ClusterMap map) {
+    followIndex();
+    for (int id : List.copyOf(scannedAt.keySet())) {
+      if (isLeftBehind(map, id) != leftBehind.contains(id)) {
+        recount(id);
+      }
+    }
+  }
+
+  private boolean isLeftBehind(ClusterMap map, int id) {
+    if (id >= map.groups().size()) {
+      return false;
+    }
+    Group group = map.group(id);
+    return !group.members().contains(self) && group.replicaOn(self) == null;
+  }
+
   /** Starts again if the index is a different one. */
-  void followIndex() {
+  private void followIndex() {
     IndexInfo last = index;
     IndexInfo next = maps.current().index();
     index = next;
@@ -151,6 +177,12 @@ final class ShareCounter {
     }
     changes += 1 + counts.clear(group);
     scannedAt.put(group, Long.MAX_VALUE);
+    if (isLeftBehind(maps.current(), group)) {
+      leftBehind.add(group);
+      toRecount.remove(group);
+      return;
+    }
+    leftBehind.remove(group);
     toRecount.add(group);
     if (exact.isDone()) {
       exact = new CompletableFuture<>();
