@@ -24,7 +24,7 @@ final class DrainCommand implements Runnable {
   public void run() {
     try (ClusterClient client = cluster.connect()) {
       client.send(Request.post("/_evenkeel/drain/" + Request.escape(server))).orThrow();
-      System.out.println(server + " is draining. Keep it running until 'status' shows it gone.");
+      System.out.println(server + " is draining. Keep it running until it leaves 'status'.");
       if (await) {
         while (!isGone(client)) {
           Wait.sleep(Duration.ofSeconds(1));
@@ -38,7 +38,6 @@ final class DrainCommand implements Runnable {
     return StatusCommand.fetch(client)
         .path("servers")
         .valueStream()
-        .filter(each -> each.path("name").asText().equals(server))
-        .allMatch(each -> each.path("state").asText().equalsIgnoreCase("gone"));
+        .noneMatch(each -> each.path("name").asText().equals(server));
   }
 }

@@ -6,10 +6,13 @@ import io.evenkeel.local.Layout;
 import io.evenkeel.local.Lifetime;
 import io.evenkeel.local.NodeFolder;
 import io.evenkeel.local.NodeLaunch;
+import io.evenkeel.local.NodeLog;
 import io.evenkeel.local.SettingsFolder;
+import io.evenkeel.local.Wait;
 import io.evenkeel.runtime.Address;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +30,8 @@ import picocli.CommandLine.Option;
           + "server-MACHINE-0 and so on. Run again, it starts the nodes that are not running."
     })
 final class StartCommand implements Callable<Integer> {
+  private static final Duration JOIN_LIMIT = Duration.ofSeconds(15);
+
   @Option(names = "--config", required = true, description = "The folder that 'init' made.")
   private Path config = Path.of("");
 
@@ -67,9 +72,14 @@ final class StartCommand implements Callable<Integer> {
       if (nodes.isEmpty()) {
         throw new CommandException("Nothing is to start: " + reachedAt + " is no coordinator.");
       }
-      int started = NodeLaunch.startAll(nodes, settings, Lifetime.DETACHED).size();
+      List<NodeLog> started = NodeLaunch.startAll(nodes, settings, Lifetime.DETACHED);
       List<String> names = nodes.stream().map(node -> node.folder().name()).toList();
-      System.out.printf("Running, %d started just now: %s%n", started, String.join(" ", names));
+      System.out.printf("Running (%d just started): %s%n", started.size(), String.join(" ", names));
+      // Until a restarted server has joined, the cluster's health may still describe its last run.
+      if (!newCluster
+          && !Wait.until(JOIN_LIMIT, () -> started.stream().noneMatch(NodeLog::isJoining))) {
+        System.out.println("Some servers have not joined yet. They will keep trying.");
+      }
     }
     return 0;
   }

@@ -111,9 +111,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private int start(List<NodeLaunch> nodes) {
     List<NodeLog> started = NodeLaunch.startAll(nodes, settings, lifetime);
-    started.stream()
-        .filter(log -> log.node().name().startsWith("server-"))
-        .forEach(log -> startedServers.put(log.node(), log));
+    started.stream().filter(NodeLog::isServer).forEach(log -> startedServers.put(log.node(), log));
     return started.size();
   }
 

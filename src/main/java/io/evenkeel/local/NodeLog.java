@@ -19,6 +19,15 @@ public record NodeLog(NodeFolder node, long fromByte) {
 
   private static final Pattern JOINED_AT = Pattern.compile(JOINED + "(\\d+)\n");
 
+  /** Whether this is a running server that the map does not know of yet. */
+  public boolean isJoining() {
+    return isServer() && joinedAtVersion().isEmpty() && node.isRunning();
+  }
+
+  boolean isServer() {
+    return node.name().startsWith("server-");
+  }
+
   boolean hasStarted() {
     return text().contains(node.name() + STARTED);
   }

@@ -24,7 +24,7 @@ final class Readiness {
   }
 
   void awaitJoin(NodeLog server) {
-    await(() -> server.joinedAtVersion().isPresent() || !server.node().isRunning());
+    await(() -> !server.isJoining());
     Optional<Long> version = server.joinedAtVersion();
     if (version.isEmpty()) {
       throw new CommandException(server.explain("has not joined"));
