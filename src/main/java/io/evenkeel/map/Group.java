@@ -51,9 +51,10 @@ public record Group(
 
   /** Whether the server is a member, a holder, an owner or in sync. If not, it needs no copy. */
   public boolean involves(int server) {
-    return members.contains(server)
-        || holders.contains(server)
-        || owners.contains(server)
+    Integer boxed = server;
+    return members.contains(boxed)
+        || holders.contains(boxed)
+        || owners.contains(boxed)
         || replicaOn(server) != null;
   }
 

@@ -18,11 +18,14 @@ public final class MapFeed {
   private static final long WATCH_NANOS = Duration.ofMillis(3_500).toNanos();
   private static final long DELTAS_KEPT_NANOS = Duration.ofSeconds(30).toNanos();
 
-  /** In groups per second: one node sends a map of 8,000 groups about four times a second. */
-  private static final int WHOLE_MAP_BUDGET = 32_000;
+  /** Servers and groups sent per second in answer to pulls: ten maps of 2,000 servers. */
+  private static final int ENTRIES_PER_SECOND = 100_000;
 
-  private static final int MOST_GROUPS_PUSHED = 256;
-  private static final int RECIPIENTS_REMEMBERED = 256;
+  private static final int FREE_ENTRIES = 64;
+
+  private static final int MOST_WATCHERS = 64;
+  private static final int MOST_GROUPS_PUSHED = 32;
+  private static final int RECIPIENTS_REMEMBERED = 32;
 
   private record Kept(MapDelta delta, long atNanos) {}
 
@@ -32,7 +35,7 @@ public final class MapFeed {
   private final ArrayDeque<Kept> deltas = new ArrayDeque<>();
   private final List<Address> recipients = new ArrayList<>();
   private ClusterMap map = ClusterMap.EMPTY;
-  private int wholeMapBudget = WHOLE_MAP_BUDGET;
+  private int budget = ENTRIES_PER_SECOND;
 
   MapFeed(Loop loop, Network network) {
     this.loop = loop;
@@ -101,27 +104,37 @@ public final class MapFeed {
     }
   }
 
+  /**
+   * At a start every node asks the same few for the whole map. Past a budget, an asker is sent to a
+   * node that has been served, so the number of nodes that have the map multiplies.
+   */
   void answer(Address from, MapMessage.Pull pull) {
+    if (pull.watch() && watchers.size() >= MOST_WATCHERS && !watchers.containsKey(from)) {
+      refer(from, List.copyOf(watchers.keySet()));
+      return;
+    }
     if (pull.watch()) {
       watchers.put(from, loop.nowNanos());
     }
-    if (map.version() - pull.have() <= deltas.size()) {
-      network.send(from, since(pull.have()));
-    } else if (wholeMapBudget > 0 || recipients.isEmpty()) {
-      sendWhole(from);
-    } else {
-      Address other = recipients.get(loop.random().nextInt(recipients.size()));
-      network.send(from, new MapMessage.AskThere(other));
+    MapMessage.Deltas steps =
+        map.version() - pull.have() <= deltas.size() ? since(pull.have()) : null;
+    int entries = steps == null ? map.groups().size() + map.servers().size() : steps.entries();
+    if (entries > FREE_ENTRIES && budget <= 0) {
+      refer(from, recipients);
+      return;
     }
+    if (entries > FREE_ENTRIES) {
+      budget -= entries;
+      recipients.add(from);
+      if (recipients.size() > RECIPIENTS_REMEMBERED) {
+        recipients.removeFirst();
+      }
+    }
+    network.send(from, steps == null ? new MapMessage.Whole(map) : steps);
   }
 
-  private void sendWhole(Address to) {
-    wholeMapBudget -= map.groups().size() + map.servers().size();
-    recipients.add(to);
-    if (recipients.size() > RECIPIENTS_REMEMBERED) {
-      recipients.removeFirst();
-    }
-    network.send(to, new MapMessage.Whole(map));
+  private void refer(Address asker, List<Address> served) {
+    network.send(asker, new MapMessage.AskThere(served.get(loop.random().nextInt(served.size()))));
   }
 
   private MapMessage.Deltas since(long version) {
@@ -145,6 +158,6 @@ public final class MapFeed {
     while (!deltas.isEmpty() && now - deltas.getFirst().atNanos() > DELTAS_KEPT_NANOS) {
       deltas.removeFirst();
     }
-    wholeMapBudget = WHOLE_MAP_BUDGET;
+    budget = ENTRIES_PER_SECOND;
   }
 }

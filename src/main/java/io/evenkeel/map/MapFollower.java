@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MapFollower implements MapSource {
   private static final long PULL_GAP_NANOS = Duration.ofMillis(100).toNanos();
+  private static final Duration REFERRAL_PAUSE = Duration.ofMillis(20);
   private static final Duration FIRST_MAP_RETRY = Duration.ofMillis(250);
 
   private final Loop loop;
@@ -26,6 +27,7 @@ public final class MapFollower implements MapSource {
   private final MapFeed feed;
   private final Upstreams upstreams;
   private volatile long nextPullNanos;
+  private boolean referred;
 
   private MapFollower(ClusterConfig cluster, List<Address> seeds, Loop loop, Network network) {
     this.loop = loop;
@@ -92,15 +94,21 @@ public final class MapFollower implements MapSource {
     }
   }
 
-  /** Takes this server's place in the tree, now that the map names it. */
-  void registered() {
+  /** Chooses upstreams afresh, because the map now says where this node belongs. */
+  void findPlace() {
     upstreams.forget();
+    renew();
   }
 
   private void watch() {
+    renew();
+    loop.schedule(current().version() == 0 ? FIRST_MAP_RETRY : MapFeed.WATCH_PERIOD, this::watch);
+  }
+
+  private void renew() {
     long have = current().version();
-    upstreams.renew(upstream -> network.send(upstream, new MapMessage.Pull(have, true)));
-    loop.schedule(have == 0 ? FIRST_MAP_RETRY : MapFeed.WATCH_PERIOD, this::watch);
+    // A node with no map does not know its place in the tree, and so it only polls.
+    upstreams.renew(upstream -> network.send(upstream, new MapMessage.Pull(have, have > 0)));
   }
 
   private void receive(Address from, MapMessage message) {
@@ -123,9 +131,22 @@ public final class MapFollower implements MapSource {
         }
       }
       case MapMessage.AskThere(Address other) -> {
-        upstreams.heard(from);
-        heard(other, Long.MAX_VALUE);
+        upstreams.busy(from);
+        followReferral(other);
       }
+    }
+  }
+
+  /** After a pause, because two busy nodes can name each other. */
+  private void followReferral(Address other) {
+    if (!referred) {
+      referred = true;
+      loop.schedule(
+          REFERRAL_PAUSE,
+          () -> {
+            referred = false;
+            network.send(other, new MapMessage.Pull(current().version(), false));
+          });
     }
   }
 
@@ -138,7 +159,11 @@ public final class MapFollower implements MapSource {
   }
 
   private void advance(ClusterMap next) {
+    boolean first = current().version() == 0;
     history.advance(next);
+    if (first) {
+      findPlace();
+    }
     nextPullNanos = loop.nowNanos(); // The last pull, if any, is answered or overtaken.
   }
 }

@@ -17,7 +17,12 @@ sealed interface MapMessage extends Message {
   record Deltas(long version, List<MapDelta> deltas) implements MapMessage {
     @Override
     public boolean bulky() {
-      return deltas.stream().mapToInt(delta -> delta.groups().size()).sum() > 1_000;
+      return entries() > 1_000;
+    }
+
+    /** How many servers and groups it describes in full. */
+    int entries() {
+      return deltas.stream().mapToInt(each -> each.groups().size() + each.servers().size()).sum();
     }
   }
 
@@ -29,6 +34,6 @@ sealed interface MapMessage extends Message {
     }
   }
 
-  /** The sender is busy sending whole maps, and names a node that it has given one. */
+  /** The sender has enough to do for now, and names a node that it has served. */
   record AskThere(Address address) implements MapMessage {}
 }

@@ -59,7 +59,7 @@ public final class Registration {
     ServerInfo entry = id < 0 ? map.serverNamed(self.name()) : null;
     if (entry != null && entry.bootId() == self.bootId()) {
       id = entry.id();
-      maps.registered();
+      maps.findPlace();
       registered.complete(entry.replica());
     }
   }

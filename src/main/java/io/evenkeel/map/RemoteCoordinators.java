@@ -23,7 +23,10 @@ public final class RemoteCoordinators implements CoordinatorClient {
   /** Publications can wait, so a server's leaders send theirs together. */
   private static final Duration PUBLICATION_PERIOD = Duration.ofMillis(100);
 
-  private record Waiting(Command command, CompletableFuture<Outcome> outcome, long sinceNanos) {}
+  private static final int SERVERS_PER_RELAY = 32;
+
+  private record Waiting(
+      Command command, CompletableFuture<Outcome> outcome, long sinceNanos, boolean relayed) {}
 
   private final List<Address> coordinators;
   private final MapSource maps;
@@ -38,11 +41,16 @@ public final class RemoteCoordinators implements CoordinatorClient {
     this.maps = maps;
     this.loop = loop;
     this.calls = calls;
+    calls.serve(CoordinatorCalls.Submit.class, loop, this::relay);
   }
 
   @Override
   public CompletableFuture<Outcome> submit(Command command) {
-    var waiting = new Waiting(command, new CompletableFuture<>(), loop.nowNanos());
+    return enqueue(command, false);
+  }
+
+  private CompletableFuture<Outcome> enqueue(Command command, boolean relayed) {
+    var waiting = new Waiting(command, new CompletableFuture<>(), loop.nowNanos(), relayed);
     boolean canWait = command instanceof Command.PublishGeneration;
     List<Waiting> queue = canWait ? publications : urgent;
     loop.execute(
@@ -84,7 +92,50 @@ public final class RemoteCoordinators implements CoordinatorClient {
   private void flush(List<Waiting> queue) {
     List<Waiting> batch = List.copyOf(queue);
     queue.clear();
-    send(batch, 0);
+    Address relay =
+        batch.stream().anyMatch(Waiting::relayed) ? null : relayFor(batch.getFirst().command());
+    if (relay == null) {
+      send(batch, 0);
+    } else {
+      var _ =
+          calls
+              .call(relay, requestFor(batch), CALL_TIMEOUT.multipliedBy(2))
+              .whenCompleteAsync((reply, _) -> relayed(batch, relay, reply), loop);
+    }
+  }
+
+  /**
+   * While listings move, every server publishes every second. So in a large cluster one server in
+   * {@value #SERVERS_PER_RELAY} gathers the publications of the others.
+   */
+  private @Nullable Address relayFor(Command command) {
+    ClusterMap map = maps.current();
+    if (!(command instanceof Command.PublishGeneration publication)
+        || publication.group() >= map.groups().size()) {
+      return null;
+    }
+    int publisher = map.group(publication.group()).leader();
+    ServerInfo relay = map.server(publisher - publisher % SERVERS_PER_RELAY);
+    return publisher > SERVERS_PER_RELAY && relay.id() != publisher && relay.live()
+        ? relay.address()
+        : null;
+  }
+
+  private void relayed(List<Waiting> batch, Address relay, CoordinatorCalls.@Nullable Reply reply) {
+    if (reply instanceof CoordinatorCalls.Done(List<Outcome> outcomes)) {
+      finish(batch, outcomes, relay);
+    } else {
+      send(batch, 0);
+    }
+  }
+
+  private CompletableFuture<CoordinatorCalls.Reply> relay(CoordinatorCalls.Submit request) {
+    return Futures.all(request.commands().stream().map(command -> enqueue(command, true)).toList())
+        .thenApply(CoordinatorCalls.Done::new);
+  }
+
+  private static CoordinatorCalls.Submit requestFor(List<Waiting> batch) {
+    return new CoordinatorCalls.Submit(batch.stream().map(Waiting::command).toList());
   }
 
   private void send(List<Waiting> batch, int attempt) {
@@ -95,10 +146,9 @@ public final class RemoteCoordinators implements CoordinatorClient {
     int asked = leader;
     // A leader that is only slow is asked again, and given longer.
     Duration timeout = CALL_TIMEOUT.multipliedBy(attempt < 2 ? 1 : 2);
-    var request = new CoordinatorCalls.Submit(batch.stream().map(Waiting::command).toList());
     var _ =
         calls
-            .call(coordinators.get(asked), request, timeout)
+            .call(coordinators.get(asked), requestFor(batch), timeout)
             .whenCompleteAsync((reply, _) -> answered(batch, attempt, asked, reply), loop);
   }
 
@@ -106,9 +156,7 @@ public final class RemoteCoordinators implements CoordinatorClient {
       List<Waiting> batch, int attempt, int asked, CoordinatorCalls.@Nullable Reply reply) {
     if (reply instanceof CoordinatorCalls.Done(List<Outcome> outcomes)) {
       leader = asked;
-      for (int i = 0; i < batch.size(); i++) {
-        finish(batch.get(i), outcomes.get(i), coordinators.get(asked));
-      }
+      finish(batch, outcomes, coordinators.get(asked));
       return;
     }
     if (reply instanceof CoordinatorCalls.NotLeader(int hint) && hint >= 0) {
@@ -118,6 +166,12 @@ public final class RemoteCoordinators implements CoordinatorClient {
     }
     int pauses = Math.min(attempt / coordinators.size(), 5);
     loop.schedule(RETRY_PAUSE.multipliedBy(pauses), () -> send(batch, attempt + 1));
+  }
+
+  private void finish(List<Waiting> batch, List<Outcome> outcomes, Address from) {
+    for (int i = 0; i < batch.size(); i++) {
+      finish(batch.get(i), outcomes.get(i), from);
+    }
   }
 
   private void finish(Waiting waiting, Outcome outcome, Address from) {

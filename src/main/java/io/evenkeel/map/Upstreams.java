@@ -82,6 +82,12 @@ final class Upstreams {
     }
   }
 
+  /** It is alive, but has no room for this node. */
+  void busy(Address from) {
+    heard(from);
+    slots.stream().filter(slot -> from.equals(slot.address)).forEach(slot -> slot.address = null);
+  }
+
   void unreachable(Address address) {
     for (Slot slot : slots) {
       if (address.equals(slot.address)) {

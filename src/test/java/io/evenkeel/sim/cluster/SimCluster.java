@@ -120,6 +120,7 @@ final class SimCluster {
       ServerInfo entry = server.entryIn(map);
       if (entry == null || (entry.state() != ServerInfo.State.GONE && !server.ready())) {
         found.add(server + " is not ready");
+        break;
       }
     }
     return found;
