@@ -68,7 +68,7 @@ final class Leadership {
     if (planning || mayBeBehindServers()) {
       return;
     }
-    List<Command> commands = planner.plan(census(), loop.nowNanos());
+    List<Command> commands = planner.plan(census(), prober::isUnreachable, loop.nowNanos());
     if (!commands.isEmpty()) {
       planning = true;
       Replies.onLoop(sequencer.submit(commands), loop, _ -> planning = false);

@@ -53,10 +53,16 @@ final class MemberPlan {
     traffic = new Traffic(map);
   }
 
-  /** Plans the round. {@code pastGrace} tells which of the servers that are down are overdue. */
-  List<Command> make(IntPredicate pastGrace) {
+  /**
+   * Plans the round. The predicates tell which of the servers that are down have had their grace,
+   * for a group with one copy left and for any other.
+   */
+  List<Command> make(IntPredicate pastShortGrace, IntPredicate pastGrace) {
+    map.groups().forEach(this::reinstate);
     List<Group> hurt = map.groups().stream().filter(this::hasAbsentMember).toList();
-    hurt.stream().filter(g -> copies(g) == 1).forEach(g -> repair(g, _ -> true, LAST_COPY_LIMIT));
+    hurt.stream()
+        .filter(group -> copies(group) == 1)
+        .forEach(group -> repair(group, pastShortGrace, LAST_COPY_LIMIT));
     hurt.forEach(group -> repair(group, pastGrace, REPAIR_LIMIT));
     map.groups().forEach(this::grow);
     map.groups().forEach(this::drain);
@@ -81,6 +87,21 @@ final class MemberPlan {
   private int copies(Group group) {
     return map.machinesOf(
         group.inSyncServers().stream().filter(server -> map.serves(server, group)).toList());
+  }
+
+  /** A member that returns before its replacement has a copy is cheaper to keep than to empty. */
+  private void reinstate(Group group) {
+    for (int former : group.leavingOwners()) {
+      if (map.server(former).state() == State.UP && group.replicaOn(former) == null) {
+        group.members().stream()
+            .filter(member -> !group.owners().contains(member) && !planned.containsKey(group.id()))
+            .map(newcomer -> swap(group, newcomer, former))
+            .filter(members -> map.machinesOf(members) == members.size())
+            .filter(members -> chooser.zonesOf(members) >= chooser.zonesOf(group.members()))
+            .findFirst()
+            .ifPresent(members -> set(group, members));
+      }
+    }
   }
 
   private void repair(Group group, IntPredicate overdue, int limit) {

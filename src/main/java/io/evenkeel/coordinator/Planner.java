@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
 /** Decides who should hold which group. A new leader starts its grace periods afresh. */
@@ -27,8 +28,13 @@ final class Planner {
     this.random = random;
   }
 
-  /** The next changes. Their outcome must be in the map before this is called again. */
-  List<Command> plan(Census census, long nowNanos) {
+  /**
+   * The next changes. Their outcome must be in the map before this is called again.
+   *
+   * @param surelyStopped the servers that refuse connections. One that is only silent may just be
+   *     overloaded, and copying its groups at once would add to the load
+   */
+  List<Command> plan(Census census, IntPredicate surelyStopped, long nowNanos) {
     ClusterMap map = census.map();
     if (!map.laidOut()) {
       return layOut(map);
@@ -48,10 +54,14 @@ final class Planner {
       }
     }
     var plan = new MemberPlan(map, cluster.groupSize(), random);
-    commands.addAll(
-        plan.make(id -> nowNanos - downSinceNanos.getOrDefault(id, nowNanos) >= grace.toNanos()));
+    IntPredicate pastShortGrace = surelyStopped.or(downFor(grace.dividedBy(6), nowNanos));
+    commands.addAll(plan.make(pastShortGrace, downFor(grace, nowNanos)));
     idleAtVersion = commands.isEmpty() && plan.sawEverything() ? map.version() : -1;
     return commands;
+  }
+
+  private IntPredicate downFor(Duration time, long nowNanos) {
+    return id -> nowNanos - downSinceNanos.getOrDefault(id, nowNanos) >= time.toNanos();
   }
 
   private List<Command> layOut(ClusterMap map) {

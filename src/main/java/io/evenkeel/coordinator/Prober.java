@@ -5,9 +5,11 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.Probe;
 import io.evenkeel.map.Replica;
 import io.evenkeel.map.ServerInfo;
+import io.evenkeel.runtime.CallException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -35,6 +37,7 @@ final class Prober {
   private final Consumer<Command> submit;
   private final Map<Replica, Long> silentSinceNanos = new HashMap<>();
   private final Set<Integer> asked = new HashSet<>();
+  private final BitSet unreachable = new BitSet();
   private int suspectCursor;
   private int cursor;
 
@@ -62,6 +65,15 @@ final class Prober {
     }
   }
 
+  /** Whether the server's last probe was refused, and did not merely time out. */
+  boolean isUnreachable(int server) {
+    return unreachable.get(server);
+  }
+
+  private static boolean isRefusal(@Nullable Throwable failure) {
+    return failure instanceof CallException call && call.kind() == CallException.Kind.UNREACHABLE;
+  }
+
   private boolean isSuspect(ServerInfo server, Census census) {
     return server.live()
         ? census.isBehind(server.id()) || silentSinceNanos.containsKey(server.replica())
@@ -73,7 +85,10 @@ final class Prober {
       long patience = census.isBehind(server.id()) ? EVICTED_SILENCE_NANOS : SILENCE_NANOS;
       long askedNanos = loop.nowNanos();
       Replies.onLoop(
-          calls.call(server.address(), new Probe(), TIMEOUT),
+          calls
+              .call(server.address(), new Probe(), TIMEOUT)
+              .whenCompleteAsync(
+                  (_, failure) -> unreachable.set(server.id(), isRefusal(failure)), loop),
           loop,
           reply -> answered(server, reply, askedNanos, patience));
     }

@@ -29,6 +29,7 @@ class PlannerTest {
   private MapState state;
   private Planner planner;
   private long nowNanos;
+  private boolean refusing = true;
   private int changes;
   private int mostAtOnce;
 
@@ -55,6 +56,36 @@ class PlannerTest {
 
     assertThat(map().group(0).inSync()).hasSizeGreaterThanOrEqualTo(2);
     assertThat(Health.of(map(), 12).unwritableGroups()).isZero();
+  }
+
+  @Test
+  void serversThatAreOnlySilentGetAShortGraceEvenThen() {
+    start(12);
+    refusing = false;
+    lose(map().group(0).members().subList(1, 3)::contains);
+    settle();
+    assertThat(changes).isZero();
+
+    nowNanos += Duration.ofSeconds(10).toNanos();
+    settle();
+    assertThat(Health.of(map(), 12).unwritableGroups()).isZero();
+  }
+
+  @Test
+  void aMemberThatReturnsBeforeItsReplacementHasACopyIsKept() {
+    start(12);
+    List<Integer> members = map().group(0).members();
+    lose(members.subList(1, 3)::contains);
+    apply(map().groups().stream().flatMap(this::nextStep).toList());
+    apply(planner.plan(new Census(map()), _ -> true, nowNanos));
+    assertThat(map().group(0).leavingOwners()).isNotEmpty();
+
+    apply(
+        members.stream()
+            .<Command>map(id -> new Command.MarkServer(new Replica(id, 1), true))
+            .toList());
+    apply(planner.plan(new Census(map()), _ -> false, nowNanos));
+    assertThat(map().group(0).members()).containsExactlyInAnyOrderElementsOf(members);
   }
 
   @Test
@@ -145,7 +176,7 @@ class PlannerTest {
       assertThat(round).as("rounds").isLessThan(1_000);
       long version = map().version();
       apply(map().groups().stream().flatMap(this::nextStep).toList());
-      List<Command> plan = planner.plan(new Census(map()), nowNanos);
+      List<Command> plan = planner.plan(new Census(map()), _ -> refusing, nowNanos);
       changes += (int) plan.stream().filter(Command.SetMembers.class::isInstance).count();
       apply(plan);
       mostAtOnce = Math.max(mostAtOnce, new Traffic(map()).changingGroups());
