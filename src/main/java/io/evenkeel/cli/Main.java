@@ -5,6 +5,7 @@ import io.evenkeel.demo.DemoCommand;
 import io.evenkeel.load.ExportCommand;
 import io.evenkeel.load.LoadCommand;
 import io.evenkeel.simulate.SimulateCommand;
+import io.evenkeel.verify.VerifyCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -47,6 +48,7 @@ public final class Main {
           ServerCommand.class,
           RouterCommand.class,
           BenchCommand.class,
+          VerifyCommand.class,
           SimulateCommand.class);
 
   private Main() {}

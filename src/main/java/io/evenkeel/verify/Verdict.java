@@ -1,0 +1,48 @@
+package io.evenkeel.verify;
+
+import io.evenkeel.client.Terminal;
+import io.evenkeel.verify.history.Availability;
+import io.evenkeel.verify.history.Checker;
+import io.evenkeel.verify.history.Event;
+import io.evenkeel.verify.history.Event.Fault;
+import io.evenkeel.verify.history.Findings;
+import io.evenkeel.verify.history.Findings.Violation;
+import io.evenkeel.verify.history.Promise;
+import io.evenkeel.verify.history.Recorder;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Checks history files and prints one report on them all. */
+final class Verdict {
+  private static final int EXAMPLES = 3;
+  private static final int EVIDENCE_CHARACTERS = 900;
+
+  private Verdict() {}
+
+  /** Returns the exit code. */
+  static int print(List<Path> histories, List<Fault> outside, PrintWriter out) throws IOException {
+    var findings = new Findings();
+    var availability = new Availability();
+    for (Path file : histories) {
+      List<Event> history = Recorder.read(file);
+      Checker.check(history, findings);
+      availability.add(history, outside);
+    }
+    out.println();
+    availability.lines().forEach(out::println);
+    out.printf("%n%-58s %10s %10s%n", "Promise", "Checks", "Violations");
+    List<Violation> violations = findings.violations();
+    for (Promise promise : Promise.values()) {
+      List<Violation> broken = violations.stream().filter(v -> v.promise() == promise).toList();
+      out.printf("%-58s %10d %10d%n", promise.words(), findings.checks(promise), broken.size());
+      for (Violation example : broken.subList(0, Math.min(EXAMPLES, broken.size()))) {
+        String evidence = Terminal.plain(example.evidence(), EVIDENCE_CHARACTERS);
+        out.printf("  %1$tT.%1$tL %2$s%n", example.time() / 1000, evidence);
+      }
+    }
+    out.println(violations.isEmpty() ? "\nEvery promise held." : "\nPromises were broken.");
+    return violations.isEmpty() ? 0 : 1;
+  }
+}

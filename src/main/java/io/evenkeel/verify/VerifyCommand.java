@@ -1,0 +1,153 @@
+package io.evenkeel.verify;
+
+import io.evenkeel.client.ClientOptions;
+import io.evenkeel.client.CommandException;
+import io.evenkeel.client.Endpoint;
+import io.evenkeel.config.ClusterConfig.Placement;
+import io.evenkeel.local.Layout;
+import io.evenkeel.local.Lifetime;
+import io.evenkeel.local.LocalCluster;
+import io.evenkeel.local.PortBlock;
+import io.evenkeel.local.Wait;
+import io.evenkeel.verify.clients.Listings;
+import io.evenkeel.verify.clients.Observer;
+import io.evenkeel.verify.clients.Routers;
+import io.evenkeel.verify.clients.Session;
+import io.evenkeel.verify.clients.Workload;
+import io.evenkeel.verify.faults.FaultKind;
+import io.evenkeel.verify.faults.Saboteur;
+import io.evenkeel.verify.faults.Stage;
+import io.evenkeel.verify.history.Event.End;
+import io.evenkeel.verify.history.Recorder;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code verify} command. */
+@Command(
+    name = "verify",
+    subcommands = CheckCommand.class,
+    description = {
+      "Check the promises under load and faults.",
+      "Starts a local cluster and harms it. If --url is typed, it uses that cluster's index "
+          + "'verify' instead, and the faults are yours to cause."
+    })
+public final class VerifyCommand implements Callable<Integer> {
+  private static final int ROUTERS = 3;
+  private static final int FEWEST_SERVERS = 4;
+
+  @Option(
+      names = "--seconds",
+      description = "How long to go on. Default: each fault once, or 60 with --url.")
+  private int seconds;
+
+  @Option(names = "--seed", description = "Chooses the faults and their order. Default: random.")
+  private long seed = ThreadLocalRandom.current().nextInt(1_000_000);
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "FAULT",
+      description = "Default: all of ${COMPLETION-CANDIDATES}.")
+  private List<FaultKind> faults = List.of(FaultKind.values());
+
+  @Option(names = "--servers", paramLabel = "N", description = "Of the local cluster. Default: 6.")
+  private int servers = 6;
+
+  @Option(names = "--clients", paramLabel = "N", description = "Of each of 3 kinds. Default: 3.")
+  private int clients = 3;
+
+  @Option(
+      names = "--listings",
+      paramLabel = "N",
+      description = "To load first; at least 500 per server. Default: 24000.")
+  private int listings = 24_000;
+
+  @Option(
+      names = "--dir",
+      description = "A new folder for the history and the nodes. Default: a temporary one.")
+  private @Nullable Path dir;
+
+  @Mixin private ClientOptions remote = new ClientOptions();
+
+  @SuppressWarnings("NullAway.Init") // Set by picocli.
+  @Spec
+  private CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException {
+    if (seconds < 0 || clients < 1 || listings < 2) {
+      throw new CommandException("--seconds, --clients and --listings must be positive.");
+    }
+    if (servers < FEWEST_SERVERS || servers > PortBlock.MAX_SERVERS) {
+      throw new CommandException(
+          "--servers must be from %d to %d.".formatted(FEWEST_SERVERS, PortBlock.MAX_SERVERS));
+    }
+    Path folder = dir == null ? Files.createTempDirectory("evenkeel-verify") : dir;
+    Path history = Files.createDirectories(folder).resolve("history.jsonl.gz");
+    if (Files.exists(history) || LocalCluster.existsIn(folder)) {
+      throw new CommandException(folder + " holds an earlier run or a cluster; give a new --dir.");
+    }
+    out().printf("Seed %d. The history goes to %s.%n", seed, history);
+    if (spec.commandLine().getParseResult().hasMatchedOption("--url")) {
+      record(remote.endpoint(), null, history);
+      return Verdict.print(List.of(history), List.of(), out());
+    }
+    recordLocally(folder, history);
+    int exit = Verdict.print(List.of(history), List.of(), out());
+    if (exit == 0) {
+      IOUtils.rm(folder.resolve("nodes"));
+    }
+    return exit;
+  }
+
+  private void recordLocally(Path folder, Path history) throws IOException {
+    try (PortBlock ports = PortBlock.claim()) {
+      var layout = new Layout(servers, ROUTERS, ports.port());
+      var cluster =
+          LocalCluster.create(folder, layout, Placement.TWO_CHOICE, false, Lifetime.BRIEF);
+      try {
+        cluster.up();
+        record(cluster.endpoint(), cluster, history);
+      } finally {
+        cluster.killAll();
+      }
+    }
+  }
+
+  private void record(Endpoint endpoint, @Nullable LocalCluster local, Path history)
+      throws IOException {
+    String run = "r" + Long.toString(ThreadLocalRandom.current().nextLong(1L << 40), 36);
+    try (var recorder = new Recorder(history, run);
+        var routers = new Routers(endpoint, recorder)) {
+      var session = new Session(routers, recorder, new Listings(run, listings / 2));
+      try (Workload workload = Workload.start(session, clients, seed)) {
+        out().println("The listings are loaded, and the clients are running.");
+        if (local == null) {
+          Wait.sleep(Duration.ofSeconds(seconds == 0 ? 60 : seconds));
+        } else {
+          new Saboteur(new Stage(local, session, workload, seed), out())
+              .run(faults, Duration.ofSeconds(seconds));
+        }
+      }
+      new Observer(session).settle();
+      recorder.add(new End(recorder.now()));
+    }
+  }
+
+  private PrintWriter out() {
+    return spec.commandLine().getOut();
+  }
+}

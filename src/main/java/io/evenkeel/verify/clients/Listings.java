@@ -1,0 +1,86 @@
+package io.evenkeel.verify.clients;
+
+import io.evenkeel.client.Json;
+import io.evenkeel.verify.history.Change;
+import io.evenkeel.verify.history.Question;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+
+/** The JSON of a run's listings and searches. All kinds share common words, so all get moved. */
+public record Listings(String run, int anchors) {
+  static final String MAPPINGS =
+      """
+      {"mappings": {"dynamic": "strict", "properties": {
+        "text": {"type": "text"}, "key": {"type": "keyword"}, "number": {"type": "long"}}}}""";
+
+  private static final int VOCABULARY = 200;
+  private static final int COMMON_WORDS = 30;
+
+  /** More than a block ever holds, and few enough for the path of cheap searches. */
+  static final int BLOCK_LIMIT = 100;
+
+  String changing(Change change) {
+    String id = change.id();
+    String words = Change.blockOf(id) + " shade" + Change.shadeOf(change.revision());
+    return listing(id, words, id, change.revision());
+  }
+
+  String anchorId(int number) {
+    return run + "anchor-" + number;
+  }
+
+  String anchor(int number) {
+    int slice = Question.sliceOf(number);
+    String words = "%sanchor slice%d".formatted(run, slice);
+    return listing(anchorId(number), words, Integer.toString(slice), number);
+  }
+
+  String ballast(String id) {
+    return listing(id, run + "ballast", "ballast", 0);
+  }
+
+  String search(String block, int shade) {
+    return """
+    {"query": %s, "size": %d, "version": true, "track_total_hits": true, "_source": ["number"],
+     "aggs": {"keys": {"terms": {"field": "key", "size": %d}}}}"""
+        .formatted(
+            allOf(shade == Change.ANY_SHADE ? block : block + " shade" + shade),
+            BLOCK_LIMIT,
+            BLOCK_LIMIT);
+  }
+
+  /** For {@code _count} if the question wants neither hits nor facets, else for {@code _search}. */
+  String census(Question question) {
+    String slice = question.slice() == Question.ALL ? "" : " slice" + question.slice();
+    String query = allOf(run + "anchor" + slice);
+    if (isCount(question)) {
+      return "{\"query\": " + query + "}";
+    }
+    String facet = ", \"aggs\": {\"keys\": {\"terms\": {\"field\": \"key\", \"size\": 100}}}";
+    return """
+    {"query": %s, "size": %d, "sort": [{"number": "desc"}], "track_total_hits": true,
+     "_source": ["number"]%s}"""
+        .formatted(query, question.size(), question.faceted() ? facet : "");
+  }
+
+  static boolean isCount(Question question) {
+    return question.size() == 0 && !question.faceted();
+  }
+
+  static String allOf(String words) {
+    return "{\"match\": {\"text\": {\"query\": \"%s\", \"operator\": \"and\"}}}".formatted(words);
+  }
+
+  private static String listing(String id, String words, String key, long number) {
+    String common =
+        new SplittableRandom(id.hashCode())
+            .doubles(COMMON_WORDS)
+            .mapToObj(draw -> " word" + (int) (draw * draw * VOCABULARY))
+            .collect(Collectors.joining());
+    return Json.object()
+        .put("text", words + common)
+        .put("key", key)
+        .put("number", number)
+        .toString();
+  }
+}

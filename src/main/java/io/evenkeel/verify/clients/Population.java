@@ -1,0 +1,107 @@
+package io.evenkeel.verify.clients;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.client.CommandException;
+import io.evenkeel.client.Request;
+import io.evenkeel.local.Wait;
+import io.evenkeel.verify.clients.Routers.Reply;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Loads the anchors and the ballast, and then stirs them without changing any census. */
+final class Population {
+  private static final Duration LOAD_LIMIT = Duration.ofMinutes(2);
+  private static final int BULK = 500;
+
+  /** With as much ballast as anchors, a server loses up to a sixth of its listings at a stroke. */
+  private static final int HOLLOWED_PART = 3;
+
+  private final Routers routers;
+  private final Listings listings;
+  private List<String> deleted = List.of();
+
+  Population(Session session) {
+    routers = session.routers();
+    listings = session.listings();
+  }
+
+  void load() {
+    var create = Request.put(Session.INDEX, Listings.MAPPINGS);
+    Reply created = routers.send(create);
+    if (!created.ok() && !routers.send(Request.get(Session.INDEX)).ok()) {
+      throw new CommandException(
+          "Cannot create the index 'verify': "
+              + created
+                  .body()
+                  .at("/error/reason")
+                  .asText("no router answers; check --url and --ca."));
+    }
+    IntStream.range(0, listings.anchors())
+        .mapToObj(n -> anchor(n) + ballast(listings.run() + "ballast-" + n))
+        .gather(Gatherers.windowFixed(BULK))
+        .forEach(
+            lines -> {
+              if (!Wait.until(LOAD_LIMIT, () -> send(lines.stream()))) {
+                throw new CommandException("The cluster did not take the first listings.");
+              }
+            });
+    // The promise's own bound, after which every census must be exact.
+    Wait.sleep(Duration.ofSeconds(2));
+  }
+
+  /** Writes some anchors again, so that edits meet moves. */
+  void touchAnchors(SplittableRandom random) {
+    send(random.ints(5, 0, listings.anchors()).mapToObj(this::anchor));
+  }
+
+  /** In turn, deletes ballast from a third of the servers and writes it again. */
+  void shiftBallast(SplittableRandom random) {
+    if (!deleted.isEmpty()) {
+      if (send(deleted.stream().map(this::ballast))) {
+        deleted = List.of();
+      }
+      return;
+    }
+    List<String> servers = Observer.servers(routers);
+    deleted =
+        servers.stream()
+            .filter(_ -> random.nextInt(3) == 0)
+            .flatMap(
+                server -> ballastOn(server, listings.anchors() / servers.size() / HOLLOWED_PART))
+            .toList();
+    if (!deleted.isEmpty()) {
+      send(deleted.stream().map("{\"delete\": {\"_id\": \"%s\"}}\n"::formatted));
+    }
+  }
+
+  private Stream<String> ballastOn(String server, int size) {
+    String search =
+        "{\"query\": %s, \"size\": %d, \"_source\": false}"
+            .formatted(Listings.allOf(listings.run() + "ballast"), Math.min(size, 10_000));
+    String path = Session.INDEX + "/_search?preference=_only_nodes:" + Request.escape(server);
+    JsonNode hits = routers.send(Request.post(path, search)).body().at("/hits/hits");
+    return hits.valueStream().map(hit -> hit.path("_id").asText());
+  }
+
+  private String anchor(int number) {
+    return index(listings.anchorId(number), listings.anchor(number));
+  }
+
+  private String ballast(String id) {
+    return index(id, listings.ballast(id));
+  }
+
+  private static String index(String id, String listing) {
+    return "{\"index\": {\"_id\": \"%s\"}}\n%s\n".formatted(id, listing);
+  }
+
+  private boolean send(Stream<String> lines) {
+    Reply reply =
+        routers.send(Request.ndjson(Session.INDEX + "/_bulk", String.join("", lines.toList())));
+    return reply.ok() && !reply.body().path("errors").asBoolean();
+  }
+}

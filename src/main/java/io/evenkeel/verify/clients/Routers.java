@@ -1,0 +1,60 @@
+package io.evenkeel.verify.clients;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import io.evenkeel.client.ClusterClient;
+import io.evenkeel.client.CommandException;
+import io.evenkeel.client.Endpoint;
+import io.evenkeel.client.Request;
+import io.evenkeel.client.Response;
+import io.evenkeel.verify.history.Event;
+import io.evenkeel.verify.history.Event.Call;
+import io.evenkeel.verify.history.Recorder;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Times requests to a chosen router. A failure is a status, not an exception. Thread-safe. */
+public final class Routers implements AutoCloseable {
+  /** The body is missing if there was no reply. */
+  public record Reply(Call call, JsonNode body) {
+    public boolean ok() {
+      return call.status() / 100 == 2;
+    }
+  }
+
+  private final List<ClusterClient> clients;
+  private final Recorder clock;
+
+  public Routers(Endpoint endpoint, Recorder clock) {
+    clients = endpoint.urls().stream().map(url -> new ClusterClient(endpoint.only(url))).toList();
+    this.clock = clock;
+  }
+
+  public int count() {
+    return clients.size();
+  }
+
+  public int any() {
+    return ThreadLocalRandom.current().nextInt(count());
+  }
+
+  public Reply send(Request request) {
+    return send(any(), request);
+  }
+
+  public Reply send(int router, Request request) {
+    long start = clock.now();
+    try {
+      Response response = clients.get(router).send(request);
+      return new Reply(new Call(router, start, clock.now(), response.status()), response.json());
+    } catch (CommandException failure) {
+      int status = ClusterClient.neverSent(failure) ? Event.NOT_SENT : Event.NO_REPLY;
+      return new Reply(new Call(router, start, clock.now(), status), MissingNode.getInstance());
+    }
+  }
+
+  @Override
+  public void close() {
+    clients.forEach(ClusterClient::close);
+  }
+}

@@ -1,0 +1,101 @@
+package io.evenkeel.verify.clients;
+
+import io.evenkeel.local.Wait;
+import io.evenkeel.verify.history.Change;
+import io.evenkeel.verify.history.Question;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Editors, readers and census takers, each on its own thread, until it is closed. */
+public final class Workload implements AutoCloseable {
+  private static final Duration WRITE_PAUSE = Duration.ofMillis(100);
+  private static final Duration READ_PAUSE = Duration.ofMillis(25);
+  private static final Duration BALLAST_PAUSE = Duration.ofSeconds(6);
+  private static final List<Integer> PAGE_SIZES = List.of(0, 10, 10, 150);
+
+  private final Session session;
+  private final SplittableRandom seeds;
+  private final List<CompletableFuture<Void>> clients = new ArrayList<>();
+  private volatile boolean closed;
+  private volatile boolean hushed;
+
+  private Workload(Session session, long seed) {
+    this.session = session;
+    this.seeds = new SplittableRandom(seed);
+  }
+
+  /** Loads the first listings and starts so many clients of each kind. */
+  public static Workload start(Session session, int clients, long seed) {
+    var population = new Population(session);
+    population.load();
+    var workload = new Workload(session, seed);
+    for (int i = 0; i < clients; i++) {
+      var editor = new Editor(session, i, workload.seeds.split());
+      int router = i % session.routers().count();
+      int other = (i + 1) % session.routers().count();
+      editor.step();
+      workload.keepWriting(WRITE_PAUSE, _ -> editor.step());
+      workload.keep(READ_PAUSE, random -> workload.read(other, editor.hotBlock(), random));
+      workload.keep(READ_PAUSE, random -> workload.takeCensus(router, random));
+    }
+    workload.keepWriting(WRITE_PAUSE, population::touchAnchors);
+    workload.keepWriting(BALLAST_PAUSE, population::shiftBallast);
+    var observer = new Observer(session);
+    workload.keep(Duration.ofSeconds(1), _ -> observer.look());
+    return workload;
+  }
+
+  /** Stops or resumes the writers, so that a scripted write can be the very last. */
+  public void hush(boolean on) {
+    hushed = on;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    clients.forEach(CompletableFuture::join);
+  }
+
+  private void read(int router, String hotBlock, SplittableRandom random) {
+    List<String> blocks = session.blocks();
+    String block = random.nextInt(3) == 0 ? hotBlock : blocks.get(random.nextInt(blocks.size()));
+    if (random.nextInt(3) == 0) {
+      session.get(router, block);
+    } else {
+      session.search(router, block, random.nextInt(Change.ANY_SHADE, Change.SHADES));
+    }
+  }
+
+  private void takeCensus(int router, SplittableRandom random) {
+    int slice = random.nextInt(3) == 0 ? random.nextInt(Question.SLICES) : Question.ALL;
+    int size = PAGE_SIZES.get(random.nextInt(PAGE_SIZES.size()));
+    session.census(
+        router, new Question(session.listings().anchors(), slice, size, random.nextBoolean()));
+  }
+
+  private void keepWriting(Duration pause, Consumer<SplittableRandom> step) {
+    keep(
+        pause,
+        random -> {
+          if (!hushed) {
+            step.accept(random);
+          }
+        });
+  }
+
+  private void keep(Duration pause, Consumer<SplittableRandom> step) {
+    SplittableRandom random = seeds.split();
+    Runnable client =
+        () -> {
+          while (!closed) {
+            step.accept(random);
+            Wait.sleep(pause.multipliedBy(random.nextInt(50, 150)).dividedBy(100));
+          }
+        };
+    clients.add(CompletableFuture.runAsync(client, Thread::startVirtualThread));
+  }
+}

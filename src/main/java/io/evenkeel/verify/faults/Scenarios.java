@@ -1,0 +1,126 @@
+package io.evenkeel.verify.faults;
+
+import io.evenkeel.local.NodeFolder;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.lucene.util.IOUtils;
+
+/** Faults that users of other engines have reported. They only act; the checker judges. */
+final class Scenarios {
+  private Scenarios() {}
+
+  /** An old externally versioned edit is replayed after a delete and a full restart. */
+  static void replayAfterDelete(Stage stage) {
+    var script = new Script(stage);
+    script.insist(0, script.puts(1));
+    script.insist(0, script.deletes(2));
+    stage.crash(stage.all(""));
+    stage.awaitGreen();
+    script.insist(1, script.puts(1));
+    script.read();
+  }
+
+  /** A replica misses a delete, returns, and must then stand in for each of the others. */
+  static void missedDelete(Stage stage) {
+    var script = new Script(stage);
+    script.insist(0, script.puts(1));
+    int zone = stage.random.nextInt(3);
+    Stage.kill(stage.zone(zone));
+    script.insist(0, script.deletes(2));
+    for (int other = 1; other <= 2; other++) {
+      stage.cluster.startAll();
+      script.read();
+      stage.awaitGreen();
+      Stage.kill(stage.zone(zone + other));
+      script.read();
+    }
+    stage.cluster.startAll();
+  }
+
+  /**
+   * A leader and a router are cut off from the rest, but not from clients. Freezing each side in
+   * turn stands in for a partition: the rest go on without the two, which then wake up alone.
+   */
+  static void cutOffLeader(Stage stage) {
+    var script = new Script(stage);
+    script.insist(0, script.puts(1));
+    List<NodeFolder> island = List.of(stage.pick("server"), stage.cluster.node("router-0"));
+    List<NodeFolder> rest = stage.allBut(island, "");
+    var requests = new ArrayList<CompletableFuture<?>>();
+    Stage.freeze(
+        island,
+        () -> {
+          script.insist(1, script.puts(2));
+          Stage.sleep(2000);
+          rest.forEach(NodeFolder::pause);
+        });
+    Stage.freeze(
+        rest,
+        () -> {
+          requests.add(script.peek(0));
+          Stage.sleep(1000);
+          requests.add(script.scatter(0, script.puts(3)));
+          Stage.sleep(3000);
+        });
+    requests.forEach(CompletableFuture::join);
+    script.insist(0, script.puts(3));
+    script.read();
+  }
+
+  /** A replica restarts just after a bulk, and its leader is killed before it has caught up. */
+  static void restartThenLeader(Stage stage) {
+    var script = new Script(stage);
+    List<NodeFolder> servers = stage.pick(2, "server");
+    script.insist(0, script.puts(1));
+    servers.getFirst().kill();
+    stage.cluster.startAll();
+    Stage.sleep(stage.random.nextInt(1000));
+    servers.getLast().kill();
+    script.read();
+    stage.linger();
+    stage.cluster.startAll();
+    script.read();
+  }
+
+  /**
+   * The very last write reaches one server alone, and everything then crashes. That server loses
+   * its disk, so the write must not have been acknowledged.
+   */
+  static void brokenLastWrite(Stage stage) throws IOException {
+    var script = new Script(stage);
+    script.insist(0, script.puts(1));
+    stage.workload.hush(true);
+    Stage.sleep(500);
+    NodeFolder leader = stage.pick("server");
+    stage.allBut(List.of(leader), "server").forEach(NodeFolder::pause);
+    CompletableFuture<?> last = script.scatter(0, script.puts(2));
+    Stage.sleep(1000);
+    Stage.kill(stage.all("server"));
+    IOUtils.rm(leader.data());
+    stage.cluster.startAll();
+    last.join();
+    stage.awaitGreen();
+    script.read();
+    stage.crash(stage.anyZone());
+    script.read();
+    stage.workload.hush(false);
+    script.insist(0, script.puts(3));
+  }
+
+  /** A router freezes with a bulk in hand, and wakes after it was resent and then deleted. */
+  static void resentBulk(Stage stage) {
+    var script = new Script(stage);
+    CompletableFuture<?> first = script.send(0, script.puts(1));
+    Stage.freeze(
+        List.of(stage.cluster.node("router-0")),
+        () -> {
+          script.insist(1, script.puts(1));
+          script.insist(1, script.deletes(2));
+          stage.linger();
+        });
+    first.join();
+    script.read();
+  }
+}

@@ -1,0 +1,80 @@
+package io.evenkeel.verify.faults;
+
+import io.evenkeel.client.CommandException;
+import io.evenkeel.local.Wait;
+import io.evenkeel.verify.clients.Observer;
+import io.evenkeel.verify.clients.Session;
+import io.evenkeel.verify.history.Change;
+import io.evenkeel.verify.history.Change.Condition;
+import io.evenkeel.verify.history.Event.Write;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * A fresh block that a scenario writes as a whole, with external versions. It is large enough for
+ * every server to lead some of it. The workload's readers find it and read it too.
+ */
+final class Script {
+  private static final int SIZE = 60;
+
+  private final Session session;
+  private final String block;
+
+  Script(Stage stage) {
+    session = stage.session;
+    block = session.listings().run() + "s" + stage.random.nextLong(Long.MAX_VALUE);
+  }
+
+  List<Change> puts(long revision) {
+    return changes(revision, false);
+  }
+
+  List<Change> deletes(long revision) {
+    return changes(revision, true);
+  }
+
+  /** Sends changes until each is acknowledged or in conflict. */
+  void insist(int router, List<Change> changes) {
+    if (!Wait.until(Observer.RECOVERY_LIMIT, () -> decided(session.write(router, changes)))) {
+      throw new CommandException("Writes did not resume.");
+    }
+  }
+
+  /** Sends changes once, without waiting. Each goes alone, so that none waits for another. */
+  CompletableFuture<?> scatter(int router, List<Change> changes) {
+    return CompletableFuture.allOf(
+        changes.stream()
+            .map(change -> send(router, List.of(change)))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  CompletableFuture<?> send(int router, List<Change> changes) {
+    return inBackground(() -> session.write(router, changes));
+  }
+
+  /** Gets and searches the block once, without waiting. */
+  CompletableFuture<?> peek(int router) {
+    return CompletableFuture.allOf(
+        inBackground(() -> session.get(router, block)),
+        inBackground(() -> session.search(router, block, Change.ANY_SHADE)));
+  }
+
+  void read() {
+    IntStream.range(0, session.routers().count()).forEach(router -> peek(router).join());
+  }
+
+  private static CompletableFuture<?> inBackground(Runnable request) {
+    return CompletableFuture.runAsync(request, Thread::startVirtualThread);
+  }
+
+  private static boolean decided(List<Write> writes) {
+    return writes.stream().allMatch(write -> write.acknowledged() || write.conflicted());
+  }
+
+  private List<Change> changes(long revision, boolean delete) {
+    return IntStream.range(0, SIZE)
+        .mapToObj(n -> new Change(Change.id(block, n), revision, delete, Condition.EXTERNAL, 0))
+        .toList();
+  }
+}

@@ -1,0 +1,126 @@
+package io.evenkeel.verify.history;
+
+import io.evenkeel.verify.history.Event.Fault;
+import io.evenkeel.verify.history.Event.Health;
+import io.evenkeel.verify.history.Event.Query;
+import io.evenkeel.verify.history.Event.Write;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What each kind of fault cost the clients. These are measurements, and never violations. */
+public final class Availability {
+  private static final String NO_FAULT = "(no fault)";
+
+  /** The cost of all faults of one kind. */
+  private static final class Cost {
+    private long searches;
+    private long incomplete;
+    private long failed;
+    private long slowestSearchMicros;
+    private long longestStallMicros;
+
+    private String row(String kind, long times) {
+      return "%-24s %5d %9d %10d %7d %10d %11d"
+          .formatted(
+              kind,
+              times,
+              searches,
+              incomplete,
+              failed,
+              slowestSearchMicros / 1000,
+              longestStallMicros / 1000);
+    }
+  }
+
+  private final Map<String, Cost> costs = new TreeMap<>();
+  private final List<Fault> faults = new ArrayList<>();
+  private long acknowledged;
+  private long refused;
+  private long unknown;
+  private long greenLooks;
+  private long unbalancedLooks;
+  private double worstGreenRatio;
+  private long moved;
+
+  /** Adds a history, in which the given faults from outside also struck. */
+  public void add(List<Event> history, List<Fault> outside) {
+    List<Fault> struck = new ArrayList<>(outside);
+    history.stream().filter(Fault.class::isInstance).map(Fault.class::cast).forEach(struck::add);
+    struck.stream().filter(fault -> !faults.contains(fault)).forEach(faults::add);
+    Map<String, Long> stalledSince = new HashMap<>();
+    for (Event event : history) {
+      if (event instanceof Query query) {
+        add(query, during(struck, query.call().start(), query.call().end()));
+      } else if (event instanceof Write write) {
+        add(write, stalledSince, struck);
+      } else if (event instanceof Health health) {
+        add(health);
+      }
+    }
+  }
+
+  public List<String> lines() {
+    var lines = new ArrayList<String>();
+    lines.add("Fault                    Times  Searches Incomplete  Failed Slowest ms Write stall");
+    costs.forEach(
+        (kind, cost) ->
+            lines.add(cost.row(kind, faults.stream().filter(f -> f.kind().equals(kind)).count())));
+    lines.add("");
+    lines.add(
+        "Writes: %d acknowledged, %d refused, %d of unknown outcome. Listings moved: %d."
+            .formatted(acknowledged, refused, unknown, moved));
+    lines.add(
+        "While green, the worst word peaked at %.2fx, and was above 1.3x in %d of %d looks."
+            .formatted(worstGreenRatio, unbalancedLooks, greenLooks));
+    return lines;
+  }
+
+  private static void add(Query query, Cost cost) {
+    cost.searches++;
+    if (query.call().status() != 200) {
+      cost.failed++;
+    } else if (!query.complete()) {
+      cost.incomplete++;
+    }
+    long micros = query.call().end() - query.call().start();
+    cost.slowestSearchMicros = Math.max(cost.slowestSearchMicros, micros);
+  }
+
+  /** A stall runs from sending a write until a write to that listing is decided. */
+  private void add(Write write, Map<String, Long> stalledSince, List<Fault> struck) {
+    long since = stalledSince.computeIfAbsent(write.change().id(), _ -> write.call().start());
+    Cost cost = during(struck, since, write.call().end());
+    cost.longestStallMicros = Math.max(cost.longestStallMicros, write.call().end() - since);
+    if (write.acknowledged() || write.conflicted()) {
+      stalledSince.remove(write.change().id());
+      acknowledged += write.acknowledged() ? 1 : 0;
+    } else if (write.refused()) {
+      refused++;
+    } else {
+      unknown++;
+    }
+  }
+
+  private void add(Health health) {
+    moved = Math.max(moved, health.moved());
+    if (health.status().equals("green")) {
+      greenLooks++;
+      unbalancedLooks += health.ratio() > 1.3 ? 1 : 0;
+      worstGreenRatio = Math.max(worstGreenRatio, health.ratio());
+    }
+  }
+
+  /** The first fault that overlaps a span of time takes the blame for it. */
+  private Cost during(List<Fault> struck, long start, long end) {
+    String kind =
+        struck.stream()
+            .filter(fault -> fault.start() <= end && start <= fault.end())
+            .map(Fault::kind)
+            .findFirst()
+            .orElse(NO_FAULT);
+    return costs.computeIfAbsent(kind, _ -> new Cost());
+  }
+}

@@ -1,0 +1,114 @@
+package io.evenkeel.verify.history;
+
+import io.evenkeel.verify.history.Event.Awaited;
+import io.evenkeel.verify.history.Event.Call;
+import io.evenkeel.verify.history.Event.Census;
+import io.evenkeel.verify.history.Event.Coverage;
+import io.evenkeel.verify.history.Event.End;
+import io.evenkeel.verify.history.Event.Fault;
+import io.evenkeel.verify.history.Event.Get;
+import io.evenkeel.verify.history.Event.Header;
+import io.evenkeel.verify.history.Event.Health;
+import io.evenkeel.verify.history.Event.Query;
+import io.evenkeel.verify.history.Event.Search;
+import io.evenkeel.verify.history.Event.Write;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Checks one history against every promise. */
+public final class Checker {
+  private static final Set<Integer> FAILURES =
+      Set.of(Event.NO_REPLY, Event.NOT_SENT, 429, 503, 504);
+
+  private record Answer(long total, List<Integer> hits, Map<String, Long> facet) {}
+
+  private final Findings findings;
+  private final ReadCheck reads;
+  private final Map<Question, Answer> rightAnswers = new HashMap<>();
+
+  private Checker(Findings findings) {
+    this.findings = findings;
+    reads = new ReadCheck(findings);
+  }
+
+  public static void check(List<Event> history, Findings findings) {
+    var checker = new Checker(findings);
+    for (Event event : history) {
+      if (event instanceof Write write) {
+        checker.reads.life(write.change().id()).add(write);
+      }
+    }
+    history.stream().sorted(Comparator.comparingLong(Checker::end)).forEach(checker::check);
+    checker.reads.lives().forEach(life -> WriteCheck.check(life, findings));
+  }
+
+  private static long end(Event event) {
+    return switch (event) {
+      case Get get -> get.call().end();
+      case Query query -> query.call().end();
+      case Write _, Awaited _, Header _, Health _, Fault _, End _ -> 0;
+    };
+  }
+
+  private void check(Event event) {
+    switch (event) {
+      case Write write -> {
+        if (!write.acknowledged() && !write.conflicted()) {
+          checkFailure(write.call(), write);
+        }
+      }
+      case Get get -> {
+        if (get.call().status() != 200) {
+          checkFailure(get.call(), get);
+        }
+        reads.check(get);
+      }
+      case Query query when query.call().status() != 200 -> checkFailure(query.call(), query);
+      case Search search -> {
+        checkCoverage(search);
+        reads.check(search);
+      }
+      case Census census -> {
+        checkCoverage(census);
+        checkCensus(census);
+      }
+      case Awaited(long time, Promise promise, boolean came, String what) ->
+          findings.check(promise, came, time, () -> what);
+      case Header _, Health _, Fault _, End _ -> {}
+    }
+  }
+
+  private void checkFailure(Call call, Event event) {
+    findings.check(
+        Promise.CLEAR_ERRORS, FAILURES.contains(call.status()), call.end(), event::toString);
+  }
+
+  private void checkCoverage(Query query) {
+    Coverage coverage = query.coverage();
+    boolean honest = coverage.exact() == coverage.missing().isEmpty();
+    findings.check(Promise.EXACTLY_ONCE, honest, query.call().end(), query::toString);
+  }
+
+  private void checkCensus(Census census) {
+    Answer right =
+        rightAnswers.computeIfAbsent(
+            census.question(), asked -> new Answer(asked.total(), asked.hits(), asked.facet()));
+    var given = new Answer(census.coverage().total(), census.hits(), census.facet());
+    findings.check(
+        Promise.EXACTLY_ONCE,
+        census.complete() ? given.equals(right) : isPartOf(given, right, census.question()),
+        census.call().end(),
+        () -> "the total should be %d in %s".formatted(right.total(), census));
+  }
+
+  private static boolean isPartOf(Answer part, Answer whole, Question question) {
+    return part.total() <= whole.total()
+        && part.hits().stream().allMatch(question::matches)
+        && Set.copyOf(part.hits()).size() == part.hits().size()
+        && part.facet().entrySet().stream()
+            .allMatch(count -> count.getValue() <= whole.facet().getOrDefault(count.getKey(), 0L));
+  }
+}

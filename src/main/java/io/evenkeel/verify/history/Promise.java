@@ -1,0 +1,25 @@
+package io.evenkeel.verify.history;
+
+/** What a history is checked for. */
+public enum Promise {
+  DURABLE("An acknowledged write is never lost"),
+  SEARCHABLE("Searches, totals and facets reflect a write within 2 s"),
+  STAYS_DELETED("An acknowledged delete never reappears"),
+  NEVER_OLDER("No older version follows a newer one"),
+  REFUSED("A refused write never takes effect"),
+  VERSIONS("Conditions and versions hold, and no write applies twice"),
+  EXACTLY_ONCE("Each match appears once, or a server is named as missing"),
+  CLEAR_ERRORS("A failure is a 429, 503 or 504"),
+  RECOVERS("The cluster recovers by itself"),
+  BALANCED("A healthy cluster's worst word is within 1.3x");
+
+  private final String words;
+
+  Promise(String words) {
+    this.words = words;
+  }
+
+  public String words() {
+    return words;
+  }
+}

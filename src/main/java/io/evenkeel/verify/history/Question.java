@@ -1,0 +1,45 @@
+package io.evenkeel.verify.history;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * A question about the anchors numbered from 0 to {@code anchors - 1}, and its one right answer.
+ *
+ * @param slice the anchors to match, or {@link #ALL}
+ * @param size the hits wanted, highest number first
+ * @param faceted whether the matches are also counted by slice
+ */
+public record Question(int anchors, int slice, int size, boolean faceted) {
+  public static final int SLICES = 50;
+  public static final int ALL = -1;
+
+  public static int sliceOf(int anchor) {
+    return anchor % SLICES;
+  }
+
+  boolean matches(int anchor) {
+    return anchor >= 0 && anchor < anchors && (slice == ALL || sliceOf(anchor) == slice);
+  }
+
+  long total() {
+    return matching().count();
+  }
+
+  List<Integer> hits() {
+    return matching().limit(size).boxed().toList();
+  }
+
+  Map<String, Long> facet() {
+    return matching()
+        .filter(_ -> faceted)
+        .mapToObj(anchor -> Integer.toString(sliceOf(anchor)))
+        .collect(Collectors.groupingBy(name -> name, Collectors.counting()));
+  }
+
+  private IntStream matching() {
+    return IntStream.iterate(anchors - 1, n -> n >= 0, n -> n - 1).filter(this::matches);
+  }
+}

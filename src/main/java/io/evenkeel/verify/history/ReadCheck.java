@@ -1,0 +1,121 @@
+package io.evenkeel.verify.history;
+
+import io.evenkeel.verify.history.Event.Call;
+import io.evenkeel.verify.history.Event.Get;
+import io.evenkeel.verify.history.Event.Search;
+import io.evenkeel.verify.history.Event.Shown;
+import io.evenkeel.verify.history.Event.Write;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** Checks gets and searches of changing listings. Add all writes, then the reads as they ended. */
+final class ReadCheck {
+  private final Map<String, Map<String, Life>> blocks = new TreeMap<>();
+  private final Findings findings;
+
+  ReadCheck(Findings findings) {
+    this.findings = findings;
+  }
+
+  Life life(String id) {
+    return block(Change.blockOf(id)).computeIfAbsent(id, Life::new);
+  }
+
+  List<Life> lives() {
+    return blocks.values().stream().flatMap(block -> block.values().stream()).toList();
+  }
+
+  void check(Get get) {
+    get.found().forEach(shown -> checkShown("get", get.call(), shown));
+    get.absent().forEach(id -> checkAbsent(get.call(), id));
+  }
+
+  void check(Search search) {
+    Call call = search.call();
+    search.hits().forEach(shown -> checkShown("search", call, shown));
+    Set<String> hits = search.hits().stream().map(Shown::id).collect(Collectors.toSet());
+    long counted = search.facet().values().stream().mapToLong(count -> count).sum();
+    boolean once =
+        hits.size() == search.hits().size()
+            && counted == search.facet().size()
+            && counted == search.coverage().total();
+    boolean matching =
+        block(search.block()).keySet().containsAll(search.facet().keySet())
+            && search.hits().stream().allMatch(hit -> matches(search, hit));
+    findings.check(Promise.EXACTLY_ONCE, once && matching, call.end(), search::toString);
+    block(search.block()).forEach((id, life) -> checkIndexed(search, id, life, hits.contains(id)));
+  }
+
+  private static boolean matches(Search search, Shown hit) {
+    return Change.blockOf(hit.id()).equals(search.block())
+        && Change.put(hit.id(), hit.revision(), Change.Condition.NONE).matches(search.shade());
+  }
+
+  private void checkIndexed(Search search, String id, Life life, boolean hit) {
+    List<Write> states = life.indexedDuring(search.call()).toList();
+    long matching = states.stream().filter(state -> state.change().matches(search.shade())).count();
+    boolean counted = search.facet().containsKey(id);
+    Supplier<String> evidence =
+        () ->
+            "%s, shade %d: %s has hit=%b and counted=%b after %s"
+                .formatted(search.call(), search.shade(), id, hit, counted, states);
+    if (matching == 0) {
+      findings.check(Promise.SEARCHABLE, !counted, search.call().end(), evidence);
+    } else if (matching == states.size() && search.complete()) {
+      findings.check(Promise.SEARCHABLE, hit && counted, search.call().end(), evidence);
+    }
+  }
+
+  private void checkShown(String how, Call call, Shown shown) {
+    Life life = life(shown.id());
+    List<Write> sources = life.writesOf(shown.revision());
+    List<Write> newest = life.writesOf(life.floor(call));
+    Supplier<String> evidence =
+        () ->
+            "%s %s showed %s, from %s; acknowledged or shown before it: %s"
+                .formatted(how, call, shown, sources, newest);
+    boolean written =
+        sources.stream()
+            .anyMatch(
+                source ->
+                    source.mayHaveApplied()
+                        && !source.change().delete()
+                        && source.call().start() <= call.end());
+    if (!findings.check(Promise.REFUSED, written, call.end(), evidence)) {
+      return;
+    }
+    Promise promise =
+        newest.getFirst().change().delete() ? Promise.STAYS_DELETED : Promise.NEVER_OLDER;
+    findings.check(promise, shown.revision() >= life.floor(call), call.end(), evidence);
+    boolean sameVersion =
+        sources.stream()
+            .filter(Write::acknowledged)
+            .allMatch(source -> source.version() == shown.version());
+    findings.check(Promise.VERSIONS, sameVersion, call.end(), evidence);
+    findings.check(Promise.DURABLE, true, call.end(), evidence);
+    life.shown(call, shown.revision());
+  }
+
+  /** Credits the oldest delete that explains the absence, which constrains later reads least. */
+  private void checkAbsent(Call call, String id) {
+    Life life = life(id);
+    Optional<Write> delete =
+        life.storedDuring(call).filter(write -> write.change().delete()).findFirst();
+    Supplier<String> evidence =
+        () ->
+            "get %s did not find %s after %s".formatted(call, id, life.writesOf(life.floor(call)));
+    if (findings.check(Promise.DURABLE, delete.isPresent(), call.end(), evidence)) {
+      findings.check(Promise.STAYS_DELETED, true, call.end(), evidence);
+      life.shown(call, delete.orElseThrow().change().revision());
+    }
+  }
+
+  private Map<String, Life> block(String name) {
+    return blocks.computeIfAbsent(name, _ -> new TreeMap<>());
+  }
+}

@@ -1,0 +1,73 @@
+package io.evenkeel.verify.history;
+
+import io.evenkeel.verify.history.Change.Condition;
+import io.evenkeel.verify.history.Event.Write;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Checks the replies to one listing's writes against each other. */
+final class WriteCheck {
+  private WriteCheck() {}
+
+  static void check(Life life, Findings findings) {
+    List<Write> writes = life.writes();
+    for (Write write : writes) {
+      if (write.acknowledged() || write.conflicted()) {
+        checkCondition(life, write, findings);
+      }
+    }
+    checkOneWinner(writes, findings);
+    checkVersions(writes, findings);
+  }
+
+  /** Some state that the write may have met must explain its reply. */
+  private static void checkCondition(Life life, Write write, Findings findings) {
+    List<Write> states = life.storedDuring(write.call()).filter(w -> !w.equals(write)).toList();
+    boolean explained =
+        states.stream()
+            .anyMatch(state -> write.change().mayFollow(state.change()) == write.acknowledged());
+    findings.check(Promise.VERSIONS, explained, write.call().end(), () -> write + " met " + states);
+  }
+
+  /** Of writes that race on one sequence number or one external version, at most one wins. */
+  private static void checkOneWinner(List<Write> writes, Findings findings) {
+    Map<Long, Write> winners = new HashMap<>();
+    for (Write write : writes) {
+      Change change = write.change();
+      boolean external = change.condition() == Condition.EXTERNAL;
+      if (write.acknowledged() && (external || change.condition() == Condition.IF_SEQ_NO)) {
+        Write rival = winners.put(external ? change.revision() : change.basis(), write);
+        findings.check(
+            Promise.VERSIONS, rival == null, write.call().end(), () -> write + " and " + rival);
+      }
+    }
+  }
+
+  /** Each applied write adds one. The count may start again once a tombstone is forgotten. */
+  private static void checkVersions(List<Write> writes, Findings findings) {
+    long lowest = 1;
+    long highest = 1;
+    for (Write write : writes) {
+      if (write.change().condition() == Condition.EXTERNAL) {
+        lowest = write.change().revision();
+        highest = lowest;
+      }
+      if (write.acknowledged()) {
+        long from = lowest;
+        long to = highest;
+        findings.check(
+            Promise.VERSIONS,
+            from <= write.version() && write.version() <= to,
+            write.call().end(),
+            () -> "%s should have a version from %d to %d".formatted(write, from, to));
+        lowest = write.version() + 1;
+        highest = write.version();
+      }
+      if (write.mayHaveApplied()) {
+        highest++;
+        lowest = write.change().delete() ? 1 : lowest;
+      }
+    }
+  }
+}

@@ -1,0 +1,174 @@
+package io.evenkeel.verify.history;
+
+import static io.evenkeel.verify.history.Change.Condition.CREATE;
+import static io.evenkeel.verify.history.Change.Condition.EXTERNAL;
+import static io.evenkeel.verify.history.Change.Condition.IF_SEQ_NO;
+import static io.evenkeel.verify.history.Change.Condition.NONE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.verify.history.Event.Call;
+import io.evenkeel.verify.history.Event.Census;
+import io.evenkeel.verify.history.Event.Coverage;
+import io.evenkeel.verify.history.Event.Get;
+import io.evenkeel.verify.history.Event.Search;
+import io.evenkeel.verify.history.Event.Shown;
+import io.evenkeel.verify.history.Event.Write;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Made-up histories of one listing. Times are in milliseconds, and each request takes ten. */
+class CheckerTest {
+  private static final String ID = "b-0";
+  private static final Write FIRST = put(100, 1, 201);
+  private static final Write DELETED = write(200, Change.delete(ID, 2, NONE), 200, 2);
+
+  @Test
+  void aLostWriteIsCaught() {
+    assertThat(broken(FIRST, get(200))).containsExactly(Promise.DURABLE);
+    assertThat(broken(FIRST, get(95))).isEmpty();
+  }
+
+  @Test
+  void anOlderVersionAfterAnAcknowledgementIsCaught() {
+    assertThat(broken(FIRST, put(200, 2, 200), get(300, 1))).containsExactly(Promise.NEVER_OLDER);
+    assertThat(broken(FIRST, put(200, 2, 200), search(300, 1, 1)))
+        .containsExactly(Promise.NEVER_OLDER);
+    assertThat(broken(FIRST, put(200, 2, 200), get(205, 1))).isEmpty();
+  }
+
+  @Test
+  void anUnknownWriteMayApplyLateButIsNeverUndone() {
+    Write unknown = put(200, 2, 504);
+
+    assertThat(broken(FIRST, unknown, get(300, 1), get(400, 2))).isEmpty();
+    assertThat(broken(FIRST, unknown, search(300, 1, 2), get(400, 1)))
+        .containsExactly(Promise.NEVER_OLDER);
+    assertThat(broken(FIRST, unknown, write(300, Change.put(ID, 3, NONE), 200, 2), get(400, 2)))
+        .containsExactly(Promise.NEVER_OLDER);
+  }
+
+  @Test
+  void aDeletedListingThatReappearsIsCaught() {
+    Write unknown = write(200, Change.delete(ID, 2, NONE), 504, 0);
+
+    assertThat(broken(FIRST, DELETED, search(300, 1, 1))).containsExactly(Promise.STAYS_DELETED);
+    assertThat(broken(FIRST, unknown, get(300), get(400, 1)))
+        .containsExactly(Promise.STAYS_DELETED);
+  }
+
+  @Test
+  void aRefusedWriteThatTakesEffectIsCaught() {
+    assertThat(broken(FIRST, put(200, 2, 503), get(300, 2))).containsExactly(Promise.REFUSED);
+    assertThat(broken(FIRST, write(200, Change.delete(ID, 2, NONE), 429, 0), get(300)))
+        .containsExactly(Promise.DURABLE);
+  }
+
+  @Test
+  void searchesMayTrailByTwoSecondsAndNoMore() {
+    assertThat(broken(FIRST, search(2100, 0))).isEmpty();
+    assertThat(broken(FIRST, search(2120, 0))).containsExactly(Promise.SEARCHABLE);
+    assertThat(broken(FIRST, DELETED, search(2200, 1))).isEmpty();
+    assertThat(broken(FIRST, DELETED, search(2220, 1))).containsExactly(Promise.SEARCHABLE);
+  }
+
+  @Test
+  void aListingShownOrCountedTwiceIsCaught() {
+    assertThat(broken(FIRST, search(200, 1, 1, 1))).containsExactly(Promise.EXACTLY_ONCE);
+    assertThat(broken(FIRST, search(200, 2, 1))).containsExactly(Promise.EXACTLY_ONCE);
+  }
+
+  @Test
+  void aWriteAppliedTwiceIsCaught() {
+    assertThat(broken(FIRST, write(200, Change.put(ID, 2, NONE), 200, 3)))
+        .containsExactly(Promise.VERSIONS);
+  }
+
+  @Test
+  void anOldExternalVersionMustConflict() {
+    Change old = Change.put(ID, 1, EXTERNAL);
+    Write first = write(100, old, 201, 1);
+    Write delete = write(200, Change.delete(ID, 2, EXTERNAL), 200, 2);
+
+    assertThat(broken(first, delete, write(300, old, 409, 0))).isEmpty();
+    assertThat(broken(first, delete, write(300, old, 201, 1))).containsExactly(Promise.VERSIONS);
+    assertThat(broken(write(100, old, 409, 0))).containsExactly(Promise.VERSIONS);
+    assertThat(broken(write(100, old, 504, 0), write(200, old, 409, 0))).isEmpty();
+  }
+
+  @Test
+  void exactlyOneOfTwoRacingWritesWins() {
+    Write winner = write(200, new Change(ID, 2, false, IF_SEQ_NO, 1), 200, 2);
+    var rival = new Change(ID, 3, false, IF_SEQ_NO, 1);
+
+    assertThat(broken(FIRST, winner, write(202, rival, 409, 0))).isEmpty();
+    assertThat(broken(FIRST, winner, write(202, rival, 200, 3))).containsExactly(Promise.VERSIONS);
+    assertThat(broken(FIRST, write(202, rival, 409, 0))).containsExactly(Promise.VERSIONS);
+  }
+
+  @Test
+  void createMustNotReplaceAListing() {
+    assertThat(broken(FIRST, write(200, Change.put(ID, 2, CREATE), 201, 2)))
+        .containsExactly(Promise.VERSIONS);
+  }
+
+  @Test
+  void aCensusIsExactUnlessAServerIsNamed() {
+    assertThat(broken(census(100, true, List.of(), 99, 98))).isEmpty();
+    assertThat(broken(census(90, false, List.of("server-1"), 99, 97))).isEmpty();
+    assertThat(
+            List.of(
+                census(90, true, List.of(), 99, 98),
+                census(110, true, List.of(), 99, 98),
+                census(100, true, List.of(), 99, 97),
+                census(90, true, List.of("server-1"), 99, 98),
+                census(110, false, List.of("server-1"), 99, 98),
+                census(90, false, List.of("server-1"), 99, 99)))
+        .allSatisfy(wrong -> assertThat(broken(wrong)).containsExactly(Promise.EXACTLY_ONCE));
+  }
+
+  @Test
+  void anUndocumentedStatusIsCaught() {
+    assertThat(broken(put(100, 1, 500))).containsExactly(Promise.CLEAR_ERRORS);
+  }
+
+  private static List<Promise> broken(Event... history) {
+    var findings = new Findings();
+    Checker.check(List.of(history), findings);
+    return findings.violations().stream().map(Findings.Violation::promise).distinct().toList();
+  }
+
+  private static Call call(long millis, int status) {
+    return new Call(0, millis * 1000, (millis + 10) * 1000, status);
+  }
+
+  private static Write write(long millis, Change change, int status, long version) {
+    return new Write(call(millis, status), change, version, 0, 0);
+  }
+
+  private static Write put(long millis, long revision, int status) {
+    return write(millis, Change.put(ID, revision, NONE), status, status < 300 ? revision : 0);
+  }
+
+  private static List<Shown> shown(long... revisions) {
+    return LongStream.of(revisions).mapToObj(each -> new Shown(ID, each, each)).toList();
+  }
+
+  private static Get get(long millis, long... revision) {
+    return new Get(
+        call(millis, 200), shown(revision), revision.length == 0 ? List.of(ID) : List.of());
+  }
+
+  private static Search search(long millis, long counted, long... hits) {
+    Map<String, Long> facet = counted == 0 ? Map.of() : Map.of(ID, counted);
+    var coverage = new Coverage(counted, true, List.of());
+    return new Search(call(millis, 200), "b", Change.ANY_SHADE, coverage, shown(hits), facet);
+  }
+
+  private static Census census(long total, boolean exact, List<String> missing, Integer... hits) {
+    var question = new Question(100, Question.ALL, 2, false);
+    var coverage = new Coverage(total, exact, missing);
+    return new Census(call(100, 200), question, coverage, List.of(hits), Map.of());
+  }
+}
