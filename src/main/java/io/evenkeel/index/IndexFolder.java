@@ -22,10 +22,10 @@ import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.MultiDocValues;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.SegmentInfos;
+import org.apache.lucene.index.TieredMergePolicy;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FSDirectory;
-import org.apache.lucene.store.NRTCachingDirectory;
 import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,8 +34,23 @@ import org.slf4j.LoggerFactory;
 final class IndexFolder implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(IndexFolder.class);
   private static final double BUFFER_MIB = 24;
-  private static final double SMALL_SEGMENT_MIB = 2;
-  private static final double SMALL_SEGMENTS_IN_MEMORY_MIB = 8;
+
+  /** Lucene's default of 16 would rewrite that much for every few small refreshes. */
+  private static final double SMALLEST_TIER_MIB = 1;
+
+  /** What an index is for, which decides what it is worth spending on it. */
+  enum Duty {
+    SERVING(8, 33),
+    STANDBY(12, 50);
+
+    private final int segmentsPerTier;
+    private final int deletedPercent;
+
+    Duty(int segmentsPerTier, int deletedPercent) {
+      this.segmentsPerTier = segmentsPerTier;
+      this.deletedPercent = deletedPercent;
+    }
+  }
 
   private final Directory directory;
   private final IndexWriter writer;
@@ -51,15 +66,13 @@ final class IndexFolder implements Closeable {
   }
 
   /** Opens what the folder holds if it is intact and of that index, and otherwise empties it. */
-  static IndexFolder open(Path path, long indexId, Clock clock) throws IOException {
+  static IndexFolder open(Path path, Duty duty, long indexId, Clock clock) throws IOException {
     var label = Map.of("format", "" + ListingFields.FORMAT, "index", "" + indexId);
     if (!holds(path, label)) {
       IOUtils.rm(path);
     }
-    var directory =
-        new NRTCachingDirectory(
-            FSDirectory.open(path), SMALL_SEGMENT_MIB, SMALL_SEGMENTS_IN_MEMORY_MIB);
-    var writer = new IndexWriter(directory, config());
+    var directory = FSDirectory.open(path);
+    var writer = new IndexWriter(directory, config(duty));
     writer.setLiveCommitData(label.entrySet());
     var folder = new IndexFolder(directory, writer, clock);
     try {
@@ -96,12 +109,19 @@ final class IndexFolder implements Closeable {
     }
   }
 
-  private static IndexWriterConfig config() {
+  private static IndexWriterConfig config(Duty duty) {
+    var policy =
+        new TieredMergePolicy()
+            .setFloorSegmentMB(SMALLEST_TIER_MIB)
+            .setSegmentsPerTier(duty.segmentsPerTier)
+            .setMaxMergeAtOnce(duty.segmentsPerTier)
+            .setDeletesPctAllowed(duty.deletedPercent);
     var merges = new ConcurrentMergeScheduler();
     merges.setMaxMergesAndThreads(8, 2);
     return new IndexWriterConfig(LuceneLayout.ANALYZER)
         .setRAMBufferSizeMB(BUFFER_MIB)
         .setMergeScheduler(merges)
+        .setMergePolicy(policy)
         .setMaxFullFlushMergeWaitMillis(0)
         .setCommitOnClose(false);
   }

@@ -1,5 +1,6 @@
 package io.evenkeel.index;
 
+import io.evenkeel.index.IndexFolder.Duty;
 import io.evenkeel.index.lucene.ListingFields;
 import io.evenkeel.index.lucene.Role;
 import io.evenkeel.runtime.Clock;
@@ -45,9 +46,15 @@ final class IndexPair implements Closeable {
 
   IndexPair(Path folder, int self, long indexId, Clock clock) throws IOException {
     this.indexId = indexId;
-    serving = new Side(IndexFolder.open(folder.resolve("serving"), indexId, clock), self, true);
+    serving =
+        new Side(
+            IndexFolder.open(folder.resolve("serving"), Duty.SERVING, indexId, clock), self, true);
     try {
-      standby = new Side(IndexFolder.open(folder.resolve("standby"), indexId, clock), self, false);
+      standby =
+          new Side(
+              IndexFolder.open(folder.resolve("standby"), Duty.STANDBY, indexId, clock),
+              self,
+              false);
     } catch (IOException | RuntimeException e) {
       serving.folder().close();
       throw e;

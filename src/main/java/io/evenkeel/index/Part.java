@@ -21,11 +21,13 @@ final class Part {
           .withoutExemplars()
           .register();
   private static final CounterDataPoint BY_KERNEL = SEARCHES.labelValues("kernel");
+  private static final CounterDataPoint BY_CACHE = SEARCHES.labelValues("cache");
   private static final CounterDataPoint BY_LUCENE = SEARCHES.labelValues("lucene");
 
   private final Segments segments;
   private final Selection selection;
   private final @Nullable KernelSearch kernel;
+  private final RecentAnswers recent = new RecentAnswers();
   private volatile @Nullable LuceneSearch lucene;
 
   Part(Segments segments, Selection selection) {
@@ -36,9 +38,17 @@ final class Part {
   }
 
   Partial search(Plan plan) throws IOException {
-    Partial answer = byKernel(plan);
+    int hash = plan.hashCode();
+    Partial answer = recent.get(plan, hash);
+    if (answer != null) {
+      BY_CACHE.inc();
+      return answer;
+    }
+    answer = byKernel(plan);
     (answer != null ? BY_KERNEL : BY_LUCENE).inc();
-    return answer != null ? answer : byLucene(plan);
+    answer = answer != null ? answer : byLucene(plan);
+    recent.put(plan, hash, answer);
+    return answer;
   }
 
   @Nullable Partial byKernel(Plan plan) throws IOException {

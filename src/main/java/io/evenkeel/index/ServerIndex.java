@@ -25,6 +25,7 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
   private final Backlog backlog;
   private final Pace pace;
   private final Indexer indexer;
+  private final Warmer warmer = new Warmer(this::acquire);
   private final List<Runnable> progressTasks = new CopyOnWriteArrayList<>();
   private volatile Snapshot snapshot = Snapshot.nothing(Long.MAX_VALUE);
 
@@ -47,6 +48,7 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
   static ServerIndex start(Indexer.Parts parts) {
     var index = new ServerIndex(parts);
     index.indexer.start();
+    index.warmer.start();
     parts.maps().subscribe(Runnable::run, _ -> index.indexer.wake());
     return index;
   }
@@ -115,6 +117,7 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
   /** Commits, so that the next start has less to do. Close it before the record store. */
   @Override
   public void close() {
+    warmer.close();
     indexer.close();
     replace(Snapshot.nothing(Long.MAX_VALUE));
   }

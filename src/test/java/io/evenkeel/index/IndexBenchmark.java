@@ -56,6 +56,9 @@ public final class IndexBenchmark implements Callable<Integer> {
   @Option(names = "--shares", description = "how many of server 0's 12 shares are searched")
   int shares = 12;
 
+  @Option(names = "--duty")
+  IndexFolder.Duty duty = IndexFolder.Duty.SERVING;
+
   @Option(names = "--mix")
   Searches.Mix mix = Searches.Mix.FULL;
 
@@ -71,6 +74,9 @@ public final class IndexBenchmark implements Callable<Integer> {
   @Option(names = "--rounds", description = "of which the first half is not counted")
   int rounds = 60;
 
+  @Option(names = "--load-batch", description = "listings between two refreshes while loading")
+  int loadBatch = 500;
+
   @Option(names = "--seed")
   long seed = 1;
 
@@ -81,6 +87,7 @@ public final class IndexBenchmark implements Callable<Integer> {
   private long writeNanos;
   private long refreshNanos;
   private long clockNanos;
+  private final MergeTime merging = new MergeTime();
 
   public static void main(String[] args) {
     System.exit(new CommandLine(new IndexBenchmark()).execute(args));
@@ -89,7 +96,7 @@ public final class IndexBenchmark implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     var corpus = new Corpus(1, listings);
-    try (IndexFolder index = IndexFolder.open(dir, 1, () -> clockNanos)) {
+    try (IndexFolder index = IndexFolder.open(dir, duty, 1, () -> clockNanos)) {
       if (index.refresh().reader().numDocs() == 0) {
         load(index, corpus);
         return 0;
@@ -101,6 +108,7 @@ public final class IndexBenchmark implements Callable<Integer> {
           searchNanos.reset();
           writeNanos = 0;
           refreshNanos = 0;
+          merging.reset();
         }
         write(index, corpus, round);
         search(part(index), new Searches(corpus, mix, seed), parser, round);
@@ -111,22 +119,21 @@ public final class IndexBenchmark implements Callable<Integer> {
   }
 
   private void load(IndexFolder index, Corpus corpus) throws IOException {
-    var system =
-        ManagementFactory.getPlatformMXBean(com.sun.management.OperatingSystemMXBean.class);
     long generating = 0;
     for (int number = 0; number < listings; number++) {
       long started = THREADS.getCurrentThreadCpuTime();
       byte[] source = corpus.job(number).json();
       generating += THREADS.getCurrentThreadCpuTime() - started;
       put(index, number, source, 0);
-      if (number % 1_000 == 999) {
+      if (number % loadBatch == loadBatch - 1) {
         index.refresh();
       }
     }
     index.commit();
     System.out.printf(
-        "loaded with %d us of process CPU per listing, merges included; %d segments%n",
-        (system.getProcessCpuTime() - generating) / 1_000 / listings,
+        "per listing: %d us indexing, %d us merging; %d segments%n",
+        (THREADS.getCurrentThreadCpuTime() - generating) / 1_000 / listings,
+        merging.nanos() / 1_000 / listings,
         index.refresh().reader().leaves().size());
   }
 
@@ -212,7 +219,7 @@ public final class IndexBenchmark implements Callable<Integer> {
     double counted = rounds - Math.floorDiv(rounds, 2);
     System.gc();
     System.out.printf(
-        "%s: mean %.1f us, median %.1f, p99 %.0f, max %.0f; write %.0f us, refresh %.1f ms;"
+        "%s: mean %.1f us, median %.1f, p99 %.0f, max %.0f; write %.0f us, refresh %.1f ms, merge %.1f ms;"
             + " %d segments, heap %d MiB%n",
         mix,
         searchNanos.getMean() / 1e3,
@@ -221,6 +228,7 @@ public final class IndexBenchmark implements Callable<Integer> {
         searchNanos.getMaxValue() / 1e3,
         writeNanos / 1e3 / Math.max(1, counted * writeRate * ROUND_SECONDS),
         refreshNanos / 1e6 / counted,
+        merging.nanos() / 1e6 / counted,
         index.refresh().reader().leaves().size(),
         ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20);
   }

@@ -62,7 +62,7 @@ class PlanAnswersTest {
   private void write(IndexedServer server, Random random, int count) {
     for (int i = 0; i < count; i++) {
       String id = "id" + random.nextInt(IDS);
-      samples.put(id, Sample.random(random));
+      samples.put(id, Sample.random(random).withId(id));
       server.write(id, random.nextInt(6) == 0 ? null : samples.get(id).json(), random.nextInt(3));
     }
     server.refresh();

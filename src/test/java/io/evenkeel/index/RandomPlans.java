@@ -72,7 +72,11 @@ final class RandomPlans {
   }
 
   private Node filter() {
-    return switch (random.nextInt(9)) {
+    return switch (random.nextInt(10)) {
+      case 9 ->
+          new Node.TermSet(
+              "_id",
+              some(40, () -> "id" + random.nextInt(900)).stream().distinct().sorted().toList());
       case 0 -> oneIn(4) ? Node.NONE : Node.ALL;
       case 1 -> new Node.Exists(oneOf(List.of("kind", "tags", "pay", "sizes", "place")));
       case 2, 3 ->

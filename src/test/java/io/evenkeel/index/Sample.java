@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -48,6 +49,12 @@ record Sample(
         Map.of(
             "place", some(Math.min(1, random.nextInt(8)), () -> point(random)),
             "stops", some(random.nextInt(3), () -> point(random))));
+  }
+
+  Sample withId(String id) {
+    var withId = new HashMap<>(terms);
+    withId.put("_id", List.of(id));
+    return new Sample(withId, numbers, points);
   }
 
   static String word(Random random) {

@@ -126,13 +126,10 @@ final class BoolClause implements Clause {
   @Override
   public void bound(Matches matches, float[] out) {
     int size = matches.window().size();
-    long[] positions = scratch.longs(size);
-    Words.and(matches.positions(), matched, positions, size);
-    var own = new Matches(matches.window(), positions, scratch);
     float[] bounds = scratch.floats(size);
     Arrays.fill(out, 0, size, 0);
     for (Clause clause : scoring) {
-      clause.bound(own, bounds);
+      clause.bound(matches, bounds);
       for (int i = 0; i < size; i++) {
         out[i] += bounds[i];
       }

@@ -93,7 +93,8 @@ final class ClauseCompiler {
 
   private Clause anyTerm(Node.TermSet set) throws IOException, Declined {
     if (set.field().equals(ListingFields.ID)) {
-      throw new Declined("ids are not worth caching");
+      return new Filters.AnyOf(
+          List.of(edition.withIds(set.texts()).clause(TermWeight.NONE, scratch)), scratch);
     }
     List<Clause> choices = new ArrayList<>(set.texts().size());
     for (String text : set.texts()) {

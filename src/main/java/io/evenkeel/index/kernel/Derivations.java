@@ -3,11 +3,18 @@ package io.evenkeel.index.kernel;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The cache of postings and columns. A value is brought up to date by the search that needs it. */
 final class Derivations {
   private static final int BYTES_PER_ENTRY = 300;
+  private static final int MOST_WARMED = 4_000;
+
+  /** A term this small takes Lucene little longer to read than to find. */
+  private static final int CHEAP_BYTES = 2_000;
 
   /**
    * A value and what it covers.
@@ -26,12 +33,17 @@ final class Derivations {
   private static final class Entry<T> {
     volatile @Nullable State<T> state;
     volatile int bytes = BYTES_PER_ENTRY;
-    boolean used;
+    volatile boolean used;
+
+    /** Halved from time to time. Threads may lose each other's counts, which does no harm. */
+    int uses;
   }
 
+  private final long maxBytes;
   private final Cache<Source<?>, Entry<?>> entries;
 
   Derivations(long maxBytes) {
+    this.maxBytes = maxBytes;
     entries =
         Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -40,9 +52,49 @@ final class Derivations {
             .build();
   }
 
+  long maxBytes() {
+    return maxBytes;
+  }
+
+  /** The sources that are costly to derive and were used lately, most used first. */
+  List<Source<?>> mostUsed(long bytes) {
+    record Candidate(Source<?> source, int uses, int bytes) {}
+    List<Candidate> candidates = new ArrayList<>();
+    entries
+        .asMap()
+        .forEach(
+            (source, entry) -> {
+              boolean costly = entry.bytes > CHEAP_BYTES || source.awaitsSecondUse();
+              if (costly && entry.uses > 0 && entry.state != null) {
+                candidates.add(new Candidate(source, entry.uses, entry.bytes));
+              }
+              entry.uses /= 2;
+            });
+    candidates.sort(Comparator.comparingInt(Candidate::uses).reversed());
+    List<Source<?>> sources = new ArrayList<>();
+    long left = bytes;
+    for (Candidate candidate : candidates) {
+      left -= candidate.bytes();
+      if (left >= 0 && sources.size() < MOST_WARMED) {
+        sources.add(candidate.source());
+      }
+    }
+    return sources;
+  }
+
+  void warm(Source<?> source, Edition edition) throws IOException, Declined {
+    entry(source).used = true;
+    get(source, edition);
+  }
+
+  @SuppressWarnings("unchecked") // Each entry is only ever given its own source's values.
+  private <T> Entry<T> entry(Source<T> source) {
+    return (Entry<T>) entries.get(source, _ -> new Entry<T>());
+  }
+
   <T> T get(Source<T> source, Edition edition) throws IOException, Declined {
-    @SuppressWarnings("unchecked") // Only this method adds entries, each under its own source.
-    var entry = (Entry<T>) entries.get(source, _ -> new Entry<T>());
+    Entry<T> entry = entry(source);
+    entry.uses++;
     State<T> state = entry.state;
     if (state != null && state.serves(edition.extent())) {
       return state.value();

@@ -19,7 +19,7 @@ public final class Edition {
 
   /** Reads a segment's documents from {@code firstDoc} on. */
   interface SegmentReader {
-    void read(LeafReaderContext segment, int firstDoc, int[] slots) throws IOException;
+    void read(LeafReaderContext segment, int firstDoc, SegmentSlots slots) throws IOException;
   }
 
   /** Takes the slot of the document that an iterator is on. */
@@ -55,20 +55,23 @@ public final class Edition {
   public KernelSearch select(Selection selection) {
     long[] seen = new long[roleCount];
     int[] owners = new int[roleCount];
+    long ownerBits = 0;
     boolean all = true;
     for (int role = 0; role < roleCount; role++) {
       seen[role] = selection.sees(table.role(role)) ? 1 : 0;
       owners[role] = seen[role] == 0 ? -1 : selection.ownerOf(table.role(role));
+      ownerBits |= seen[role] << owners[role];
       all &= seen[role] != 0;
     }
-    return new KernelSearch(this, owners, all ? live : liveWithRoles(seen));
+    return new KernelSearch(this, owners, all ? live : liveWithRoles(seen, ownerBits));
   }
 
-  private long[] liveWithRoles(long[] seen) {
+  private long[] liveWithRoles(long[] seen, long ownerBits) {
     long[] visible = new long[live.length];
     for (int word = 0; word < visible.length; word++) {
       long bits = 0;
-      for (long rest = live[word]; rest != 0; rest &= rest - 1) {
+      long candidates = (table.ownerBits(word) & ownerBits) == 0 ? 0 : live[word];
+      for (long rest = candidates; rest != 0; rest &= rest - 1) {
         int slot = Words.lowest(word, rest);
         bits |= seen[table.roleNumber(slot)] << slot;
       }
@@ -83,6 +86,22 @@ public final class Edition {
 
   Table table() {
     return table;
+  }
+
+  Derivations derivations() {
+    return derivations;
+  }
+
+  /** The slots of the live listings with these ids. */
+  Postings withIds(List<String> ids) throws IOException, Declined {
+    var builder = new PostingsBuilder(0, extent().size(), derive(new Lengths.Of("")));
+    for (String id : ids) {
+      int slot = table.slotOfId(id, candidate -> Words.get(live, candidate));
+      if (slot != SegmentSlots.NONE) {
+        builder.add(slot, 1);
+      }
+    }
+    return builder.build(table);
   }
 
   History history() {
@@ -105,15 +124,16 @@ public final class Edition {
       SegmentSlots segment = segments.get(i);
       int firstDoc = segment.firstFrom(serial);
       if (firstDoc >= 0) {
-        segmentReader.read(leaves.get(i), firstDoc, segment.slots());
+        segmentReader.read(leaves.get(i), firstDoc, segment);
       }
     }
   }
 
   /** Gives the sink each of the iterator's documents whose slot is {@code firstSlot} or later. */
   static void forEachSlot(
-      DocIdSetIterator docs, int firstDoc, int[] slots, int firstSlot, SlotSink sink)
+      DocIdSetIterator docs, int firstDoc, SegmentSlots segment, int firstSlot, SlotSink sink)
       throws IOException {
+    int[] slots = segment.slots();
     for (int doc = docs.advance(firstDoc); doc < slots.length; doc = docs.nextDoc()) {
       if (slots[doc] >= firstSlot) {
         sink.accept(slots[doc]);

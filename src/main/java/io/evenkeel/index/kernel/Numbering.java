@@ -1,6 +1,5 @@
 package io.evenkeel.index.kernel;
 
-import com.carrotsearch.hppc.LongIntHashMap;
 import io.evenkeel.index.lucene.ListingFields;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -18,14 +17,13 @@ import org.jspecify.annotations.Nullable;
 /** Fills one table, and follows its documents from segment to segment by their serials. */
 final class Numbering {
   private final Table table;
-  private final LongIntHashMap slotOfSerial;
+
   private Map<IndexReader.CacheKey, SegmentSlots> known = Map.of();
   private int size;
   private long nextSerial;
 
   Numbering(Table table) {
     this.table = table;
-    this.slotOfSerial = new LongIntHashMap(table.capacity(), 0.85);
   }
 
   Table table() {
@@ -57,9 +55,7 @@ final class Numbering {
       return null;
     }
     arrivals.seat(table, size);
-    for (; size < end; size++) {
-      slotOfSerial.put(table.serial(size), size);
-    }
+    size = end;
     known = current;
     return segments;
   }
@@ -74,7 +70,8 @@ final class Numbering {
       if ((live == null || live.get(doc)) && values.advanceExact(doc)) {
         serials[doc] = values.longValue();
         nextSerial = Math.max(nextSerial, serials[doc] + 1);
-        slots[doc] = slotOfSerial.getOrDefault(serials[doc], Arrivals.WAITING);
+        int slot = table.slotOfSerial(serials[doc]);
+        slots[doc] = slot == SegmentSlots.NONE ? Arrivals.WAITING : slot;
       }
     }
     arrivals.add(segment, slots, serials);
@@ -85,7 +82,7 @@ final class Numbering {
   int[] slotsOf(Numbering earlier) {
     int[] slots = new int[earlier.size];
     for (int slot = 0; slot < slots.length; slot++) {
-      slots[slot] = slotOfSerial.getOrDefault(earlier.table.serial(slot), SegmentSlots.NONE);
+      slots[slot] = table.slotOfSerial(earlier.table.serial(slot));
     }
     return slots;
   }

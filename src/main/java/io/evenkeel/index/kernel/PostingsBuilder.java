@@ -9,6 +9,7 @@ final class PostingsBuilder {
   private record Arena(long[] slots, byte[] frequencies) {}
 
   private static final int LARGE = 255;
+  private static final int SHORT_FIELD = 16;
   private static final ThreadLocal<Arena> ARENA = new ThreadLocal<>();
 
   private final long[] slots;
@@ -74,10 +75,13 @@ final class PostingsBuilder {
     return count;
   }
 
-  /** Postings of just these slots, dense if they average two to the word. */
+  /**
+   * Postings of just these slots. Dense ones are quicker and larger. A field of short values has
+   * few common terms, so it can afford them for rarer terms too.
+   */
   Postings build(Table table) {
     Postings empty =
-        count() > 2 * endWord
+        count() > (lengths.ownAverage() < SHORT_FIELD ? endWord / 4 : 2 * endWord)
             ? new DensePostings(table.words(), lengths.ownAverage())
             : SparsePostings.empty(table.words());
     return appendTo(empty);

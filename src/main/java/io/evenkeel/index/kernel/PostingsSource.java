@@ -4,8 +4,6 @@ import io.evenkeel.query.lucene.LuceneQueries;
 import io.evenkeel.query.plan.Node;
 import java.io.IOException;
 import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.index.Terms;
-import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.CollectionStatistics;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
@@ -68,16 +66,25 @@ sealed interface PostingsSource extends Source<Postings> {
       edition.readFrom(
           fromSerial,
           (segment, firstDoc, slots) -> {
-            TermsEnum terms = Terms.getTerms(segment.reader(), field).iterator();
-            if (terms.seekExact(term)) {
-              PostingsEnum docs = terms.postings(null, PostingsEnum.FREQS);
-              for (int doc = docs.advance(firstDoc); doc < slots.length; doc = docs.nextDoc()) {
-                if (slots[doc] >= firstSlot) {
-                  builder.add(slots[doc], docs.freq());
-                }
-              }
+            TermFinder idle = slots.idleFinders().remove(field);
+            TermFinder finder = idle != null ? idle : new TermFinder(segment.reader(), field);
+            PostingsEnum docs = finder.find(term);
+            if (docs != null) {
+              add(docs, firstDoc, slots.slots(), firstSlot, builder);
             }
+            slots.idleFinders().put(field, finder);
           });
+    }
+
+    /** Has a loop of its own, as the shared one calls too many kinds of iterator to be inlined. */
+    private static void add(
+        PostingsEnum docs, int firstDoc, int[] slots, int firstSlot, PostingsBuilder builder)
+        throws IOException {
+      for (int doc = docs.advance(firstDoc); doc < slots.length; doc = docs.nextDoc()) {
+        if (slots[doc] >= firstSlot) {
+          builder.add(slots[doc], docs.freq());
+        }
+      }
     }
   }
 

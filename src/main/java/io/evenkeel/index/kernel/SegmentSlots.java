@@ -1,14 +1,17 @@
 package io.evenkeel.index.kernel;
 
 import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Where one Lucene segment's documents are in a table.
  *
  * @param slots by document; {@link #NONE} for one that was deleted before it was seen
  * @param newest for each run of {@link #RUN} documents, the highest serial up to the run's end
+ * @param idleFinders by field, for a thread to take out and put back
  */
-record SegmentSlots(int[] slots, long[] newest) {
+record SegmentSlots(int[] slots, long[] newest, Map<String, TermFinder> idleFinders) {
   static final int NONE = -1;
   static final int RUN = 64;
 
@@ -19,7 +22,7 @@ record SegmentSlots(int[] slots, long[] newest) {
       highest = Math.max(highest, serials[doc]);
       newest[doc / RUN] = highest;
     }
-    return new SegmentSlots(slots, newest);
+    return new SegmentSlots(slots, newest, new ConcurrentHashMap<>());
   }
 
   /** A document before which all are older than the serial, or -1 if every document is. */

@@ -144,20 +144,16 @@ record SparsePostings(char[] entries, int[] starts, Map<Integer, Integer> largeF
       weight.saturate(out, batch.size);
     }
 
+    /** Any closer bound would cost as much as the scores. */
     @Override
     public void bound(Matches matches, float[] out) {
-      Window window = matches.window();
-      long[] both = scratch.longs(window.size());
-      Words.and(bits, matches.positions(), both, window.size());
-      int count = Words.count(both, window.size());
-      int[] positions = Words.list(both, window.size(), count, scratch);
-      Arrays.fill(out, 0, window.size(), 0);
-      for (int i = 0; i < count; i++) {
-        int position = positions[i];
-        float product = product(position, window.slot(position));
-        out[position >>> 6] = Words.maxOfPositive(out[position >>> 6], product);
-      }
-      weight.saturate(out, window.size());
+      Arrays.fill(out, 0, matches.window().size(), weight.weight());
+      Clause.boundOnly(bits, matches, out);
+    }
+
+    @Override
+    public long contenders(int index, float needed) {
+      return bits[index];
     }
   }
 }

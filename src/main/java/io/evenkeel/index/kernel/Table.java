@@ -3,9 +3,12 @@ package io.evenkeel.index.kernel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenkeel.index.lucene.Role;
+import io.evenkeel.store.Owner;
+import io.evenkeel.wire.Hashes;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 
@@ -23,6 +26,9 @@ final class Table {
   private final long[] rows;
   private final int[] roleOfSlot;
   private final byte[] hashHeads;
+  private final long[] ownerBits;
+  private final SlotIndex byHash;
+  private final SlotIndex bySerial;
   private final Map<Role, Integer> roleNumbers = new HashMap<>();
   private volatile Role[] roles = new Role[0];
   private volatile byte[] ids = new byte[0];
@@ -35,6 +41,9 @@ final class Table {
     this.rows = new long[this.capacity * ROW];
     this.roleOfSlot = new int[this.capacity];
     this.hashHeads = new byte[this.capacity];
+    this.ownerBits = new long[Words.toHold(capacity)];
+    this.byHash = new SlotIndex(this.capacity);
+    this.bySerial = new SlotIndex(this.capacity);
   }
 
   long number() {
@@ -74,6 +83,21 @@ final class Table {
     return new String(ids, (int) (span >>> 32), (int) span, UTF_8);
   }
 
+  /** For the writing thread. */
+  int slotOfSerial(long serial) {
+    return bySerial.find(serial, slot -> serial(slot) == serial);
+  }
+
+  /** The slot with that id among the live ones. No other row is read, as it may be half written. */
+  int slotOfId(String id, IntPredicate live) {
+    return byHash.find(Hashes.of(id), slot -> live.test(slot) && id(slot).equals(id));
+  }
+
+  /** The servers that a word's listings have or had, each as the bit of its id modulo 64. */
+  long ownerBits(int word) {
+    return ownerBits[word];
+  }
+
   int roleNumber(int slot) {
     return roleOfSlot[slot];
   }
@@ -105,6 +129,10 @@ final class Table {
     rows[slot * ROW + SEQ_NO] = seqNo;
     roleOfSlot[slot] = roleNumber;
     hashHeads[slot] = (byte) (hash >> 56);
+    Owner owner = role(roleNumber).owner();
+    ownerBits[slot >>> 6] |= 1L << owner.server() | 1L << owner.previous();
+    byHash.add(hash, slot);
+    bySerial.add(serial, slot);
   }
 
   void setId(int slot, BytesRef id) {

@@ -23,10 +23,6 @@ final class Words {
   }
 
   /** Floats that are not negative are in the order of their bits, and ints compare faster. */
-  static float maxOfPositive(float a, float b) {
-    return Float.intBitsToFloat(Math.max(Float.floatToRawIntBits(a), Float.floatToRawIntBits(b)));
-  }
-
   static float maxOfPositive(float[] values, int size) {
     int max = 0;
     for (int i = 0; i < size; i++) {

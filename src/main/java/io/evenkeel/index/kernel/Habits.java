@@ -1,0 +1,38 @@
+package io.evenkeel.index.kernel;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+
+/** What one kernel has found worth keeping, as a list of work for another. For one thread. */
+public final class Habits {
+  public static final Habits NONE = new Habits(List.of());
+
+  private final Deque<Source<?>> sources;
+
+  private Habits(Collection<Source<?>> sources) {
+    this.sources = new ArrayDeque<>(sources);
+  }
+
+  /** The costly values that the model uses most, as many as will fit in the follower's cache. */
+  public static Habits of(Edition model, Edition follower) {
+    double scale = (double) follower.table().capacity() / model.table().capacity();
+    long bytes = (long) (0.8 * follower.derivations().maxBytes() / scale);
+    return new Habits(model.derivations().mostUsed(bytes));
+  }
+
+  public boolean done() {
+    return sources.isEmpty();
+  }
+
+  /** Brings the next value up to date for the edition. */
+  public void deriveNext(Edition edition) throws IOException {
+    try {
+      edition.derivations().warm(sources.remove(), edition);
+    } catch (Declined _) {
+      // A search would be left to Lucene as well.
+    }
+  }
+}
