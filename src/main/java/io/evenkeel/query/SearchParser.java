@@ -56,15 +56,19 @@ public record SearchParser(Schema schema, TermStatistics statistics, long nowMil
           "version",
           "seq_no_primary_term");
 
+  /** The URL parameters that {@link #count} reads: a {@code query_string} and its options. */
+  public static final Set<String> QUERY_PARAMETERS =
+      Set.of("q", "df", "default_operator", "lenient");
+
   /** The URL parameters that {@link #search} reads. It leaves others to its caller. */
   public static final Set<String> PARAMETERS =
-      Stream.of(PLAIN_PARAMETERS, SourceFilter.PARAMETERS, Set.of("sort"))
+      Stream.of(PLAIN_PARAMETERS, SourceFilter.PARAMETERS, QUERY_PARAMETERS, Set.of("sort"))
           .flatMap(Set::stream)
           .collect(Collectors.toUnmodifiableSet());
 
   /** Reads the body of {@code _search}, which may be empty. URL parameters override it. */
   public SearchRequest search(byte[] body, Map<String, String> parameters) {
-    ObjectNode json = read(body);
+    ObjectNode json = read(body, parameters);
     for (String name : PLAIN_PARAMETERS) {
       if (parameters.containsKey(name)) {
         json.put(name, parameters.get(name));
@@ -81,7 +85,7 @@ public record SearchParser(Schema schema, TermStatistics statistics, long nowMil
 
   /** Reads the body of {@code _count}, as a search for no hits. */
   public SearchRequest count(byte[] body, Map<String, String> parameters) {
-    ObjectNode json = read(body);
+    ObjectNode json = read(body, parameters);
     Options options = ParseContext.options(json, "count");
     options.get("query");
     options.finish();
@@ -205,10 +209,19 @@ public record SearchParser(Schema schema, TermStatistics statistics, long nowMil
     return sort;
   }
 
-  private static ObjectNode read(byte[] body) {
+  private static ObjectNode read(byte[] body, Map<String, String> parameters) {
     if (body.length > MAX_BODY_BYTES) {
       throw ApiException.badRequest("a search body is limited to " + MAX_BODY_BYTES + " bytes");
     }
-    return StrictJson.body(body, "parsing_exception");
+    ObjectNode json = StrictJson.body(body, "parsing_exception");
+    if (!Collections.disjoint(parameters.keySet(), QUERY_PARAMETERS)) {
+      json.putObject("query")
+          .putObject("query_string")
+          .put("query", parameters.get("q"))
+          .put("default_field", parameters.get("df"))
+          .put("default_operator", parameters.get("default_operator"))
+          .put("lenient", parameters.get("lenient"));
+    }
+    return json;
   }
 }

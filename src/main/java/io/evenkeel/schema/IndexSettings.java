@@ -26,6 +26,13 @@ final class IndexSettings {
     return normalized;
   }
 
+  static void update(ObjectNode settings, JsonNode changes) {
+    if (normalize(changes).has("analysis")) {
+      throw ApiException.badRequest("[index.analysis] cannot change once the index exists");
+    }
+    add(settings, "", changes);
+  }
+
   private static void add(ObjectNode target, String key, JsonNode value) {
     if (value.isObject()) {
       value.properties().forEach(e -> add(target, Mapped.join(key, e.getKey()), e.getValue()));
@@ -43,7 +50,9 @@ final class IndexSettings {
       }
       parent = parent.withObjectProperty(steps[i]);
     }
-    if (!value.isNull()) {
+    if (value.isNull()) {
+      parent.remove(steps[steps.length - 1]);
+    } else {
       parent.set(
           steps[steps.length - 1], value.isArray() ? value : TextNode.valueOf(value.asText()));
     }

@@ -75,7 +75,7 @@ final class MappingParser {
     boolean canBeMalformed = !text && !(type instanceof FieldType.Exact);
     boolean ignoreMalformed = canBeMalformed && options.flag("ignore_malformed", false);
     JsonNode nullValue = text ? null : options.get("null_value");
-    options.allowOnly("store", "false");
+    options.flag("store", false); // Every value is in the source, and nothing reads stored fields.
     var leaf =
         new Mapped.Leaf(
             path,

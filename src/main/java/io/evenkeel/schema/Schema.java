@@ -98,6 +98,13 @@ public final class Schema {
     return parse(merged(mappings, mappingVersion)).text;
   }
 
+  /** The definition with other values for settings that change nothing. A null removes one. */
+  public String withSettings(JsonNode settings) {
+    ObjectNode next = definition.deepCopy();
+    IndexSettings.update(next.withObjectProperty("settings"), settings);
+    return next.toString();
+  }
+
   private String merged(JsonNode mappings, int mappingVersion) {
     ObjectNode next = definition.deepCopy();
     var merge = new MappingMerge();
@@ -167,7 +174,10 @@ public final class Schema {
         new ValueSink() {
           @Override
           public void read(Mapped.Leaf field, JsonNode value) {
-            strings.computeIfAbsent(field.path(), _ -> new ArrayList<>()).add(value.asText());
+            if (!(field.type() instanceof FieldType.Keyword type)
+                || value.asText().length() <= type.ignoreAbove()) {
+              strings.computeIfAbsent(field.path(), _ -> new ArrayList<>()).add(value.asText());
+            }
           }
         };
     try {

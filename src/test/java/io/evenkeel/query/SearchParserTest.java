@@ -85,6 +85,13 @@ class SearchParserTest {
   }
 
   @Test
+  void theParameterQIsAQueryString() {
+    var parameters = Map.of("q", "Nurse", "df", "title");
+    assertThat(parser.count(new byte[0], parameters).plan().query())
+        .isEqualTo(new Node.TermSet("title", List.of("nurse")));
+  }
+
+  @Test
   void todayIsTheZonesDayEvenWhenTheClocksChange() {
     Plan plan =
         parse(

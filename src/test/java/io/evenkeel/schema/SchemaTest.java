@@ -158,6 +158,17 @@ class SchemaTest {
   }
 
   @Test
+  void onlySettingsThatChangeNothingCanBeUpdated() {
+    Schema first = define("{'settings':{'refresh_interval':'1s'}}");
+    String second =
+        first.withSettings(json("{'index':{'refresh_interval':null,'number_of_replicas':2}}"));
+
+    assertThat(Schema.parse(second).settings()).isEqualTo(json("{'number_of_replicas':'2'}"));
+    assertRefused(
+        () -> first.withSettings(json("{'analysis.analyzer.a.type':'simple'}")), "cannot change");
+  }
+
+  @Test
   void aMappedFieldCannotChange() {
     assertRefused(
         () -> JOBS.withMappings(json("{'properties':{'city':{'type':'text'}}}"), 2),

@@ -3,7 +3,6 @@ package io.evenkeel.query.parse;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.json.Glob;
-import io.evenkeel.schema.json.Options;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -11,8 +10,7 @@ import java.util.TreeMap;
 
 /** The {@code fields} option: names and patterns, each with an optional {@code ^boost}. */
 record FieldList(Map<Mapped.Leaf, Float> boosts, boolean everyField) {
-  static FieldList parse(ParseContext context, Options options) {
-    List<String> entries = options.texts("fields");
+  static FieldList of(ParseContext context, List<String> entries) {
     if (entries.size() > ParseContext.MAX_CLAUSES) {
       throw ParseContext.tooManyClauses();
     }

@@ -38,7 +38,10 @@ final class MultiMatch {
     if (type == Type.CROSS_FIELDS && options.has("fuzziness")) {
       throw options.error("does not support [fuzziness] for type [cross_fields]");
     }
-    FieldList fields = FieldList.parse(context, options);
+    if (type == Type.BOOL_PREFIX) {
+      options.allowOnly("slop", "0");
+    }
+    FieldList fields = FieldList.of(context, options.texts("fields"));
     var match = new Match(context, type.kind, options, fields.everyField());
     float boost = ParseContext.boost(options, outer);
     float tieBreaker = QueryParser.tieBreaker(options, type.tieBreaker);

@@ -16,7 +16,6 @@ import org.apache.lucene.queryparser.simple.SimpleQueryParser;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.search.QueryVisitor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +50,7 @@ final class SimpleQueryString extends SimpleQueryParser {
   private SimpleQueryString(ParseContext context, Options options, float outer) {
     super(context.schema().analyzers().analyzer("standard"), Map.of(), flags(options));
     this.context = context;
-    fields = FieldList.parse(context, options);
+    fields = FieldList.of(context, options.texts("fields"));
     boost = ParseContext.boost(options, outer);
     Match.Operator operator = options.choice("default_operator", Match.Operator.OR);
     setDefaultOperator(operator.occur());
@@ -66,11 +65,17 @@ final class SimpleQueryString extends SimpleQueryParser {
     analyzeWildcard = options.flag("analyze_wildcard", false);
   }
 
-  static Node parse(ParseContext context, Options options, float outer) {
+  /** The query's text. Its brackets are limited, because Lucene's parsers recurse at each. */
+  static String text(Options options) {
     String text = Match.text(options);
     if (text.chars().filter(c -> c == '(').count() > MAX_BRACKETS) {
       throw options.error("is limited to " + MAX_BRACKETS + " brackets");
     }
+    return text;
+  }
+
+  static Node parse(ParseContext context, Options options, float outer) {
+    String text = text(options);
     var parser = new SimpleQueryString(context, options, outer);
     return parser.convert(parser.parse(text), options.optionalText("minimum_should_match"), 0);
   }
@@ -94,7 +99,7 @@ final class SimpleQueryString extends SimpleQueryParser {
   private Node convert(Query query, @Nullable String minimumShould, int depth) {
     ParseContext.checkDepth(depth);
     return switch (query) {
-      case Built built -> built.node;
+      case Carrier carrier -> (Node) carrier.cargo();
       case BooleanQuery bool ->
           TextLeaves.bool(bool, minimumShould, (clause, _) -> convert(clause, null, depth + 1));
       case MatchAllDocsQuery _ -> Nodes.constant(Node.ALL, boost);
@@ -160,35 +165,6 @@ final class SimpleQueryString extends SimpleQueryParser {
                 choices.add(node);
               }
             });
-    return choices.isEmpty() ? null : new Built(Nodes.disMax(choices, tieBreaker));
-  }
-
-  /** Carries a finished node through Lucene's parser. It is never run. */
-  private static final class Built extends Query {
-    private final Node node;
-
-    Built(Node node) {
-      this.node = node;
-    }
-
-    @Override
-    public String toString(String field) {
-      return node.toString();
-    }
-
-    @Override
-    public void visit(QueryVisitor visitor) {
-      visitor.visitLeaf(this);
-    }
-
-    @Override
-    public boolean equals(@Nullable Object other) {
-      return other instanceof Built that && node.equals(that.node);
-    }
-
-    @Override
-    public int hashCode() {
-      return node.hashCode();
-    }
+    return choices.isEmpty() ? null : new Carrier(Nodes.disMax(choices, tieBreaker));
   }
 }
