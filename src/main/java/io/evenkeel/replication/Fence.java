@@ -1,34 +1,97 @@
 package io.evenkeel.replication;
 
+import io.evenkeel.map.Group;
 import io.evenkeel.map.Replica;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Holds back a group's commits while a removed member may still answer under a lease from here. */
+/**
+ * Holds back a group's commits while a removed member may still answer under a lease from here.
+ *
+ * <p>A member answers while it has fresh leases from a majority of its set and extended ones from
+ * the rest. If the new set shares a replica with every such majority, that replica's short wait is
+ * enough, since commits need it too. Otherwise the extended leases must be waited out.
+ */
 final class Fence {
-  private record Removed(Replica replica, long mapVersion, long leaseEndsNanos) {}
+  private record Removed(Replica replica, long mapVersion, long promiseEndsNanos) {}
 
   private final Host host;
   private final List<Removed> removed = new ArrayList<>();
+
+  /**
+   * The sets that a removed member may believe in: those since the last that is known to commit.
+   */
+  private final List<List<Replica>> earlierSets = new ArrayList<>();
+
+  /** When the map first showed that a removed run had ended. */
+  private final Map<Replica, Long> endedNanos = new HashMap<>();
+
+  private boolean missedASet;
+  private List<Replica> currentSet = List.of();
 
   Fence(Host host) {
     this.host = host;
   }
 
   /**
-   * Notes a removal in the map just adopted. Later grants do not extend the wait, because their
+   * Notes a new epoch in the map just adopted. Later grants do not extend the wait, because their
    * holder can use them only with a map that shows its removal.
+   *
+   * @param pledged the previous epoch's joiner, if this member was bound to one
    */
-  void add(Replica replica) {
-    removed.add(
-        new Removed(replica, host.map.version(), host.neighbours.promiseEndsNanos(replica)));
+  void moved(Group previous, @Nullable Replica pledged, Group next) {
+    boolean skipped = next.epoch() != previous.epoch() + 1;
+    var before = new ArrayList<>(previous.inSync());
+    // A joiner that was dropped without ever being in sync has held no lease that counts.
+    if (pledged != null && skipped) {
+      before.add(pledged);
+    }
+    before.removeAll(next.inSync());
+    before.remove(host.self);
+    for (Replica replica : before) {
+      removed.add(
+          new Removed(replica, host.map.version(), host.neighbours.promiseEndsNanos(replica)));
+    }
+    earlierSets.add(previous.inSync());
+    missedASet |= skipped;
+    currentSet = next.inSync();
+  }
+
+  private boolean missesAMajority(List<Replica> set) {
+    return 2 * set.stream().filter(each -> currentSet.contains(each) || grantsNothing(each)).count()
+        < set.size();
+  }
+
+  /** A run that ended more than a lease ago is in nobody's majority either. */
+  private boolean grantsNothing(Replica replica) {
+    return host.ended(replica)
+        && host.now() - endedNanos.computeIfAbsent(replica, _ -> host.now())
+            > Timing.promise(Timing.LEASE);
+  }
+
+  /** Notes that the current epoch has committed, so every earlier removal has taken effect. */
+  void established() {
+    removed.clear();
+    earlierSets.clear();
+    endedNanos.clear();
+    missedASet = false;
   }
 
   boolean holds() {
-    removed.removeIf(
-        each ->
-            host.now() - each.leaseEndsNanos >= 0
-                || host.neighbours.knows(each.replica, each.mapVersion));
-    return !removed.isEmpty();
+    if (removed.isEmpty()) {
+      return false;
+    }
+    boolean extended = earlierSets.stream().anyMatch(this::missesAMajority) || missedASet;
+    for (Removed each : removed) {
+      boolean longWait = extended && !host.ended(each.replica);
+      long endsNanos = each.promiseEndsNanos + (longWait ? Timing.promise(Timing.EXTENSION) : 0);
+      if (host.now() - endsNanos < 0 && !host.neighbours.knows(each.replica, each.mapVersion)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

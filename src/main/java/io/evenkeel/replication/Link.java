@@ -93,7 +93,7 @@ final class Link {
     }
     GroupLog log = member.log();
     boolean needed = needed();
-    while (sent < log.last().position() && (needed || digested()) && copy == null) {
+    while (sent < log.last().position() && (needed || digested()) && sent >= log.start()) {
       send(true);
     }
     if (sentCommitted < log.committed() && durable >= 0) {

@@ -130,27 +130,18 @@ final class Member implements GroupLog.Observer {
   /** Acts on the group as the host's map now shows it. */
   void adopt(Group next) {
     Group previous = group;
-    List<Replica> before = peers();
+
     group = next;
     settling.observe(next);
     boolean newEpoch = next.epoch() != previous.epoch();
     if (newEpoch) {
-      fenceRemoved(before, next.epoch() == previous.epoch() + 1 ? previous.inSync() : before);
+      fence.moved(previous, pledge == null ? null : pledge.joiner(), next);
       pledge = null;
       follower = new Follower(this);
       LOG.debug("Group {} is at epoch {} with {}", id, next.epoch(), next.inSyncServers());
     }
     takeRole(newEpoch);
     publish();
-  }
-
-  /** A joiner that was dropped without ever being in sync has held no lease that counts. */
-  private void fenceRemoved(List<Replica> before, List<Replica> possiblyInSync) {
-    for (Replica replica : before) {
-      if (!group.inSync().contains(replica) && possiblyInSync.contains(replica)) {
-        fence.add(replica);
-      }
-    }
   }
 
   private void takeRole(boolean newEpoch) {
@@ -182,14 +173,10 @@ final class Member implements GroupLog.Observer {
       standing = null;
       return;
     }
-    long now = host.now();
-    long left = Timing.LEASE;
-    for (Replica peer : peers()) {
-      left = Math.min(left, host.neighbours.leaseEndsNanos(peer) - now);
-    }
+    long until = host.neighbours.answerUntilNanos(group.inSync(), peers());
     long reign = leader == null ? 0 : leader.reign;
     long doubtful = leader == null ? Long.MAX_VALUE : leader.inherited;
-    standing = new Standing(log, releases, group.epoch(), now + left, reign, doubtful);
+    standing = new Standing(log, releases, group.epoch(), until, reign, doubtful);
   }
 
   void receive(GroupMessage message) {
@@ -268,6 +255,9 @@ final class Member implements GroupLog.Observer {
   public void advanced() {
     if (copy.active()) {
       return;
+    }
+    if (log.state().applied().epoch() == group.epoch()) {
+      fence.established();
     }
     releases.update(log.applied());
     if (leader != null) {

@@ -8,7 +8,9 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Network;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -46,13 +48,14 @@ final class Neighbours {
     Peer(Address address, long now) {
       this.address = address;
       answeredNanos = now + FIRST_CONTACT;
-      leaseEndsNanos = now;
-      promiseEndsNanos = now;
+      leaseEndsNanos = longAgo(now);
+      promiseEndsNanos = longAgo(now);
     }
   }
 
   private final Replica self;
   private final Clock clock;
+  private final Patience patience;
   private final Network network;
   private final Map<Replica, Peer> peers = new LinkedHashMap<>();
   private Set<Replica> wanted = Set.of();
@@ -65,6 +68,7 @@ final class Neighbours {
   Neighbours(Replica self, Clock clock, Network network) {
     this.self = self;
     this.clock = clock;
+    patience = new Patience(clock, self);
     this.network = network;
     tickedNanos = clock.nowNanos();
     beatNanos = tickedNanos;
@@ -97,6 +101,7 @@ final class Neighbours {
           "This server's heartbeats were held up for {} ms", (now - tickedNanos) / Timing.MILLI);
       resumedNanos = now;
     }
+    patience.late(self, now - tickedNanos);
     tickedNanos = now;
     if (now - beatNanos >= Timing.HEARTBEAT - Timing.TICK.toNanos() / 2) {
       beatNanos = now;
@@ -107,7 +112,12 @@ final class Neighbours {
   }
 
   private boolean forgettable(Replica replica, Peer peer, long now) {
-    return !wanted.contains(replica) && now - peer.promiseEndsNanos > 0;
+    return !wanted.contains(replica) && longAgo(now) - peer.promiseEndsNanos > 0;
+  }
+
+  /** A lease that ended at this time is over, extension and all. */
+  private static long longAgo(long now) {
+    return now - Timing.promise(Timing.EXTENSION);
   }
 
   void beatAll() {
@@ -123,7 +133,7 @@ final class Neighbours {
   private void beat(Replica replica, Peer peer) {
     Long grant = wanted.contains(replica) ? peer.theirRequest : null;
     if (grant != null) {
-      peer.promiseEndsNanos = peer.receivedNanos + Timing.PROMISE;
+      peer.promiseEndsNanos = peer.receivedNanos + Timing.promise(Timing.LEASE);
     }
     boolean lacks = wanted.contains(replica) && !leased(replica);
     network.send(
@@ -145,7 +155,7 @@ final class Neighbours {
     }
     Long asked = beat.grantedNanos();
     if (asked != null) {
-      granted(peer, new Grant(beat.mapVersion(), asked));
+      granted(beat.from(), peer, new Grant(beat.mapVersion(), asked));
     }
     // A new pair of neighbours need not wait two rounds for their first leases.
     if (beat.wantsAnswer() && !peer.answeredEarly) {
@@ -154,9 +164,10 @@ final class Neighbours {
     }
   }
 
-  private void granted(Peer peer, Grant grant) {
+  private void granted(Replica replica, Peer peer, Grant grant) {
     boolean first = peer.answeredNanos - clock.nowNanos() > 0;
     if (first || grant.askedNanos - peer.answeredNanos > 0) {
+      patience.late(replica, clock.nowNanos() - peer.answeredNanos - 2 * Timing.HEARTBEAT);
       peer.answeredNanos = grant.askedNanos;
       peer.awaitingMap.add(grant);
       peer.awaitingMap.removeIf(old -> grant.askedNanos - old.askedNanos > Timing.LEASE);
@@ -170,10 +181,26 @@ final class Neighbours {
     }
   }
 
-  /** When this server's lease from the peer ends, or ended. */
-  long leaseEndsNanos(Replica replica) {
+  /**
+   * Until when this server may answer for a group: while it has fresh leases from a majority of the
+   * in-sync set, counting itself, and at least extended ones from all its peers.
+   */
+  long answerUntilNanos(List<Replica> inSync, List<Replica> peers) {
+    long now = clock.nowNanos();
+    long[] left = new long[inSync.size()];
+    Arrays.setAll(
+        left, i -> inSync.get(i).equals(self) ? Timing.LEASE : leaseEndsNanos(inSync.get(i)) - now);
+    Arrays.sort(left);
+    long shortest = left[(left.length - 1) / 2];
+    for (Replica peer : peers) {
+      shortest = Math.min(shortest, leaseEndsNanos(peer) - now + Timing.EXTENSION);
+    }
+    return now + shortest;
+  }
+
+  private long leaseEndsNanos(Replica replica) {
     Peer peer = peers.get(replica);
-    return peer == null ? clock.nowNanos() : peer.leaseEndsNanos;
+    return peer == null ? longAgo(clock.nowNanos()) : peer.leaseEndsNanos;
   }
 
   private boolean leased(Replica replica) {
@@ -189,7 +216,7 @@ final class Neighbours {
   /** When the peer's lease from this server ends, as things stand. */
   long promiseEndsNanos(Replica replica) {
     Peer peer = peers.get(replica);
-    return peer == null ? clock.nowNanos() : peer.promiseEndsNanos;
+    return peer == null ? longAgo(clock.nowNanos()) : peer.promiseEndsNanos;
   }
 
   /** Whether the peer has said that it acts on that map version, or on none any more. */
@@ -198,14 +225,17 @@ final class Neighbours {
     return peer != null && (peer.mapVersion >= version || peer.health == Health.STOPPED);
   }
 
-  /** How long the peer has left this server unanswered while this server was running. */
+  /**
+   * How long the peer has left this server unanswered while this server was running, less patience.
+   */
   long silenceNanos(Replica replica) {
     Peer peer = peers.get(replica);
     long now = clock.nowNanos();
     if (peer == null || now - tickedNanos > OWN_STALL) {
       return 0;
     }
-    return Math.min(now - peer.answeredNanos, now - resumedNanos + Timing.SILENCE / 2);
+    long silence = Math.min(now - peer.answeredNanos, now - resumedNanos + Timing.SILENCE / 2);
+    return silence > Timing.HEARTBEAT * 2 ? silence - patience.extraNanos() : silence;
   }
 
   Health health(Replica replica) {

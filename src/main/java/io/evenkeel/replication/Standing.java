@@ -5,7 +5,7 @@ import io.evenkeel.store.GroupLog;
 /**
  * What a member may tell readers, published for other threads. Immutable.
  *
- * @param leaseEndsNanos when the first of its leases ends
+ * @param leaseEndsNanos until when its leases let it answer
  * @param reign the epoch since which it has led, or 0
  * @param doubtful writes up to this position may have been committed and shown without its
  *     knowledge: all of them for a follower, and for a leader those that it inherited

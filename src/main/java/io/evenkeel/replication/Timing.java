@@ -14,8 +14,11 @@ final class Timing {
   /** How long a lease lasts, from when its holder asked for it. */
   static final long LEASE = 2500 * MILLI;
 
-  /** How long its grantor honours it, allowing for clocks whose rates differ by 2%. */
-  static final long PROMISE = LEASE + LEASE / 50;
+  /**
+   * How much longer a lease serves a member that still has fresh ones from a majority of its set.
+   * It covers the election of a new leading coordinator, without which nobody can be evicted.
+   */
+  static final long EXTENSION = 7500 * MILLI;
 
   /** A peer is evicted when the last request that it answered is this old. */
   static final long SILENCE = 1500 * MILLI;
@@ -50,4 +53,9 @@ final class Timing {
   static final long SETTLING = MapSource.KEPT.toNanos() + SECOND;
 
   private Timing() {}
+
+  /** How long a grantor honours a lease of that length, for clocks whose rates differ by 2%. */
+  static long promise(long leaseNanos) {
+    return leaseNanos + leaseNanos / 50;
+  }
 }

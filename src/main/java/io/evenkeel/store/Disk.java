@@ -50,6 +50,9 @@ public interface Disk extends AutoCloseable {
   /** Writes without blocking, and runs the task once the batch would survive a power loss. */
   void writeAndSync(List<Step> batch, Runnable whenDurable);
 
+  /** Fails the disk as damaged, because what it holds makes no sense. Returns what to throw. */
+  StoreException condemn(String why);
+
   /** Completes when a read or write fails. No write is finished after that. */
   CompletableFuture<StoreException> failure();
 

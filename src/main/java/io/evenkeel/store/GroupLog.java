@@ -152,7 +152,7 @@ public final class GroupLog {
     }
     byte[] bytes = store.disk().get(Disk.Table.LOG, Keys.entry(group, position));
     if (bytes == null) {
-      throw new StoreException("group " + group + " lacks log entry " + position, null);
+      throw store.disk().condemn("group " + group + " lacks log entry " + position);
     }
     return RecordStore.ENTRY.decode(bytes);
   }

@@ -157,11 +157,21 @@ public final class RocksDisk implements Disk {
     throw failed(cause);
   }
 
+  @Override
+  public StoreException condemn(String why) {
+    return fail(new StoreException("the record store is damaged: " + why, null), true);
+  }
+
   private StoreException failed(RocksDBException cause) {
-    var problem = new StoreException("the record store failed: " + cause.getMessage(), cause);
-    if (isDamage(cause)) {
+    return fail(
+        new StoreException("the record store failed: " + cause.getMessage(), cause),
+        isDamage(cause));
+  }
+
+  private StoreException fail(StoreException problem, boolean damaged) {
+    if (damaged) {
       try {
-        Files.writeString(folder.resolve(DAMAGE_MARK), cause + "\n");
+        Files.writeString(folder.resolve(DAMAGE_MARK), problem.getMessage() + "\n");
       } catch (IOException e) {
         problem.addSuppressed(e);
       }

@@ -49,6 +49,7 @@ class CachedReadsTest {
   void nothingIsShownWithoutALeasedMember() {
     List.of(0, 1, 2).forEach(rig::cutFromCoordinators);
     rig.kill(rig.follower(0));
+    rig.kill(rig.follower(1));
     rig.run(3);
 
     assertThat(rig.get("a")).isEqualTo("unconfirmed");

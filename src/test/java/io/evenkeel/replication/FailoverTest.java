@@ -5,7 +5,9 @@ import static io.evenkeel.replication.Rig.written;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.map.Command;
 import io.evenkeel.replication.PeerMessage.Append;
+import io.evenkeel.runtime.Address;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.List;
@@ -223,6 +225,44 @@ class FailoverTest {
   }
 
   @Test
+  void aMajorityKeepsAnsweringWhileTheCoordinatorsElectALeaderButNotForEver() {
+    List.of(0, 1, 2).forEach(rig::cutFromCoordinators);
+    rig.kill(0);
+
+    rig.run(9);
+    assertThat(List.of(1, 2)).allMatch(server -> rig.canAnswer(server, 0));
+    rig.run(1);
+    assertThat(List.of(1, 2)).noneMatch(server -> rig.canAnswer(server, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSetFormedByAMinorityWaitsOutTheMajoritysExtendedLeases(boolean oneAtATime) {
+    int loner = rig.leader();
+    List<Integer> others = List.of(rig.follower(0), rig.follower(1));
+    rig.put("a", "one");
+    rig.start(3);
+    for (int other : others) {
+      rig.cutFromCoordinators(other);
+      rig.cutBothWays(other, loner);
+      rig.cutBothWays(other, 3);
+      rig.world.cut(new Address("router-0", 1), rig.address(other));
+    }
+    if (oneAtATime) {
+      rig.coordinator.apply(
+          new Command.ChangeGroup(0, 1, loner, rig.group().inSync().subList(0, 2), false));
+    }
+    rig.coordinator.apply(new Command.SetMembers(0, rig.group().members(), List.of(loner, 3)));
+    rig.run(7);
+    assertThat(rig.group().inSyncServers()).containsExactly(loner);
+    assertThat(others).allMatch(other -> rig.canAnswer(other, 0));
+
+    rig.until(() -> rig.group().inSync().size() == 2);
+    assertThat(others).noneMatch(other -> rig.canAnswer(other, 0));
+    rig.put("a", "two");
+  }
+
+  @Test
   void aStallOfEveryServerAtOnceEvictsNobody() {
     List.of(0, 1, 2).forEach(server -> rig.server(server).node().pause());
     rig.run(10);
@@ -233,6 +273,23 @@ class FailoverTest {
 
     rig.settle();
     assertThat(rig.group().epoch()).isEqualTo(1);
+  }
+
+  @Test
+  void whenServersAreSlowAllRoundALongerPauseEvictsNobodyUntilThingsAreCalmAgain() {
+    for (double seconds : new double[] {0.9, 1.8, 3}) {
+      for (int server = 0; server < 3; server++) {
+        rig.server(server).node().pause();
+        rig.run(seconds);
+        rig.server(server).node().resume();
+        rig.run(0.6);
+      }
+    }
+    assertThat(rig.group().epoch()).isEqualTo(1);
+
+    rig.run(21);
+    rig.server(0).node().pause();
+    assertThat(rig.time(() -> rig.put("a", "one"))).isLessThan(Duration.ofSeconds(3));
   }
 
   @Test

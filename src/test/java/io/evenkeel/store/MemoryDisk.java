@@ -180,6 +180,11 @@ public final class MemoryDisk {
     }
 
     @Override
+    public StoreException condemn(String why) {
+      throw new AssertionError("a simulated disk is never damaged, yet " + why);
+    }
+
+    @Override
     public CompletableFuture<StoreException> failure() {
       return failure;
     }
