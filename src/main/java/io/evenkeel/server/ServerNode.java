@@ -21,6 +21,7 @@ import io.evenkeel.statistics.Publisher;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
 import io.evenkeel.store.RecordStore;
+import io.evenkeel.tree.MapBarrier;
 import io.evenkeel.tree.Tree;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -95,6 +96,7 @@ public final class ServerNode implements AutoCloseable {
       return;
     }
     var tree = new Tree(node.address(), maps, calls);
+    MapBarrier.serve(tree, maps);
     var index = ServerIndex.start(node.data().resolve("index"), self.server(), store, maps);
     closers.push(index::close);
     var placement =
