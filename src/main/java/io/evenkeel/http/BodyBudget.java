@@ -29,7 +29,12 @@ final class BodyBudget {
     /** Throws a 429 if the bytes don't fit now, and a 413 if they never could. */
     void add(long bytes) {
       long held = heldBytes.addAndGet(bytes);
-      check(held, usedBytes.addAndGet(bytes));
+      try {
+        check(held, usedBytes.addAndGet(bytes));
+      } catch (ApiException refusal) {
+        release(); // At once, or requests that grow side by side would all be refused.
+        throw refusal;
+      }
     }
 
     /** Throws as {@link #add} would, but takes nothing: a length that is only declared is free. */
@@ -37,7 +42,7 @@ final class BodyBudget {
       check(bytes, usedBytes.get() + bytes);
     }
 
-    /** Gives everything back. Must follow an {@link #add} that threw, too. */
+    /** Gives everything back. */
     void release() {
       usedBytes.addAndGet(-heldBytes.getAndSet(0));
     }

@@ -10,6 +10,8 @@ import io.evenkeel.map.Outcome;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.tree.MapBarrier;
+import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -32,10 +34,13 @@ public final class Coordination {
 
   private final ClusterConfig cluster;
   private final MapSource maps;
+  private final Tree tree;
   private final RemoteCoordinators coordinators;
   private volatile boolean coordinated = true;
 
-  public Coordination(ClusterConfig cluster, MapSource maps, RemoteCoordinators coordinators) {
+  public Coordination(
+      ClusterConfig cluster, MapSource maps, RemoteCoordinators coordinators, Tree tree) {
+    this.tree = tree;
     this.cluster = cluster;
     this.maps = maps;
     this.coordinators = coordinators;
@@ -122,6 +127,11 @@ public final class Coordination {
             rejected -> {
               throw ApiException.badRequest(rejected.detail());
             });
+  }
+
+  /** Blocks until the running servers have this router's map, and says whether all confirmed. */
+  public boolean spread() {
+    return MapBarrier.await(tree, maps.current()).join();
   }
 
   /** Blocks until the map meets the condition or the time is up, and returns the map then. */

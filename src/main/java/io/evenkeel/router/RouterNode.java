@@ -85,7 +85,7 @@ public final class RouterNode implements AutoCloseable {
     var documents = new RemoteDocuments(loop, network, calls, maps);
     var searchService = new SearchService(loop, calls, maps, tree, documents);
 
-    var coordination = new Coordination(cluster, maps, coordinators);
+    var coordination = new Coordination(cluster, maps, coordinators, tree);
     var indexes = new Indexes(coordination, InstantSource.system());
     var searcher = new Searcher(indexes, searchService, coordination, InstantSource.system());
     var refresher = new Refresher(documents, searchService, coordination);

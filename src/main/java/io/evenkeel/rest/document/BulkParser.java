@@ -37,6 +37,8 @@ final class BulkParser {
    */
   private static final int BYTES_PER_ITEM = 200;
 
+  private static final long ITEMS_PER_CHARGE = 1_000;
+
   private BulkParser() {}
 
   static List<Action> parse(RestRequest request) {
@@ -53,7 +55,9 @@ final class BulkParser {
             "content_too_long_exception",
             "a bulk may have at most " + Limits.BULK_ITEMS + " items");
       }
-      request.memory().accept(BYTES_PER_ITEM);
+      if ((actions.size() + 1) % ITEMS_PER_CHARGE == 0) {
+        request.memory().accept(ITEMS_PER_CHARGE * BYTES_PER_ITEM);
+      }
       actions.add(action(line, lines, request.params().get("index")));
     }
     if (actions.isEmpty()) {

@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Job {
   private final Action action;
-  private @Nullable Update update;
+  private final @Nullable SourceFilter shownByDefault;
+  private @Nullable SourceFilter shown;
+  private boolean upserts;
   private int retriesLeft;
   private WriteOp.Kind kind;
   private Condition condition;
@@ -38,6 +40,7 @@ final class Job {
 
   Job(Action action, @Nullable SourceFilter shownByDefault) {
     this.action = action;
+    this.shownByDefault = shownByDefault;
     retriesLeft = action.retries();
     condition = action.condition();
     kind =
@@ -46,24 +49,36 @@ final class Job {
           case CREATE -> WriteOp.Kind.CREATE;
           case DELETE -> WriteOp.Kind.DELETE;
         };
-    step(() -> parse(shownByDefault));
+    step(this::parse);
   }
 
-  private void parse(@Nullable SourceFilter shownByDefault) {
+  private void parse() {
     action.checkId();
     switch (action.type()) {
       case INDEX, CREATE -> source = storable(action.body());
-      case UPDATE -> update = parseUpdate(shownByDefault);
+      case UPDATE -> checkUpdate(update());
       case DELETE -> {}
     }
   }
 
-  private Update parseUpdate(@Nullable SourceFilter shownByDefault) {
-    Update parsed = Update.parse(action.body().json(), shownByDefault);
-    if (parsed.upsert() != null && condition instanceof Condition.IfSeqNo) {
+  /**
+   * Parsed anew for each use: its tree can be thirty times its size, too much to hold while
+   * waiting.
+   */
+  private Update update() {
+    return Update.parse(action.body().json(), shownByDefault);
+  }
+
+  private void checkUpdate(Update update) {
+    upserts = update.upsert() != null;
+    shown = update.shown();
+    if (upserts && condition instanceof Condition.IfSeqNo) {
       throw Invalid.request("compare and write operations can not be used with upsert");
     }
-    return parsed;
+  }
+
+  private byte @Nullable [] show(byte @Nullable [] listing) {
+    return listing != null && shown != null && shown.enabled() ? shown.apply(listing) : null;
   }
 
   /** Listings are spliced into responses as they are, so they must be UTF-8 with no mark. */
@@ -94,7 +109,7 @@ final class Job {
 
   /** Turns an update into a write that holds only if the listing is still as it was read. */
   void baseOn(ReadResult stored) {
-    Update changes = Objects.requireNonNull(update);
+    Update changes = update();
     switch (stored) {
       case ReadResult.Unconfirmed _ -> throw Reads.unconfirmed(action.id());
       case ReadResult.Found(Listing listing) -> change(changes, listing);
@@ -126,13 +141,7 @@ final class Job {
     if (after == null) {
       outcome =
           new Outcome.Done(
-              200,
-              "noop",
-              listing.version(),
-              listing.seqNo(),
-              listing.term(),
-              0,
-              changes.show(before));
+              200, "noop", listing.version(), listing.seqNo(), listing.term(), 0, show(before));
     } else {
       source = Bytes.of(after).atMost(Limits.LISTING_BYTES, "the updated listing").toArray();
     }
@@ -159,14 +168,13 @@ final class Job {
 
   /** Ends the job, unless it is an update that lost a race and may start again. */
   void finish(WriteResult result) {
-    if (update != null
+    if (isUpdate()
         && retriesLeft > 0
         && result instanceof WriteResult.Failed failed
         && failed.status() == 409) {
       retriesLeft--;
     } else {
-      outcome =
-          Outcome.of(result, update == null ? null : update.show(Objects.requireNonNull(source)));
+      outcome = Outcome.of(result, show(source));
     }
   }
 
@@ -176,9 +184,7 @@ final class Job {
 
   /** As in OpenSearch, an external delete does, so that its tombstone bars older versions. */
   boolean createsIndex() {
-    return source != null
-        || (update != null && update.upsert() != null)
-        || condition instanceof Condition.External;
+    return source != null || upserts || condition instanceof Condition.External;
   }
 
   Action action() {

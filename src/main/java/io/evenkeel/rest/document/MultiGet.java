@@ -16,6 +16,7 @@ import io.evenkeel.store.Listing;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,11 +26,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One {@code _mget}. Each listing is found, absent or an error on its own. */
 final class MultiGet {
-  /** The {@code position} is that of the id among those asked of its index. */
+  /** The {@code position} is that of the id among the distinct ones asked of its index. */
   private record Wanted(String index, String id, int position, SourceFilter filter) {}
 
   private final List<Wanted> wanted = new ArrayList<>();
-  private final Map<String, List<String>> idsByIndex = new HashMap<>();
+  private final Map<String, Map<String, Integer>> positionsByIndex = new HashMap<>();
 
   private MultiGet() {}
 
@@ -69,14 +70,17 @@ final class MultiGet {
       throw ApiException.badRequest(
           "an _mget may ask for at most " + Limits.MULTI_GET_ITEMS + " listings");
     }
-    List<String> ids = idsByIndex.computeIfAbsent(index, _ -> new ArrayList<>());
-    wanted.add(new Wanted(index, id.asText(), ids.size(), filter));
-    ids.add(id.asText());
+    Map<String, Integer> positions =
+        positionsByIndex.computeIfAbsent(index, _ -> new LinkedHashMap<>());
+    int position = positions.computeIfAbsent(id.asText(), _ -> positions.size());
+    wanted.add(new Wanted(index, id.asText(), position, filter));
   }
 
   CompletableFuture<RestResponse> answer(Reads reads) {
     var results = new HashMap<String, CompletableFuture<List<ReadResult>>>();
-    idsByIndex.forEach((index, ids) -> results.put(index, reads.read(index, ids)));
+    positionsByIndex.forEach(
+        (index, positions) ->
+            results.put(index, reads.read(index, List.copyOf(positions.keySet()))));
     return CompletableFuture.allOf(results.values().toArray(CompletableFuture[]::new))
         .handle((_, _) -> RestResponse.object(200, json -> write(json, results)));
   }

@@ -61,10 +61,6 @@ record Update(
     return upsert == null ? null : toBytes(upsert);
   }
 
-  byte @Nullable [] show(byte[] source) {
-    return shown != null && shown.enabled() ? shown.apply(source) : null;
-  }
-
   private static boolean merge(ObjectNode target, ObjectNode changes) {
     boolean changed = false;
     for (Map.Entry<String, JsonNode> change : changes.properties()) {

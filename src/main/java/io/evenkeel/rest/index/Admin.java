@@ -1,5 +1,6 @@
 package io.evenkeel.rest.index;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.http.Params;
@@ -14,7 +15,6 @@ import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Limits;
 import io.evenkeel.rest.Refresher;
 import io.evenkeel.rest.Shards;
-import io.evenkeel.runtime.ApiException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -92,29 +92,21 @@ public final class Admin {
 
   private RestResponse putMapping(RestRequest request) {
     ObjectNode mappings = Json.parseObject(request.requiredBody());
-    indexes.addMappings(requireLatest(request), mappings);
+    indexes.redefine(requireLatest(request), index -> index.withMappings(mappings));
     return RestResponse.ok(acknowledged());
   }
 
   /** Load scripts turn refreshes and replicas off and on again. Only such settings are taken. */
   private RestResponse putSettings(RestRequest request) {
     ObjectNode body = Json.parseObject(request.requiredBody());
-    ObjectNode settings =
-        Settings.flatten(body.size() == 1 && body.has("settings") ? body.get("settings") : body);
+    JsonNode settings = body.size() == 1 && body.has("settings") ? body.get("settings") : body;
     if (settings.isEmpty()) {
       throw Invalid.request("no settings to update");
     }
-    settings.fieldNames().forEachRemaining(Admin::refuseUnlessSizing);
-    requireLatest(request);
+    selectLatest(request)
+        .ifPresent(
+            found -> indexes.redefine(found, index -> index.schema().withSettings(settings)));
     return RestResponse.ok(acknowledged());
-  }
-
-  private static void refuseUnlessSizing(String setting) {
-    if (!setting.matches(
-        "(index\\.)?(number_of_replicas|auto_expand_replicas|refresh_interval|translog\\..+)")) {
-      throw ApiException.badRequest(
-          "setting [" + setting + "] is unsupported, or cannot be changed once the index exists");
-    }
   }
 
   private RestResponse refresh(RestRequest request) {
@@ -134,7 +126,8 @@ public final class Admin {
         .orElseThrow(() -> Indexes.notFound(request.params().get("index", "_all")));
   }
 
-  private static ObjectNode acknowledged() {
-    return Json.object().put("acknowledged", true);
+  /** As in OpenSearch, false means that the change is made but some server may not know yet. */
+  private ObjectNode acknowledged() {
+    return Json.object().put("acknowledged", coordination.spread());
   }
 }

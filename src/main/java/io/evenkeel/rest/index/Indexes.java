@@ -14,6 +14,7 @@ import java.time.InstantSource;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 
 /** Finds, creates and changes the cluster's one index. */
 public final class Indexes {
@@ -108,22 +109,22 @@ public final class Indexes {
    * it lacks them, and the caller decides again. Blocks.
    */
   public OpenIndex proposeMappings(OpenIndex index, JsonNode mappings) {
-    var command =
-        new Command.UpdateIndex(index.id(), index.info().mappingVersion(), merged(index, mappings));
-    refuseInvalid(coordination.submit(command));
-    return reopen(index);
+    return propose(index, index.withMappings(mappings));
   }
 
-  /** Adds mappings, however many other changes come between. Blocks. */
-  void addMappings(OpenIndex index, JsonNode mappings) {
+  /** Changes the definition, however many other changes come between. Blocks. */
+  void redefine(OpenIndex index, Function<OpenIndex, String> change) {
     OpenIndex current = index;
-    while (!merged(current, mappings).equals(current.info().definition())) {
-      current = proposeMappings(current, mappings);
+    while (!change.apply(current).equals(current.info().definition())) {
+      current = propose(current, change.apply(current));
     }
   }
 
-  private static String merged(OpenIndex index, JsonNode mappings) {
-    return index.schema().withMappings(mappings, index.info().mappingVersion() + 1);
+  private OpenIndex propose(OpenIndex index, String definition) {
+    refuseInvalid(
+        coordination.submit(
+            new Command.UpdateIndex(index.id(), index.info().mappingVersion(), definition)));
+    return reopen(index);
   }
 
   /** The same index with the newest mapping here. Throws a 404 if it has been deleted. */

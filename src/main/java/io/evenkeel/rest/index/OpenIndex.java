@@ -1,5 +1,6 @@
 package io.evenkeel.rest.index;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.schema.Schema;
 
@@ -20,5 +21,10 @@ public record OpenIndex(IndexInfo info, Schema schema) {
   /** Differs from that of every other index that the cluster has held. */
   public String uuid() {
     return Long.toString(info.createdMillis(), Character.MAX_RADIX) + "-" + info.id();
+  }
+
+  /** The next definition, with more mappings. */
+  String withMappings(JsonNode mappings) {
+    return schema.withMappings(mappings, info.mappingVersion() + 1);
   }
 }

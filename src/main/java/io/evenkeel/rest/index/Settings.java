@@ -29,7 +29,7 @@ final class Settings {
   }
 
   /** One field per setting, with a dotted name. */
-  static ObjectNode flatten(JsonNode settings) {
+  private static ObjectNode flatten(JsonNode settings) {
     ObjectNode flat = Json.object();
     settings.forEachEntry(
         (name, value) -> {

@@ -40,10 +40,12 @@ public final class Searches {
             .params(Searcher.PARAMETERS)
             .params(Answer.Style.PARAMETERS)
             .params(SearchParser.PARAMETERS)
+            .params(SearchParser.QUERY_PARAMETERS)
             .body(SearchParser.MAX_BODY_BYTES),
         Route.of("count", Role.READ, this::count)
             .on("GET POST", "/_count", "/{index}/_count")
             .params(Searcher.PARAMETERS)
+            .params(SearchParser.QUERY_PARAMETERS)
             .body(SearchParser.MAX_BODY_BYTES),
         Route.blocking("msearch", Role.READ, this::multiSearch)
             .on("GET POST", "/_msearch", "/{index}/_msearch")
