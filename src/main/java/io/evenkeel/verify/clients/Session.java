@@ -64,7 +64,11 @@ public final class Session {
   /** Sends one change on its own, or several to different ids as a bulk. */
   public List<Write> write(int router, List<Change> changes) {
     for (Change change : changes) {
-      idsOf(Change.blockOf(change.id())).add(change.id());
+      // Readers must never find a block without ids.
+      idsByBlock
+          .computeIfAbsent(
+              Change.blockOf(change.id()), _ -> new ConcurrentSkipListSet<>(Set.of(change.id())))
+          .add(change.id());
     }
     boolean single = changes.size() == 1;
     Reply reply = routers.send(router, single ? single(changes.getFirst()) : bulk(changes));
@@ -80,7 +84,7 @@ public final class Session {
 
   /** Reads every listing of a block, and returns whether all could be read. */
   public boolean get(int router, String block) {
-    List<String> ids = List.copyOf(idsOf(block));
+    List<String> ids = List.copyOf(Objects.requireNonNull(idsByBlock.get(block)));
     Reply reply = routers.send(router, Request.post(INDEX + "/_mget", Map.of("ids", ids)));
     var found = new ArrayList<Shown>();
     var absent = new ArrayList<String>();
@@ -109,10 +113,6 @@ public final class Session {
     JsonNode body = reply.body();
     List<Integer> hits = hits(body).stream().map(hit -> (int) hit.revision()).toList();
     return recorder.add(new Census(reply.call(), question, coverage(body), hits, facet(body)));
-  }
-
-  private Set<String> idsOf(String block) {
-    return idsByBlock.computeIfAbsent(block, _ -> new ConcurrentSkipListSet<>());
   }
 
   private Write record(Change change, Call request, JsonNode result, boolean single) {
