@@ -96,7 +96,7 @@ final class Answers {
   private CompletableFuture<Integer> steer(Steer steer) {
     boolean sameList = Arrays.equals(steer.words(), loads.words().hashes());
     SteeredWords words = sameList ? loads.words() : new SteeredWords(steer.words());
-    loads.steer(new Means(words, steer.means()));
+    loads.steer(new Means(words, steer.means(), CensusTaker.pinnedIn(maps.current())));
     if (!sameList) {
       listChanged.run();
     }

@@ -1,6 +1,8 @@
 package io.evenkeel.placement;
 
 import java.util.Arrays;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /** The steered words with their mean counts per server. Immutable. */
 public final class Means {
@@ -8,8 +10,9 @@ public final class Means {
   public static final int FLOOR = 32;
 
   /**
-   * A word below the floor is allowed this part of its distance from it. It is then level by the
-   * time it carries a promise, and until then leaves the rule's attention to the words that do.
+   * A word that is not tracked is allowed this part of its distance from being so. It is then level
+   * by the time it carries a promise, and until then leaves the rule's attention to the words that
+   * do.
    */
   private static final float SLACK = 0.25f;
 
@@ -19,13 +22,13 @@ public final class Means {
   private static final float LEAST_HOT = 0.15f;
   static final float MOST_HOT = 0.27f;
 
-  public static final Means NONE = new Means(SteeredWords.NONE, new float[1]);
+  public static final Means NONE = new Means(SteeredWords.NONE, new float[1], Set.of());
 
   private final SteeredWords words;
   final float[] mean;
   final int[] rounded;
 
-  /** The count at which a word's load is zero: its mean, with slack below the floor. */
+  /** The count at which a word's load is zero: its mean, with slack while it is not tracked. */
   final float[] level;
 
   /** How much one listing adds to a load. */
@@ -40,24 +43,24 @@ public final class Means {
   /** The highest count that is not hot. */
   final int[] coolUpTo;
 
-  public Means(SteeredWords words, float[] mean) {
+  public Means(SteeredWords words, float[] mean, Set<Long> pinned) {
     if (mean.length != words.size()) {
       throw new IllegalArgumentException(mean.length + " means for " + words.size() + " words");
     }
     this.words = words;
     this.mean = mean;
-    rounded = new int[mean.length];
+    rounded = IntStream.range(0, mean.length).map(slot -> Math.round(mean[slot])).toArray();
+    int rarest = rarestTracked(rounded);
+    hot = Math.clamp(USUAL_EXCESS / rarest, LEAST_HOT, MOST_HOT);
     level = new float[mean.length];
     step = new float[mean.length];
-    for (int slot = 0; slot < mean.length; slot++) {
-      rounded[slot] = Math.round(mean[slot]);
-      level[slot] = mean[slot] + SLACK * Math.max(0, FLOOR - mean[slot]);
-      step[slot] = 1 / Math.max(mean[slot], FLOOR);
-    }
-    hot = Math.clamp(USUAL_EXCESS / rarestTracked(rounded), LEAST_HOT, MOST_HOT);
     coolUpTo = new int[mean.length];
     for (int slot = 0; slot < mean.length; slot++) {
-      coolUpTo[slot] = (int) (level[slot] + hot / step[slot]);
+      float scale = Math.max(mean[slot], FLOOR);
+      int trackedFrom = !pinned.isEmpty() && pinned.contains(words.hashes()[slot]) ? FLOOR : rarest;
+      level[slot] = mean[slot] + SLACK * Math.clamp(trackedFrom - mean[slot], 0, scale);
+      step[slot] = 1 / scale;
+      coolUpTo[slot] = (int) (level[slot] + hot * scale);
     }
   }
 

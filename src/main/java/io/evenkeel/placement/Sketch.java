@@ -30,7 +30,7 @@ public record Sketch(byte[] bytes) {
 
   /** Up to {@code limit} words that certainly reach the count, the most frequent first. */
   long[] wordsFrom(long count, int limit) {
-    return Arrays.stream(read().getFrequentItems(count, ErrorType.NO_FALSE_NEGATIVES))
+    return Arrays.stream(read().getFrequentItems(count - 1, ErrorType.NO_FALSE_NEGATIVES))
         .filter(row -> row.getLowerBound() >= count)
         .limit(limit)
         .mapToLong(FrequentLongsSketch.Row::getItem)

@@ -13,11 +13,11 @@ import java.util.stream.LongStream;
  * <p>Nothing here needs to survive: a successor starts from the last list and finds risers again.
  */
 public final class WordList {
-  /** The tracked words and those close behind, which are then level when they become tracked. */
-  private static final int ADMITTED_RANKS = 6_000;
+  /** The tracked words, and those near enough that a burst could make them so within seconds. */
+  private static final int ADMITTED_RANKS = 9_000;
 
   /** A word leaves well below where it joins, so that the list does not flutter. */
-  private static final int KEPT_RANKS = 6_300;
+  private static final int KEPT_RANKS = 9_500;
 
   /** After this many words join at once, more are likely to be waiting behind them. */
   private static final int MANY_JOINED = 300;
@@ -76,7 +76,7 @@ public final class WordList {
     for (int slot = 0; slot < kept.length; slot++) {
       means[slot] = (float) tally.mean(kept[slot]);
     }
-    return new Means(list, means);
+    return new Means(list, means, pinned);
   }
 
   /** The positions of the words that stay or join. */

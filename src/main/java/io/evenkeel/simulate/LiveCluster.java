@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 /** What the live scenarios ask a cluster about itself. */
 record LiveCluster(ClusterClient client) {
   private static final int AUDIT_TRIES = 10;
+  private static final int QUIET_PATIENCE_SECONDS = 120;
   private static final int MOST_WORDS = 10_000;
 
   JsonNode get(String path) {
@@ -50,6 +51,7 @@ record LiveCluster(ClusterClient client) {
    */
   String audit() {
     refresh();
+    awaitNoMoves();
     List<String> tracked =
         get("/_evenkeel/balance?size=" + MOST_WORDS).path("words").findValuesAsText("word").stream()
             .filter(word -> !word.contains("="))
@@ -63,6 +65,18 @@ record LiveCluster(ClusterClient client) {
             .filter(word -> !agreesSoon(word))
             .toList();
     return differing.isEmpty() ? "audit agrees" : "AUDIT DIFFERS for " + differing;
+  }
+
+  private void awaitNoMoves() {
+    long before = -1;
+    for (int second = 0; second < QUIET_PATIENCE_SECONDS; second += 2) {
+      long moved = balance().path("moved").asLong();
+      if (moved == before) {
+        return;
+      }
+      before = moved;
+      LockSupport.parkNanos(Duration.ofSeconds(2).toNanos());
+    }
   }
 
   private boolean agreesSoon(String word) {

@@ -1,0 +1,126 @@
+package io.evenkeel.placement;
+
+import static io.evenkeel.placement.Fixtures.SERVERS;
+import static io.evenkeel.placement.Fixtures.counts;
+import static io.evenkeel.placement.Fixtures.loads;
+import static io.evenkeel.placement.Fixtures.means;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.placement.GroupMover.Planned;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class GroupMoverTest {
+  private static final Means MEANS = means(10_000, 100, 100);
+  private static final int[] LEVEL = counts(10_000, 100, 100);
+
+  private record Item(int owner, long idHash, long[] words) implements Movable {}
+
+  private final List<Item> shelf = new ArrayList<>();
+  private int cursor;
+  private int reads;
+  private long now;
+
+  @Test
+  void aLevelGroupIsNotRead() {
+    stock(0, 100, 1);
+    var mover =
+        new GroupMover(loads(Rule.DEFAULT, MEANS, counts(10_100, 112, 90), LEVEL, LEVEL), 0);
+
+    assertThat(level(mover)).isEmpty();
+    assertThat(reads).isZero();
+  }
+
+  @Test
+  void aHotWordLeavesForTheMemberWithLeastOfItAndThisLeaderDoesOnlyItsPart() {
+    stock(0, 20, 2);
+    stock(0, 40, 1);
+    Loads loads =
+        loads(Rule.DEFAULT, MEANS, counts(10_000, 140, 100), LEVEL, counts(10_000, 60, 100));
+
+    List<Planned<Item>> batch = level(new GroupMover(loads, 0));
+
+    assertThat(batch).hasSizeBetween(1, 4);
+    assertThat(batch).allMatch(move -> move.target() == 2 && move.listing().words()[0] == 1);
+  }
+
+  @Test
+  void aMoveThatWouldMakeAnotherWordWorseIsNotMade() {
+    stock(0, 40, 1, 2);
+    int[] fullOfSecond = counts(10_000, 90, 135);
+    var mover =
+        new GroupMover(
+            loads(Rule.DEFAULT, MEANS, counts(10_000, 130, 70), fullOfSecond, fullOfSecond), 0);
+
+    assertThat(level(mover)).isEmpty();
+  }
+
+  @Test
+  void anExcessThatNoMoveCuresIsSearchedForLessAndLessOften() {
+    stock(0, 50, 2);
+    var mover =
+        new GroupMover(loads(Rule.DEFAULT, MEANS, counts(10_000, 130, 100), LEVEL, LEVEL), 0);
+
+    for (int second = 0; second < 600; second++) {
+      assertThat(level(mover)).isEmpty();
+    }
+
+    assertThat(reads / shelf.size()).as("passes").isBetween(2, 10);
+  }
+
+  @Test
+  void anEmptyServerFillsAtABoundedRate() {
+    stock(0, 1_000, 1);
+    var mover =
+        new GroupMover(
+            loads(
+                Rule.DEFAULT,
+                means(10_000, 10_000),
+                counts(10_000, 10_000),
+                counts(10_000, 10_000),
+                counts(0, 0)),
+            0);
+
+    assertThat(level(mover)).hasSize(30).allMatch(move -> move.target() == 2);
+  }
+
+  @Test
+  void aLostServersListingsLeaveFasterThanADrainingOnesAndNoOthersMove() {
+    stock(1, 100, 1);
+    stock(7, 1_000, 1);
+    var mover = new GroupMover(loads(Rule.DEFAULT, MEANS), 0);
+
+    var drained = mover.evacuate(List.of(7), false, _ -> 2, this::next, tick());
+    var rescued = mover.evacuate(List.of(7), true, _ -> 2, this::next, tick());
+
+    assertThat(drained).hasSize(30).allMatch(move -> move.listing().owner() == 7);
+    assertThat(rescued).hasSize(200).doesNotContainAnyElementsOf(drained);
+  }
+
+  private List<Planned<Item>> level(GroupMover mover) {
+    return mover.level(SERVERS, List::of, this::next, tick());
+  }
+
+  private long tick() {
+    now += Duration.ofSeconds(1).toNanos();
+    return now;
+  }
+
+  private void stock(int owner, int count, long... words) {
+    for (int i = 0; i < count; i++) {
+      shelf.add(new Item(owner, shelf.size(), words));
+    }
+  }
+
+  private @Nullable Item next() {
+    if (cursor == shelf.size()) {
+      cursor = 0;
+      return null;
+    }
+    reads++;
+    return shelf.get(cursor++);
+  }
+}

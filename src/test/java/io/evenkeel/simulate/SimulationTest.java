@@ -1,0 +1,90 @@
+package io.evenkeel.simulate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.placement.Rule;
+import java.io.StringReader;
+import java.util.List;
+import java.util.stream.IntStream;
+import javax.xml.parsers.DocumentBuilderFactory;
+import org.junit.jupiter.api.Test;
+import org.xml.sax.InputSource;
+
+/** Each failure appears with the naive method and not with the product's, on a small cluster. */
+class SimulationTest {
+  private static final long SEED = 1;
+  private static final Scenario.Size SIZE = new Scenario.Size(24, 12_000);
+  private static final World LOADED = loaded();
+
+  private static World loaded() {
+    World world = World.empty(SIZE.servers(), SEED);
+    new Simulation(world, Method.EVENKEEL, Rule.DEFAULT)
+        .load((long) SIZE.servers() * SIZE.listingsPerServer());
+    return world;
+  }
+
+  private static Outcome play(Scenario scenario, Method method, World world) {
+    return scenario.play(new Simulation(world, method, Rule.DEFAULT), SIZE, SEED);
+  }
+
+  @Test
+  void aLoadedClusterTracksAllWordsWithinThePromiseAndASeedRepeats() {
+    Outcome outcome = play(Scenario.STEADY, Method.EVENKEEL, LOADED.copy());
+
+    assertThat(outcome.tracked()).isEqualTo(5_000);
+    assertThat(outcome.peak()).isLessThan(Outcome.PROMISE);
+    assertThat(play(Scenario.STEADY, Method.EVENKEEL, LOADED.copy())).isEqualTo(outcome);
+  }
+
+  @Test
+  void aLostServersListingsStayLevelOnlyWhenReplacedOneByOne() {
+    World world = LOADED.copy();
+    Outcome outcome = play(Scenario.ZONE_LOSS, Method.EVENKEEL, world);
+
+    assertThat(outcome.peak()).isLessThan(Outcome.PROMISE);
+    assertThat(totals(world)).containsOnlyOnce(0);
+    assertThat(play(Scenario.ZONE_LOSS, Method.WHOLE_SHARES, LOADED.copy()).peak())
+        .isGreaterThan(Outcome.PROMISE);
+  }
+
+  @Test
+  void expiryStaysLevelOnlyWithMoves() {
+    Traffic expiry = Traffic.of(0, 0, SIZE.writes() * 3);
+    var with = new Simulation(LOADED.copy(), Method.EVENKEEL, Rule.DEFAULT);
+    var without = new Simulation(LOADED.copy(), Method.NO_MOVES, Rule.DEFAULT);
+
+    with.run(80, expiry);
+    without.run(80, expiry);
+
+    assertThat(with.finish("").peak()).isLessThan(Outcome.PROMISE);
+    assertThat(without.finish("").peak()).isGreaterThan(Outcome.PROMISE);
+  }
+
+  @Test
+  void aRisingWordIsSteeredWithinFiveSeconds() {
+    var run = new Simulation(LOADED.copy(), Method.EVENKEEL, Rule.DEFAULT);
+
+    run.run(5, Traffic.of(0, SIZE.writes(), 0).with(Texts.RISING, Scenario.RISING_SHARE));
+
+    assertThat(run.risingSteeredAt()).isBetween(0, 4);
+  }
+
+  @Test
+  void aChartIsWellFormedWithALinePerMethod() throws Exception {
+    var ours = new Outcome("Ours", List.of(1.1, 1.2), 1, 0, "");
+    var theirs = new Outcome("Theirs", List.of(0.0, 2.6, 1.4), 1, 0, "");
+
+    String svg = Chart.draw("Title", "Small.", List.of(ours, theirs));
+
+    var parser = DocumentBuilderFactory.newInstance().newDocumentBuilder();
+    var chart = parser.parse(new InputSource(new StringReader(svg)));
+    assertThat(chart.getElementsByTagName("polyline").getLength()).isEqualTo(2);
+    assertThat(svg).contains("Theirs, peak 2.60x");
+  }
+
+  private static int[] totals(World world) {
+    return IntStream.range(0, SIZE.servers())
+        .map(server -> world.counts().of(server, new int[] {Texts.EVERY})[0])
+        .toArray();
+  }
+}
