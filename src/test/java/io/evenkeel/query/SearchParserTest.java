@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -166,6 +167,28 @@ class SearchParserTest {
     assertThat(exact.get("doc_count_error_upper_bound").asLong()).isZero();
     assertThat(bound).isPositive();
     assertThat(counted).isEqualTo(Fixture.listings().size());
+  }
+
+  @Test
+  void unfinishedAndFuzzyWordsMatchEveryTermThatFits() throws IOException {
+    List<String> listings =
+        IntStream.range(0, 600)
+            .mapToObj(i -> "{\"body\":\"%s word%03d\"}".formatted(i % 2 == 0 ? "any" : "other", i))
+            .toList();
+    var cluster = new SmallCluster(Fixture.schema(), listings, 1);
+
+    assertThat(total(cluster, "{'match_phrase_prefix':{'body':'any wor'}}")).isEqualTo(300);
+    assertThat(
+            total(
+                cluster, "{'fuzzy':{'body':{'value':'word1xx','fuzziness':2,'prefix_length':5}}}"))
+        .isEqualTo(100);
+  }
+
+  private static long total(SmallCluster cluster, String query) throws IOException {
+    return cluster
+        .search("{\"query\":" + query.replace('\'', '"') + "}")
+        .at("/hits/total/value")
+        .asLong();
   }
 
   @Test

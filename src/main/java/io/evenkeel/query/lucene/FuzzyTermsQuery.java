@@ -8,12 +8,10 @@ import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.MultiTerms;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
-import org.apache.lucene.search.FuzzyQuery;
-import org.apache.lucene.search.FuzzyTermsEnum;
 import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.ScoreMode;
@@ -34,18 +32,11 @@ final class FuzzyTermsQuery extends Query {
   }
 
   static Query matching(Node.Fuzzy node) {
-    return fuzzy(node, MultiTermQuery.CONSTANT_SCORE_BLENDED_REWRITE);
+    return new NearTermsQuery(node.field(), near(node));
   }
 
-  private static FuzzyQuery fuzzy(Node.Fuzzy node, MultiTermQuery.RewriteMethod rewrite) {
-    var term = new Term(node.field(), node.text());
-    return new FuzzyQuery(
-        term,
-        node.maxEdits(),
-        node.prefixLength(),
-        Integer.MAX_VALUE,
-        node.transpositions(),
-        rewrite);
+  private static NearTerms near(Node.Fuzzy node) {
+    return new NearTerms(node.text(), node.maxEdits(), node.prefixLength(), node.transpositions());
   }
 
   @Override
@@ -73,12 +64,10 @@ final class FuzzyTermsQuery extends Query {
     Terms terms = MultiTerms.getTerms(reader, node.field());
     List<Query> clauses = new ArrayList<>();
     if (terms != null) {
-      var typed = new Term(node.field(), node.text());
-      var near =
-          new FuzzyTermsEnum(
-              terms, typed, node.maxEdits(), node.prefixLength(), node.transpositions());
-      for (BytesRef term = near.next(); term != null; term = near.next()) {
-        float weight = node.weight() * Math.max(0, near.getBoost());
+      NearTerms near = near(node);
+      TermsEnum found = near.automaton().getTermsEnum(terms);
+      for (BytesRef term = found.next(); term != null; term = found.next()) {
+        float weight = node.weight() * near.similarity(term);
         clauses.add(
             new WeightedQuery(
                 new TermQuery(new Term(node.field(), term)), weight, node.averageLength()));

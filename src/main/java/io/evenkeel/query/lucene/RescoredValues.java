@@ -6,6 +6,7 @@ import io.evenkeel.schema.LuceneLayout;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongToDoubleFunction;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
@@ -139,6 +140,7 @@ final class RescoredValues extends DoubleValuesSource {
 
   private static Values decay(
       SortedNumericDocValues values, LongToDoubleFunction distance, Rescoring.Curve curve) {
+    DoubleUnaryOperator height = curve.height();
     return doc -> {
       if (!values.advanceExact(doc)) {
         return 1;
@@ -147,7 +149,7 @@ final class RescoredValues extends DoubleValuesSource {
       for (int i = values.docValueCount(); i > 0; i--) {
         nearest = Math.min(nearest, distance.applyAsDouble(values.nextValue()));
       }
-      return curve.at(nearest);
+      return height.applyAsDouble(nearest);
     };
   }
 

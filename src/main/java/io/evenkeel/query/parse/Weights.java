@@ -1,5 +1,6 @@
 package io.evenkeel.query.parse;
 
+import io.evenkeel.query.lucene.NearTerms;
 import io.evenkeel.query.plan.Bm25;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Nodes;
@@ -9,7 +10,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
-import org.apache.lucene.search.FuzzyQuery;
 
 /** Makes the nodes that score by BM25, from the cluster's statistics. */
 final class Weights {
@@ -92,7 +92,7 @@ final class Weights {
     }
     countAutomaton.run();
     int prefix = fuzziness.prefixLength();
-    var automaton = FuzzyQuery.getFuzzyAutomaton(text, edits, prefix, fuzziness.transpositions());
+    var automaton = new NearTerms(text, edits, prefix, fuzziness.transpositions()).automaton();
     List<String> near = new ArrayList<>(List.of(text));
     if (automaton.runAutomaton != null) {
       near.addAll(Dictionary.of(statistics, field).acceptedBy(automaton.runAutomaton));

@@ -1,6 +1,7 @@
 package io.evenkeel.query.plan;
 
 import java.util.List;
+import java.util.function.DoubleUnaryOperator;
 
 /**
  * How {@code function_score} changes a score: the values of the functions that apply are combined
@@ -27,14 +28,17 @@ public record Rescoring(
 
   /** Is 1 up to {@code offset}, and {@code decay} at {@code offset + scale}. */
   public record Curve(Shape shape, double offset, double scale, double decay) {
-    /** The curve's height at a distance from the origin. */
-    public double at(double distance) {
-      double scaled = Math.max(0, distance - offset) / scale;
+    /** The curve's height by distance from the origin. */
+    public DoubleUnaryOperator height() {
       // StrictMath, because every machine must compute the same score.
-      return switch (shape) {
-        case GAUSS -> StrictMath.pow(decay, scaled * scaled);
-        case EXP -> StrictMath.pow(decay, scaled);
-        case LINEAR -> Math.max(0, 1 - scaled * (1 - decay));
+      double logDecay = StrictMath.log(decay);
+      return distance -> {
+        double scaled = Math.max(0, distance - offset) / scale;
+        return switch (shape) {
+          case GAUSS -> StrictMath.exp(logDecay * scaled * scaled);
+          case EXP -> StrictMath.exp(logDecay * scaled);
+          case LINEAR -> Math.max(0, 1 - scaled * (1 - decay));
+        };
       };
     }
   }
