@@ -54,8 +54,9 @@ final class Editor {
     IntStream.range(0, BLOCKS * BLOCK_SIZE).forEach(_ -> slots.add(newSlot()));
   }
 
-  /** The block with the listings that change most often. */
-  String hotBlock() {
+  /** Writes the first listings, and returns their block, which will change most often. */
+  String begin() {
+    write(List.copyOf(slots.subList(0, HOT_SLOTS)));
     return name + 0;
   }
 
@@ -71,7 +72,10 @@ final class Editor {
     while (chosen.size() < size) {
       chosen.add(pick());
     }
-    List<Slot> written = List.copyOf(chosen);
+    write(List.copyOf(chosen));
+  }
+
+  private void write(List<Slot> written) {
     List<Write> replies = session.write(router, written.stream().map(this::next).toList());
     for (int i = 0; i < written.size(); i++) {
       note(written.get(i), replies.get(i));

@@ -37,9 +37,9 @@ public final class Workload implements AutoCloseable {
       var editor = new Editor(session, i, workload.seeds.split());
       int router = i % session.routers().count();
       int other = (i + 1) % session.routers().count();
-      editor.step();
+      String hotBlock = editor.begin();
       workload.keepWriting(WRITE_PAUSE, _ -> editor.step());
-      workload.keep(READ_PAUSE, random -> workload.read(other, editor.hotBlock(), random));
+      workload.keep(READ_PAUSE, random -> workload.read(other, hotBlock, random));
       workload.keep(READ_PAUSE, random -> workload.takeCensus(router, random));
     }
     workload.keepWriting(WRITE_PAUSE, population::touchAnchors);
