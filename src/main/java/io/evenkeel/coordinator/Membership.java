@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
 final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final Duration PAUSE = Duration.ofMillis(200);
+  private static final Duration CONFIRM_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration ADMIT_TIMEOUT = Duration.ofSeconds(2);
 
   /** Puts a refounded log above any that the old group's lost members could bring back. */
@@ -90,13 +91,14 @@ final class Membership {
       return completedFuture(ownReport(null));
     }
     Roster founders = requireNonNull(store).founders();
-    return leader
-        .confirmLead()
-        .handleAsync(
-            (_, failure) ->
-                ownReport(
-                    failure == null ? new Lead(index, leader.committedRoster(), founders) : null),
-            loop);
+    // MicroRaft counts a learner's replies as signs of a quorum, so a leader that has lost its
+    // quorum may neither step down nor answer the read.
+    var confirmed = new CompletableFuture<Boolean>();
+    var _ = leader.confirmLead().handle((_, failure) -> confirmed.complete(failure == null));
+    loop.schedule(CONFIRM_TIMEOUT, () -> confirmed.complete(false));
+    return confirmed.thenApplyAsync(
+        leads -> ownReport(leads ? new Lead(index, leader.committedRoster(), founders) : null),
+        loop);
   }
 
   private Report ownReport(@Nullable Lead lead) {

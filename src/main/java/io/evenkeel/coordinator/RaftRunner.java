@@ -65,11 +65,12 @@ final class RaftRunner implements Transport {
     var _ = node.start();
   }
 
+  /** In real time: four heartbeats a second, a leader given up after 1 s, and 250 ms a ballot. */
   private static RaftConfig config(Tuning tuning) {
     return RaftConfig.newBuilder()
         .setLeaderHeartbeatPeriodSecs(1)
-        .setLeaderHeartbeatTimeoutSecs(2)
-        .setLeaderElectionTimeoutMillis(400)
+        .setLeaderHeartbeatTimeoutSecs(LoopExecutor.SPEED)
+        .setLeaderElectionTimeoutMillis(250L * LoopExecutor.SPEED)
         .setCommitCountToTakeSnapshot(tuning.checkpointEntries())
         .setMaxPendingLogEntryCount(200)
         .setAppendEntriesRequestBatchSize(100)

@@ -14,7 +14,11 @@ public final class Registration {
   private static final Logger LOG = LoggerFactory.getLogger(Registration.class);
   private static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
 
+  private static final long QUIET_NANOS = Duration.ofSeconds(8).toNanos();
+
   private final Command.RegisterServer self;
+  private final boolean holdsGroups;
+  private final long startedNanos;
   private final MapFollower maps;
   private final CoordinatorClient coordinators;
   private final Loop loop;
@@ -25,7 +29,13 @@ public final class Registration {
   private String lastComplaint = "";
 
   private Registration(
-      Command.RegisterServer self, MapFollower maps, CoordinatorClient coordinators, Loop loop) {
+      Command.RegisterServer self,
+      boolean holdsGroups,
+      MapFollower maps,
+      CoordinatorClient coordinators,
+      Loop loop) {
+    this.holdsGroups = holdsGroups;
+    startedNanos = loop.nowNanos();
     this.self = self;
     this.maps = maps;
     this.coordinators = coordinators;
@@ -35,10 +45,13 @@ public final class Registration {
   /**
    * Starts to register. The loop must be the follower's.
    *
+   * @param holdsGroups whether the disk has groups. If so the cluster has been laid out, and this
+   *     server stays out of a map that has not: a second layout would disown its listings
    * @return completes on the loop, once the follower's map names this run
    */
   public static CompletableFuture<Replica> start(
       Command.RegisterServer self,
+      boolean holdsGroups,
       MapFollower maps,
       CoordinatorClient coordinators,
       Loop loop,
@@ -48,11 +61,21 @@ public final class Registration {
         loop,
         _ -> completedFuture(new Probe.Reply(self.bootId(), maps.current().version())));
     calls.serve(Probe.Fetch.class, loop, _ -> completedFuture(maps.current()));
-    var registration = new Registration(self, maps, coordinators, loop);
+    var registration = new Registration(self, holdsGroups, maps, coordinators, loop);
     maps.subscribe(loop, registration::findSelf);
     loop.execute(registration::check);
     loop.every(CHECK_PERIOD, registration::check);
     return registration.registered;
+  }
+
+  /** For a server whose disk holds no groups. */
+  public static CompletableFuture<Replica> start(
+      Command.RegisterServer self,
+      MapFollower maps,
+      CoordinatorClient coordinators,
+      Loop loop,
+      Calls calls) {
+    return start(self, false, maps, coordinators, loop, calls);
   }
 
   private void findSelf(ClusterMap map) {
@@ -61,13 +84,19 @@ public final class Registration {
       id = entry.id();
       maps.findPlace();
       registered.complete(entry.replica());
+    } else if (id < 0 && askedAtVersion == 0) {
+      check();
     }
   }
 
   /** A late registration of an earlier run can overwrite this one's, so the check never ends. */
   private void check() {
     ClusterMap map = maps.current();
-    if (id >= 0 && map.server(id).state() == ServerInfo.State.GONE) {
+    if (holdsGroups && !map.laidOut()) {
+      if (loop.nowNanos() - startedNanos > QUIET_NANOS) {
+        complain("It holds listings, and is waiting for coordinators that have their map");
+      }
+    } else if (id >= 0 && map.server(id).state() == ServerInfo.State.GONE) {
       complain("It was drained or declared lost, and can be stopped");
     } else if ((id < 0 || map.server(id).bootId() != self.bootId())
         && !asking

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class RemoteCoordinators implements CoordinatorClient {
   private static final long PATIENCE_NANOS = Duration.ofSeconds(8).toNanos();
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration FIRST_TIMEOUT = Duration.ofMillis(250);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
 
   /** Publications can wait, so a server's leaders send theirs together. */
@@ -144,8 +145,9 @@ public final class RemoteCoordinators implements CoordinatorClient {
       return;
     }
     int asked = leader;
-    // A leader that is only slow is asked again, and given longer.
-    Duration timeout = CALL_TIMEOUT.multipliedBy(attempt < 2 ? 1 : 2);
+    // A dead leader must not hold up an eviction. One that is only slow is soon asked again.
+    boolean canWait = batch.getFirst().command() instanceof Command.PublishGeneration;
+    Duration timeout = FIRST_TIMEOUT.multipliedBy(1L << (canWait ? 3 : Math.min(attempt / 2, 3)));
     var _ =
         calls
             .call(coordinators.get(asked), requestFor(batch), timeout)

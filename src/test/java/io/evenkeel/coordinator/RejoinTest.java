@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.sim.SimCoordinators;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -186,6 +187,46 @@ class RejoinTest {
     rig.world.runFor(Duration.ofSeconds(2));
     assertThat(servers)
         .allSatisfy(s -> assertThat(s.maps().current().pinnedWords()).contains("kept", "later"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void coordinatorsCreatedAgainNeverLayOutServersThatHoldListings(boolean serversRestart) {
+    var rig = new Rig(1, 3);
+    IntStream.range(0, 3).forEach(rig::server);
+    rig.await("the layout", () -> rig.coordinators.map().laidOut());
+    rig.world.runFor(Duration.ofSeconds(1));
+    var groups = rig.coordinators.map().groups();
+    for (int i = 0; i < 3; i++) {
+      rig.coordinators.disk(i).replace(EMPTY);
+      Coordinator.create(rig.cluster, i, rig.coordinators.disk(i));
+      rig.coordinators.start(i);
+      if (serversRestart) {
+        rig.server(i, true);
+      }
+    }
+    rig.client.node().crash(false);
+    rig.world.runFor(LONG);
+
+    assertThat(rig.leadersMap().groups()).isEqualTo(serversRestart ? List.of() : groups);
+  }
+
+  @Test
+  void aLeaderLeftWithOnlyALearnerStillAnswersARestartedVoter() {
+    forEachSeed(
+        split -> {
+          split.rig.world.heal();
+          split.rig.world.filter(
+              (_, to, message) ->
+                  to.equals(split.all.address(split.a))
+                      && message.toString().contains("ADD_OR_PROMOTE_TO_FOLLOWER"));
+          split.all.start(split.c);
+          split.rig.world.runFor(Duration.ofSeconds(3));
+          split.all.start(split.b);
+          split.rig.pin("with-a-learner");
+          split.rig.world.filter((_, _, _) -> false);
+          split.assertAllRecoverTheWrite();
+        });
   }
 
   @ParameterizedTest

@@ -50,11 +50,20 @@ final class Rig {
   }
 
   Follower server(int i) {
+    return server(i, false);
+  }
+
+  Follower server(int i, boolean holdsGroups) {
     Command.RegisterServer self = Layout.exampleServer(i);
     Follower server = follower(self.address(), List.of());
     var _ =
         Registration.start(
-            self, server.maps(), server.coordinators(), server.node(), server.node().calls());
+            self,
+            holdsGroups,
+            server.maps(),
+            server.coordinators(),
+            server.node(),
+            server.node().calls());
     return server;
   }
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -33,6 +34,7 @@ final class Faults {
     INDEX_STALLS,
     CLOCK_JUMPS,
     ISOLATED,
+    LEFT_WITH_CLIENTS,
     ONE_WAY_CUT,
     DEAF_OR_MUTE,
     PARTITION,
@@ -101,6 +103,7 @@ final class Faults {
       case INDEX_STALLS -> stallIndex(kind, server.run());
       case CLOCK_JUMPS -> jumpClocks(server.node, coordinators.node(coordinator));
       case ISOLATED -> isolate(kind, cluster.any(cluster.addresses()));
+      case LEFT_WITH_CLIENTS -> partition(kind, List.of(server.address, router.address));
       case ONE_WAY_CUT -> cut(kind, List.of(server.address), someAddresses(0.25));
       case DEAF_OR_MUTE -> cutOneSide(kind, List.of(cluster.any(cluster.addresses())));
       case PARTITION -> partition(kind, someAddresses(0.4));
@@ -208,16 +211,30 @@ final class Faults {
   private void partition(Kind kind, List<Address> side) {
     var others = new ArrayList<>(cluster.addresses());
     others.removeAll(side);
-    cut(kind, side, others);
-    cut(kind, others, side);
+    during(
+        kind,
+        side,
+        () -> {
+          eachLink(side, others, world::cut);
+          eachLink(others, side, world::cut);
+        },
+        () -> {
+          eachLink(side, others, world::mend);
+          eachLink(others, side, world::mend);
+        });
   }
 
   private void cut(Kind kind, List<Address> senders, List<Address> receivers) {
     during(
         kind,
         senders + " to " + receivers,
-        () -> senders.forEach(from -> receivers.forEach(to -> world.cut(from, to))),
-        () -> senders.forEach(from -> receivers.forEach(to -> world.mend(from, to))));
+        () -> eachLink(senders, receivers, world::cut),
+        () -> eachLink(senders, receivers, world::mend));
+  }
+
+  private static void eachLink(
+      List<Address> senders, List<Address> receivers, BiConsumer<Address, Address> action) {
+    senders.forEach(from -> receivers.forEach(to -> action.accept(from, to)));
   }
 
   private void badWeather(Kind kind) {

@@ -47,7 +47,7 @@ final class ServerProcess {
         new Command.RegisterServer(
             address.host(), address, "machine-" + machine, "zone-" + zone(), bootId);
     var _ =
-        Registration.start(self, maps, coordinators, node, node.calls())
+        Registration.start(self, cluster.map().laidOut(), maps, coordinators, node, node.calls())
             .thenAccept(
                 replica ->
                     booted.execute(
