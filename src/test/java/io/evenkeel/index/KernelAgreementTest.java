@@ -2,6 +2,7 @@ package io.evenkeel.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Partial;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -83,6 +85,19 @@ class KernelAgreementTest {
       searchers.forEach(CompletableFuture::join);
     }
     assertThat(compared.get()).isPositive();
+  }
+
+  @Test
+  void aQueryThatOnlyLuceneCanScoreIsNotTakenForAFilter() {
+    var words = List.of(new Node.Phrase.Word("w0", 0), new Node.Phrase.Word("w1", 1));
+    Plan plan = Plan.of(new Node.PhrasePrefix(new Node.Phrase("body", words, 0, 2, 20)), 10);
+    try (var server = new IndexedServer(folder, Sample.MAPPINGS).start()) {
+      write(server, new Random(1), 200);
+      try (View view = server.index().open(server.current(), Shares.OWN)) {
+        compare(view, plan);
+        assertThat(view.search(plan).hits().getFirst().score()).isPositive();
+      }
+    }
   }
 
   private static void write(IndexedServer server, Random random, int count) {

@@ -33,9 +33,10 @@ final class ClauseCompiler {
       case Node.Bool n -> bool(n, true);
       case Node.DisMax n when n.tieBreaker() >= 0 && n.tieBreaker() <= 1 ->
           new DisMaxClause(each(n.choices(), true), n.tieBreaker(), scratch);
-      case Node.Phrase _, Node.DisMax _, Node.Fuzzy _, Node.FunctionScore _ ->
-          throw new Declined("only Lucene scores this");
-      default -> filter(node);
+      case Node.All _, Node.None _, Node.Exists _, Node.Distance _, Node.Box _ -> filter(node);
+      case Node.TermSet _, Node.TermRange _, Node.Prefix _, Node.Wildcard _ -> filter(node);
+      case Node.NumberRange _, Node.NumberSet _ -> filter(node);
+      default -> throw new Declined("only Lucene scores this");
     };
   }
 

@@ -31,8 +31,8 @@ final class KeywordColumn {
       }
       var column = new KeywordColumn(edition.table());
       SortedSetDocValues all = MultiDocValues.getSortedSetValues(edition.reader(), field);
-      for (long ordinal = 0; all != null && ordinal < all.getValueCount(); ordinal++) {
-        column.code(all.lookupOrd(ordinal).utf8ToString());
+      if (all != null) {
+        column.codes(all);
       }
       column.ordered = column.codes.size() + 1;
       return extend(column, Extent.NOTHING, edition);
@@ -45,7 +45,10 @@ final class KeywordColumn {
           covered.nextSerial(),
           (segment, firstDoc, slots) -> {
             SortedSetDocValues values = DocValues.getSortedSet(segment.reader(), field);
-            char[] known = new char[Math.toIntExact(values.getValueCount())];
+            // Looking a value up unpacks a block of them, so for many it is quicker to read all.
+            boolean many = 16L * (slots.slots().length - firstDoc) > values.getValueCount();
+            char[] known =
+                many ? column.codes(values) : new char[Math.toIntExact(values.getValueCount())];
             Edition.SlotSink sink = slot -> column.read(slot, values, known);
             Edition.forEachSlot(values, firstDoc, slots, covered.size(), sink);
           });
@@ -97,6 +100,15 @@ final class KeywordColumn {
     several[slot] = all;
     Words.set(hasSeveral, slot);
     moreBytes += 16 + 2L * all.length;
+  }
+
+  /** The code of each ordinal. */
+  private char[] codes(SortedSetDocValues docValues) throws IOException {
+    char[] byOrdinal = new char[Math.toIntExact(docValues.getValueCount())];
+    for (int ordinal = 0; ordinal < byOrdinal.length; ordinal++) {
+      byOrdinal[ordinal] = code(docValues.lookupOrd(ordinal).utf8ToString());
+    }
+    return byOrdinal;
   }
 
   /** The value's code, or 0 once the column has overflowed. */
