@@ -28,6 +28,7 @@ final class Link {
   private long sentCommitted;
   private long round;
   private long activeNanos;
+  private boolean triedStart;
   private boolean stalled;
   private boolean wantsSearchable;
   private @Nullable CopySender copy;
@@ -176,6 +177,10 @@ final class Link {
     if (member.group().inSync().contains(replica)) {
       // It holds every committed entry, whatever it has applied, and must never be wiped.
       sent = Math.clamp(after, log.committed(), log.last().position());
+    } else if (after != Mismatch.NOWHERE && after < log.start() && !triedStart) {
+      // It may have applied less than the kept log goes back, and still hold the entries between.
+      triedStart = true;
+      sent = log.start();
     } else if (after < log.start() || after > log.last().position()) {
       startCopy();
       return;

@@ -223,7 +223,9 @@ final class Member implements GroupLog.Observer {
     publish();
     log.forgetReceiptsOlderThan(Timing.RECEIPT_LIFE);
     if (leader == null || !leader.needsOldEntries()) {
-      log.trim(host.parts.limits().keptLogBytes());
+      // Old entries serve only members that are out. Dropped young, they never reach a table file.
+      boolean whole = group.inSyncServers().containsAll(group.members());
+      log.trim(host.parts.limits().keptLogBytes() / (whole ? 256 : 1));
     }
     if (!inSync()) {
       recovery.tick();

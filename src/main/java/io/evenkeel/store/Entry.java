@@ -14,7 +14,7 @@ public record Entry(LogPoint point, Marks marks, List<Edit> edits, @Nullable Rec
     long bytes = 128;
     for (Edit edit : edits) {
       byte[] source = edit instanceof Edit.Write write ? write.listing().source() : null;
-      bytes += 48 + edit.id().length() + (source == null ? 0 : source.length);
+      bytes += 72L + edit.id().length() + (source == null ? 0 : source.length);
     }
     return bytes;
   }

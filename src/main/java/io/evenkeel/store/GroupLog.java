@@ -198,7 +198,7 @@ public final class GroupLog {
       steps.add(truncateFrom(position));
     }
     hold(entry);
-    byte[] bytes = RecordStore.ENTRY.encode(entry);
+    byte[] bytes = RecordStore.encode(RecordStore.ENTRY, entry, entry.bytes());
     steps.add(new Disk.Step.Put(Disk.Table.LOG, Keys.entry(group, position), bytes));
     int truncationsThen = truncations;
     store.disk().writeAndSync(steps, onLoop(() -> synced(position, truncationsThen)));

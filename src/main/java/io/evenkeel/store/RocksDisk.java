@@ -34,6 +34,7 @@ public final class RocksDisk implements Disk {
   private final RocksDB db;
   private final RocksTables tables = new RocksTables(new ArrayList<>());
   private final RocksWriter writer;
+  private final RocksJanitor janitor;
   private final CompletableFuture<StoreException> failure = new CompletableFuture<>();
   private final Set<RocksCursor> cursors = ConcurrentHashMap.newKeySet();
 
@@ -51,7 +52,8 @@ public final class RocksDisk implements Disk {
       settings.close();
       throw e;
     }
-    writer = new RocksWriter(db, tables, this::failed);
+    janitor = new RocksJanitor(db, tables, this::failed);
+    writer = new RocksWriter(db, tables, janitor::recordsDropped, this::failed);
   }
 
   /**
@@ -127,6 +129,7 @@ public final class RocksDisk implements Disk {
   @Override
   public void close() {
     writer.close();
+    janitor.close();
     long stamp = closing.writeLock();
     try {
       if (!closed) {
@@ -155,6 +158,11 @@ public final class RocksDisk implements Disk {
       closing.unlockRead(stamp);
     }
     throw failed(cause);
+  }
+
+  /** Does now what is otherwise done every few seconds. */
+  void tidy() {
+    janitor.tidy();
   }
 
   @Override

@@ -91,8 +91,7 @@ final class RocksSettings implements AutoCloseable {
         .setTargetFileSizeBase(16 * MIB)
         .setEnableBlobFiles(true)
         .setMinBlobSize(256)
-        .setEnableBlobGarbageCollection(true)
-        .setBlobGarbageCollectionAgeCutoff(0.1)
+        .setBlobGarbageCollectionAgeCutoff(0.25)
         .setTableFormatConfig(
             new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(filter));
   }

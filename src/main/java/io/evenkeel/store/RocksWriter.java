@@ -22,17 +22,27 @@ final class RocksWriter implements AutoCloseable {
     void run(List<Job> jobs) throws RocksDBException;
   }
 
+  private static final long BATCH_BYTES = 256 << 10;
   private static final Job END = new Job(List.of(), true, () -> {});
 
   private final RocksDB db;
   private final RocksTables tables;
   private final Consumer<RocksDBException> onFailure;
+  private final Runnable onRecordsDropped;
   private final WriteOptions unsynced = new WriteOptions();
   private final BlockingQueue<Job> toWrite = new LinkedBlockingQueue<>();
   private final BlockingQueue<Job> toSync = new LinkedBlockingQueue<>();
   private final CompletableFuture<Void> ended;
 
-  RocksWriter(RocksDB db, RocksTables tables, Consumer<RocksDBException> onFailure) {
+  // Kept between writes, so that its memory is neither mapped anew nor out of the CPU's cache.
+  private WriteBatch batch = new WriteBatch();
+
+  RocksWriter(
+      RocksDB db,
+      RocksTables tables,
+      Runnable onRecordsDropped,
+      Consumer<RocksDBException> onFailure) {
+    this.onRecordsDropped = onRecordsDropped;
     this.db = db;
     this.tables = tables;
     this.onFailure = onFailure;
@@ -76,13 +86,20 @@ final class RocksWriter implements AutoCloseable {
   }
 
   private void write(List<Job> jobs) throws RocksDBException {
-    try (var batch = new WriteBatch()) {
-      for (Job job : jobs) {
-        for (Disk.Step step : job.steps) {
-          addTo(batch, step);
-        }
+    boolean dropped = false;
+    for (Job job : jobs) {
+      for (Disk.Step step : job.steps) {
+        add(step);
+        dropped |=
+            step instanceof Disk.Step.DeleteRange range && range.table() == Disk.Table.RECORDS;
       }
-      db.write(unsynced, batch);
+      if (batch.getDataSize() > BATCH_BYTES) {
+        flushBatch();
+      }
+    }
+    flushBatch();
+    if (dropped) {
+      onRecordsDropped.run();
     }
     for (Job job : jobs) {
       if (job.sync) {
@@ -93,7 +110,17 @@ final class RocksWriter implements AutoCloseable {
     }
   }
 
-  private void addTo(WriteBatch batch, Disk.Step step) throws RocksDBException {
+  private void flushBatch() throws RocksDBException {
+    db.write(unsynced, batch);
+    if (batch.getDataSize() > 8 * BATCH_BYTES) {
+      batch.close();
+      batch = new WriteBatch();
+    } else {
+      batch.clear();
+    }
+  }
+
+  private void add(Disk.Step step) throws RocksDBException {
     switch (step) {
       case Disk.Step.Put(var table, var key, var value) -> batch.put(tables.of(table), key, value);
       case Disk.Step.Delete(var table, var key) -> batch.delete(tables.of(table), key);
@@ -112,6 +139,7 @@ final class RocksWriter implements AutoCloseable {
   public void close() {
     toWrite.add(END);
     ended.join();
+    batch.close();
     unsynced.close();
   }
 }

@@ -172,6 +172,23 @@ class RocksDiskTest {
   }
 
   @Test
+  void deletedRecordsGiveTheirSpaceBackWithoutFurtherWrites() throws IOException {
+    byte[] value = new byte[1 << 20];
+    new SplittableRandom(1).nextBytes(value);
+    try (RocksDisk disk = RocksDisk.open(folder())) {
+      for (int i = 0; i < 120; i++) {
+        sync(disk, List.of(RecordStore.put(key(i), value)));
+      }
+      sync(disk, List.of(new Disk.Step.DeleteRange(RECORDS, key(0), key(200))));
+      disk.tidy();
+    }
+
+    try (Stream<Path> files = Files.list(folder())) {
+      assertThat(files).noneMatch(file -> file.toString().endsWith(".blob"));
+    }
+  }
+
+  @Test
   void aStoreThatIsInUseIsRefusedAndLeftAlone() {
     try (Disk first = RocksDisk.open(folder())) {
       assertThatThrownBy(() -> RocksDisk.open(folder())).hasMessageContaining("lock");
