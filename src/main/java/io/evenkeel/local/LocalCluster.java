@@ -52,12 +52,26 @@ public final class LocalCluster implements AutoCloseable {
    */
   public static LocalCluster create(
       Path dir, Layout layout, Placement placement, boolean secure, Lifetime lifetime) {
+    return create(dir, layout, placement, secure, lifetime, HOST);
+  }
+
+  /**
+   * The same, with nodes that call each other by a host name. They still listen on 127.0.0.1, and
+   * each one's {@link NodeFolder#hosts} can send its traffic there through a proxy.
+   */
+  public static LocalCluster create(
+      Path dir,
+      Layout layout,
+      Placement placement,
+      boolean secure,
+      Lifetime lifetime,
+      String host) {
     if (layout.servers() < 2 || layout.routers() < 1) {
       throw new CommandException("A cluster needs at least two servers and one router.");
     }
     List<Address> coordinators =
         IntStream.range(0, COORDINATORS)
-            .mapToObj(i -> new Address(HOST, layout.coordinatorPort(i)))
+            .mapToObj(i -> new Address(host, layout.coordinatorPort(i)))
             .toList();
     int groups = ClusterConfig.defaultGroups(layout.servers());
     var config =
@@ -198,22 +212,23 @@ public final class LocalCluster implements AutoCloseable {
 
   private List<NodeLaunch> launches() {
     Layout layout = layout();
+    String host = settings.cluster().coordinators().getFirst().host();
     var launches = new ArrayList<NodeLaunch>();
     for (int i = 0; i < COORDINATORS; i++) {
-      var address = new Address(HOST, layout.coordinatorPort(i));
+      var address = new Address(host, layout.coordinatorPort(i));
       launches.add(NodeLaunch.coordinator(NodeFolder.of(dir, "coordinator-" + i), address));
     }
     for (int i = 0; i < layout.servers(); i++) {
-      var address = new Address(HOST, layout.serverPort(i));
+      var address = new Address(host, layout.serverPort(i));
       NodeFolder folder = NodeFolder.of(dir, "server-" + i);
       launches.add(NodeLaunch.server(folder, address, "machine-" + i, "zone-" + i % ZONES));
     }
     for (int i = 0; i < layout.routers(); i++) {
-      var address = new Address(HOST, layout.routerPort(i));
+      var address = new Address(host, layout.routerPort(i));
       NodeFolder folder = NodeFolder.of(dir, "router-" + i);
       launches.add(NodeLaunch.router(folder, address, layout.httpPort(i)));
     }
-    return launches;
+    return launches.stream().map(launch -> launch.with(List.of("--bind=" + HOST))).toList();
   }
 
   private static Path layoutFile(Path dir) {

@@ -74,6 +74,11 @@ public record NodeFolder(Path dir) {
     return dir.resolve("log");
   }
 
+  /** If this file exists, the node looks up host names in it and nowhere else. */
+  public Path hosts() {
+    return dir.resolve("hosts");
+  }
+
   public Path pidFile() {
     return dir.resolve("pid");
   }

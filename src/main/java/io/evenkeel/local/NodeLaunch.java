@@ -1,6 +1,5 @@
 package io.evenkeel.local;
 
-
 import io.evenkeel.client.CommandException;
 import io.evenkeel.runtime.Address;
 import java.io.File;
@@ -71,6 +70,10 @@ public record NodeLaunch(
               .redirectOutput(Redirect.appendTo(logFile))
               .redirectErrorStream(true);
       builder.environment().put("EVENKEEL_NO_BUILD", "1");
+      if (Files.exists(folder.hosts())) {
+        String option = " -Djdk.net.hosts.file=" + folder.hosts().getFileName();
+        builder.environment().merge("EVENKEEL_JAVA_OPTS", option, String::concat);
+      }
       lifetime.applyTo(builder);
       Process process = builder.start();
       Files.writeString(folder.pidFile(), process.pid() + "\n");

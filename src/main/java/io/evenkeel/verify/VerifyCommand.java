@@ -17,6 +17,7 @@ import io.evenkeel.verify.clients.Workload;
 import io.evenkeel.verify.faults.FaultKind;
 import io.evenkeel.verify.faults.Saboteur;
 import io.evenkeel.verify.faults.Stage;
+import io.evenkeel.verify.faults.Switchboard;
 import io.evenkeel.verify.history.Event.End;
 import io.evenkeel.verify.history.Recorder;
 import java.io.IOException;
@@ -47,6 +48,11 @@ import picocli.CommandLine.Spec;
 public final class VerifyCommand implements Callable<Integer> {
   private static final int ROUTERS = 3;
   private static final int FEWEST_SERVERS = 4;
+
+  /** What goes on while the clients work. */
+  private interface Meanwhile {
+    void run(Session session, Workload workload) throws IOException;
+  }
 
   @Option(
       names = "--seconds",
@@ -102,7 +108,10 @@ public final class VerifyCommand implements Callable<Integer> {
     }
     out().printf("Seed %d. The history goes to %s.%n", seed, history);
     if (spec.commandLine().getParseResult().hasMatchedOption("--url")) {
-      record(remote.endpoint(), null, history);
+      record(
+          remote.endpoint(),
+          history,
+          (_, _) -> Wait.sleep(Duration.ofSeconds(seconds == 0 ? 60 : seconds)));
       return Verdict.print(List.of(history), List.of(), out());
     }
     recordLocally(folder, history);
@@ -116,31 +125,33 @@ public final class VerifyCommand implements Callable<Integer> {
   private void recordLocally(Path folder, Path history) throws IOException {
     try (PortBlock ports = PortBlock.claim()) {
       var layout = new Layout(servers, ROUTERS, ports.port());
+      boolean proxied = faults.stream().anyMatch(FaultKind::cutsLinks);
+      String host = proxied ? Switchboard.HOST : "127.0.0.1";
       var cluster =
-          LocalCluster.create(folder, layout, Placement.TWO_CHOICE, false, Lifetime.BRIEF);
-      try {
+          LocalCluster.create(folder, layout, Placement.TWO_CHOICE, false, Lifetime.BRIEF, host);
+      try (var network = new Switchboard(cluster)) {
+        network.connectAll();
         cluster.up();
-        record(cluster.endpoint(), cluster, history);
+        record(
+            cluster.endpoint(),
+            history,
+            (session, workload) ->
+                new Saboteur(new Stage(cluster, network, session, workload, seed), out())
+                    .run(faults, Duration.ofSeconds(seconds)));
       } finally {
         cluster.killAll();
       }
     }
   }
 
-  private void record(Endpoint endpoint, @Nullable LocalCluster local, Path history)
-      throws IOException {
+  private void record(Endpoint endpoint, Path history, Meanwhile meanwhile) throws IOException {
     String run = "r" + Long.toString(ThreadLocalRandom.current().nextLong(1L << 40), 36);
     try (var recorder = new Recorder(history, run);
         var routers = new Routers(endpoint, recorder)) {
       var session = new Session(routers, recorder, new Listings(run, listings / 2));
       try (Workload workload = Workload.start(session, clients, seed)) {
         out().println("The listings are loaded, and the clients are running.");
-        if (local == null) {
-          Wait.sleep(Duration.ofSeconds(seconds == 0 ? 60 : seconds));
-        } else {
-          new Saboteur(new Stage(local, session, workload, seed), out())
-              .run(faults, Duration.ofSeconds(seconds));
-        }
+        meanwhile.run(session, workload);
       }
       new Observer(session).settle();
       recorder.add(new End(recorder.now()));

@@ -2,6 +2,7 @@ package io.evenkeel.verify.faults;
 
 import io.evenkeel.local.NodeFolder;
 import java.io.IOException;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 
@@ -19,6 +20,10 @@ public enum FaultKind {
   PAUSE_ROUTER,
   KILL_EVERYTHING,
   PAUSE_EVERYTHING,
+  ISOLATE_SERVER,
+  ISOLATE_ZONE,
+  ONE_WAY_CUT,
+  RANDOM_CUTS,
   STORM,
   EMPTY_DISK,
   OLD_DISK,
@@ -38,6 +43,12 @@ public enum FaultKind {
 
   private static final int STORM_BLOWS = 12;
 
+  /** Whether nodes must talk through the {@link Switchboard}. */
+  public boolean cutsLinks() {
+    return EnumSet.of(ISOLATE_SERVER, ISOLATE_ZONE, ONE_WAY_CUT, RANDOM_CUTS, CUT_OFF_LEADER)
+        .contains(this);
+  }
+
   /** Starts from a green cluster, and returns with every node running. */
   void strike(Stage stage) throws IOException {
     switch (this) {
@@ -56,6 +67,10 @@ public enum FaultKind {
       case PAUSE_ROUTER -> Stage.freeze(stage.pick(1, "router"), stage::linger);
       case KILL_EVERYTHING -> stage.crash(stage.all(""));
       case PAUSE_EVERYTHING -> Stage.freeze(stage.all(""), stage::linger);
+      case ISOLATE_SERVER -> stage.isolate(stage.pick(1, "server"), stage::linger);
+      case ISOLATE_ZONE -> Partitions.zoneWithRouter(stage);
+      case ONE_WAY_CUT -> Partitions.oneWay(stage);
+      case RANDOM_CUTS -> Partitions.atRandom(stage);
       case STORM -> storm(stage);
       case EMPTY_DISK -> Disks.empty(stage, stage.pick("server"));
       case OLD_DISK -> Disks.rollBack(stage, stage.pick("server"));

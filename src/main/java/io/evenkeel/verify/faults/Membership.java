@@ -16,12 +16,13 @@ final class Membership {
   private Membership() {}
 
   /** Adds a server, or if there are many already, drains one and starts it afresh. */
-  static void add(Stage stage) {
+  static void add(Stage stage) throws IOException {
     Layout now = stage.cluster.layout();
     if (now.servers() >= MOST_SERVERS) {
       drain(stage);
     } else {
       stage.cluster.grow(now.servers() + 1, now.routers());
+      stage.network.connectAll();
       stage.cluster.startAll();
       stage.linger();
     }

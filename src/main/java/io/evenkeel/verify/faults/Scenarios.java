@@ -39,30 +39,19 @@ final class Scenarios {
     stage.cluster.startAll();
   }
 
-  /**
-   * A leader and a router are cut off from the rest, but not from clients. Freezing each side in
-   * turn stands in for a partition: the rest go on without the two, which then wake up alone.
-   */
+  /** A leader and a router are cut off from the rest, but not from clients. */
   static void cutOffLeader(Stage stage) {
     var script = new Script(stage);
     script.insist(0, script.puts(1));
-    List<NodeFolder> island = List.of(stage.pick("server"), stage.cluster.node("router-0"));
-    List<NodeFolder> rest = stage.allBut(island, "");
+    script.read();
     var requests = new ArrayList<CompletableFuture<?>>();
-    Stage.freeze(
-        island,
+    stage.isolate(
+        List.of(stage.pick("server"), stage.cluster.node("router-0")),
         () -> {
           script.insist(1, script.puts(2));
-          Stage.sleep(2000);
-          rest.forEach(NodeFolder::pause);
-        });
-    Stage.freeze(
-        rest,
-        () -> {
           requests.add(script.peek(0));
-          Stage.sleep(1000);
           requests.add(script.scatter(0, script.puts(3)));
-          Stage.sleep(3000);
+          Stage.sleep(5000);
         });
     requests.forEach(CompletableFuture::join);
     script.insist(0, script.puts(3));

@@ -21,10 +21,13 @@ public final class Stage {
   final Session session;
   final Workload workload;
   final Random random;
+  final Switchboard network;
   private final List<String> victims = new ArrayList<>();
 
-  public Stage(LocalCluster cluster, Session session, Workload workload, long seed) {
+  public Stage(
+      LocalCluster cluster, Switchboard network, Session session, Workload workload, long seed) {
     this.cluster = cluster;
+    this.network = network;
     this.session = session;
     this.workload = workload;
     this.random = new Random(seed);
@@ -88,9 +91,15 @@ public final class Stage {
     }
   }
 
-  /** Waits from 0.1 to 10 s, evenly on a log scale, so as to fall on both sides of each timeout. */
+  /** Holds back all traffic between some nodes and the rest. */
+  void isolate(List<NodeFolder> island, Runnable meanwhile) {
+    List<NodeFolder> rest = allBut(island, "");
+    network.cut(island, rest, () -> network.cut(rest, island, meanwhile));
+  }
+
+  /** Waits from 0.2 to 20 s, evenly on a log scale, so as to fall on both sides of each timeout. */
   void linger() {
-    sleep(Math.round(100 * Math.pow(100, random.nextDouble())));
+    sleep(Math.round(200 * Math.pow(100, random.nextDouble())));
   }
 
   static void sleep(long millis) {

@@ -1,8 +1,8 @@
 /**
- * Harm to a local cluster's processes and folders. Every fault undoes itself, and none destroys
- * more than one copy of anything, so every promise must hold throughout.
+ * Harm to a local cluster's processes, links and folders. Every fault undoes itself, and none
+ * destroys more than one copy of anything, so every promise must hold throughout.
  *
- * <p>All of it is confined to one thread.
+ * <p>All of it is confined to one thread, apart from the threads inside {@code Switchboard}.
  */
 @NullMarked
 package io.evenkeel.verify.faults;
