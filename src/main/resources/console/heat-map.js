@@ -9,6 +9,8 @@ const LEVELS = [
   { upTo: Infinity, label: "over 1.3" },
 ];
 
+const byLabel = (a, b) => a.label.localeCompare(b.label, "en", { numeric: true });
+
 export function legend() {
   return LEVELS.flatMap(({ label }, level) => [html("span", { class: `swatch level-${level}` }), label]);
 }
@@ -22,7 +24,7 @@ export function heatMap({ words, rows }) {
     "table",
     { class: rows.length <= 20 ? "roomy" : "" },
     html("thead", {}, html("tr", {}, html("th", {}), ...headings)),
-    html("tbody", {}, ...rows.map((row) => line(row, words))),
+    html("tbody", {}, ...rows.toSorted(byLabel).map((row) => line(row, words))),
   );
 }
 

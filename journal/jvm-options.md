@@ -1,0 +1,77 @@
+# JVM options
+
+A server must stay under 300 MB when idle, grow to about 1 GB under load, pause briefly, and start
+quickly on two cores. The options are in `conf/jvm/`, one file per role, and every way of starting a
+node goes through `bin/evenkeel`, so they are written once.
+
+All figures are from a 32-core machine that other work kept at a load average of 30 to 150. Wall
+times are therefore rough, and most rows are one run. CPU seconds and memory held up better.
+
+## The memory was not in the heap
+
+With only `-Xms32m -Xmx1g` and G1, four servers that had loaded 5,052 real listings held 650 to
+750 MB each. The guess was the heap, but G1 had committed 160 MB. The JVM had sized itself for 32
+cores: a dozen compiler threads and over 20 collector threads, with malloc pools to match.
+
+The next runs had three servers on four cores, and loaded 2,108 listings.
+
+| Options | A server's RSS | Its CPU | The load |
+|---|---|---|---|
+| As above | 321 to 363 MB | 30 to 33 s | 31 s |
+| Two malloc pools, native heap trimmed | 295 to 298 MB | 28 to 30 s | 21 s |
+| The same, without the optimizing compiler | 277 to 302 MB | 11 s | 13 s |
+
+So servers get fixed thread counts, four malloc pools and a periodic trim. After loading 60,000
+listings, three servers held 431, 499 and 742 MB, and 385, 386 and 458 MB after 45 idle seconds.
+
+The last row was the surprise: compiling is about 60% of a young server's CPU. Tests and the demo
+end before that pays back, so they run with `brief.options`. On two busy cores the demo went from
+3:13 to 1:16. Real clusters and benchmarks keep the optimizing compiler.
+
+## The collector
+
+Three servers with 60,000 listings shared four cores, at 100 searches/s, from a cold start. The
+pauses include start-up, and time for which the collector's threads waited for a core.
+
+| Collector | Median pause | Longest | Search p99 | RSS |
+|---|---|---|---|---|
+| G1, 20 ms goal | 12.6 ms | 113 ms | 117 ms | 347 to 493 MB |
+| Serial | 2.4 ms | 206 ms | 157 ms | 403 to 545 MB |
+| ZGC | 0.02 ms | 0.08 ms | 87 ms | 1,148 to 1,163 MB |
+
+Serial's longest pause is twice a search's whole allowance. ZGC has the best tail, but filled its
+whole heap at under a third of a server's listings, which breaks the 1 GB target and the aim of
+many servers on a machine. G1 is the default. Where memory is plentiful, ZGC is worth a try with
+`EVENKEEL_JAVA_OPTS="-XX:-UseG1GC -XX:+UseZGC"`. ZGC with a soft heap limit was not measured, and
+nor was this comparison at 200,000 listings.
+
+Transparent huge pages are on for servers: they made the search kernel 8% faster, for about 15 MB
+more when idle. They cost a router 48 MB, with no gain measured, so they are off there.
+
+## Class-data sharing: not used
+
+An archive of the classes that a real cluster loads was tried twice, on seven nodes.
+
+| | `up` | A server's CPU to start | Its private memory |
+|---|---|---|---|
+| None | 7.9, 11.2 s | 4.6, 6.2 s | 118, 132 MB |
+| Archive | 5.8, 6.6 s | 3.6, 4.7 s | 88, 110 MB |
+
+It works, but needs a training run and then 11 s to write 66 MB, again after every change to the
+jar. A first `demo` would lose more than it gains, and a long-lived node gains a second once.
+Dropping the optimizing compiler saved more, for one line. The AOT cache has the same costs and
+was not measured.
+
+## The vector module: not used
+
+Lucene asks for `jdk.incubator.vector`, and the JVM always prints a warning when it is present. These
+are microseconds of thread CPU per two-word search with an exact count, on 200,000 generated
+documents, in three alternating runs.
+
+| | AND | OR | Phrase |
+|---|---|---|---|
+| Without | 354, 552, 356 | 1,275, 1,697, 994 | 933, 991, 678 |
+| With | 366, 532, 436 | 997, 1,664, 1,103 | 718, 968, 698 |
+
+Any gain is below this noise, and the common searches don't run on Lucene. So the module is left
+out, and Lucene's own warning about that is silenced.

@@ -1,0 +1,49 @@
+# Loading files
+
+`load` has to choose a mapping for a file that nobody has described, and must not lose a row by
+choosing wrongly.
+
+## Survey the whole file, and pick only types that fit every value
+
+The usual way is to sample the first rows and take the majority's type. The real listings argued
+against both halves before any of it was built.
+
+- `level` in the 2019 file is mostly digits, with `M3` among them. A majority vote makes it a number
+  and refuses good rows. Now it stays text, and a note names the value and its line.
+- `post_until` is empty in the first rows of that file, and is spelled `21-JUL-2026` in another.
+
+The price is a second pass. The survey reads 40 to 60 MB/s on one thread (216 MB of CSV in about
+5 s, 289 MB of JSON Lines in about 5 s, on a busy machine), far faster than a small cluster
+indexes. It also means that a pipe cannot be loaded. In return, a cut gzip file, a stray quote or an
+ambiguous date stops the load before anything is written.
+
+One wrong guess: whole numbers were always `long`. Loading the 2015 file and then the 2026 file
+into one index showed the flaw, since later salaries have cents and the index ignores them. Fields
+named like money are now `double`, and fractions going into a whole-number field get a note.
+
+## Every row has an id before it is sent
+
+A 504 leaves a bulk's outcome unknown. With ids made by the cluster, sending it again would double
+listings, and not sending it would drop them. So `load` makes an id from the row's position and
+content. That also lets an interrupted load be run again.
+
+With `--id-field`, ids repeat: 1,117 of the 2,558 rows of 2015 repeat a `job_id`. For the last row to
+win under parallel requests, an id always takes the same lane, and a retried row takes the later
+rows with its id along.
+
+On an overloaded machine, the first summary said that 572 rows had "replaced a listing" in an empty
+index. They were resent rows meeting their own first copy, and are now counted apart.
+
+## Variants of real files
+
+A generator rewrote samples in 182 ways, as spreadsheets and people do, and each was loaded into
+OpenSearch and read back. No row was dropped without a message. Three things were wrong, and were
+changed:
+
+| Variant | Was |
+|---|---|
+| One misspelt GeoJSON `type` | The whole field silently became a plain object. |
+| Coordinates as text | Every row was refused. |
+| A unit beside each number | The field became text, with no note. |
+
+Left as they are: a row of totals or units loads as a listing, and text is not Unicode-normalized.
