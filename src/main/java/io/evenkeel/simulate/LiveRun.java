@@ -18,6 +18,9 @@ import java.util.function.Consumer;
 final class LiveRun implements AutoCloseable {
   private static final int BULKS_PER_SECOND = 2;
 
+  /** Steady writes cause some moves, so up to this many a second count as none. */
+  private static final int FEW_MOVES = 100;
+
   final LiveCluster cluster;
   final LiveWrites writes;
   final LiveSearches searches;
@@ -74,19 +77,20 @@ final class LiveRun implements AutoCloseable {
   private void sample() {
     try {
       JsonNode next = cluster.balance();
-      if (!next.path("moved").equals(balance.path("moved"))) {
+      if (next.path("moved").asLong() - balance.path("moved").asLong() > FEW_MOVES) {
         lastMoveSeconds = seconds();
       }
       balance = next;
       log.printf(
           Locale.ROOT,
-          "%.0f s: worst %s, tracked %s, moved %s, missing %d, written %d%n",
+          "%.0f s: worst %s, tracked %s, moved %s, missing %d, written %d, %s%n",
           seconds(),
           next.path("worst"),
           next.path("tracked"),
           next.path("moved"),
           next.path("missing").size(),
-          writes.done());
+          writes.done(),
+          searches.summary());
     } catch (CommandException failure) {
       log.println("No balance: " + failure.getMessage());
     }

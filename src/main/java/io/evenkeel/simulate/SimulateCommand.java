@@ -86,7 +86,7 @@ public final class SimulateCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** The naive methods start from the cluster that the product's own method loaded. */
+  /** The cluster is loaded by hashing or by two choices, with no moves, once for all scenarios. */
   private Outcome play(Scenario scenario, Method method) {
     Rule rule = new Rule(herdingWeight, true, smooth);
     World start =
@@ -94,7 +94,8 @@ public final class SimulateCommand implements Callable<Integer> {
             method == Method.HASHING ? method : Method.EVENKEEL,
             loader -> {
               World world = World.empty(servers, seed);
-              new Simulation(world, loader, rule).load((long) servers * listings);
+              new Simulation(world, loader, rule.withoutLevelling())
+                  .load((long) servers * listings);
               return world;
             });
     var run = new Simulation(start.copy(), method, rule);

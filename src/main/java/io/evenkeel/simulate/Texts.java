@@ -36,7 +36,7 @@ final class Texts {
 
   private final long seed;
   private final int[] general;
-  private final int[] inTopic;
+  private final int[] counted;
   private final int[][] topics = new int[TOPICS][];
   private final ThreadLocal<Draft> drafts;
 
@@ -49,8 +49,12 @@ final class Texts {
             .mapToInt(new Zipf(WORDS, 1.0)::draw)
             .map(rank -> rank < RISING_WORD ? rank : rank + 2)
             .toArray();
-    inTopic = random.longs(1 << 16).mapToInt(new Zipf(TOPIC_WORDS, 1.0)::draw).toArray();
-    Arrays.setAll(topics, _ -> random.ints(TOPIC_WORDS, FIRST_TOPIC_RANK, RISING_WORD).toArray());
+    counted = Arrays.stream(general).map(rank -> rank % RISING_WORD).toArray();
+    var inTopic = new Zipf(TOPIC_WORDS, 1.0);
+    for (int topic = 0; topic < TOPICS; topic++) {
+      int[] words = random.ints(TOPIC_WORDS, FIRST_TOPIC_RANK, RISING_WORD).toArray();
+      topics[topic] = random.longs(1 << 13).mapToInt(bits -> words[inTopic.draw(bits)]).toArray();
+    }
     drafts = ThreadLocal.withInitial(Draft::new);
   }
 
@@ -81,43 +85,43 @@ final class Texts {
 
   private void draw(Draft draft, long number, int generalRuns, int topicRuns) {
     var random = new SplittableRandom(new SplittableRandom(seed ^ number).nextLong());
+    // A template's words become common, so they are kept among those that are counted.
+    int[] stream = number < 0 ? counted : general;
     for (int run = 0; run < generalRuns; run++) {
-      int start = random.nextInt(general.length - RUN);
-      for (int i = start; i < start + RUN; i++) {
-        // A template's words become common, so they are kept among those that are counted.
-        draft.add(number < 0 ? general[i] % RISING_WORD : general[i]);
-      }
+      System.arraycopy(stream, random.nextInt(stream.length - RUN), draft.ranks, draft.size, RUN);
+      draft.size += RUN;
     }
     int[] topic = topics[random.nextInt(TOPICS)];
     for (int run = 0; run < topicRuns; run++) {
-      int start = random.nextInt(inTopic.length - RUN);
-      for (int i = start; i < start + RUN; i++) {
-        draft.add(topic[inTopic[i]]);
-      }
+      System.arraycopy(topic, random.nextInt(topic.length - RUN), draft.ranks, draft.size, RUN);
+      draft.size += RUN;
     }
   }
 
-  /** Collects ranks with no repeat of a counted one, and no branch to mispredict. */
+  /** Collects ranks, and then drops repeats of the counted ones with no branch to mispredict. */
   private static final class Draft {
+    final int[] ranks = new int[256];
+    int size;
     private final byte[] seen = new byte[COUNTED + 1];
-    private final int[] ranks = new int[256];
-    private int size;
 
     void add(int rank) {
-      ranks[size] = rank;
-      int flag = Math.min(rank, COUNTED);
-      size += 1 - seen[flag];
-      seen[flag] = 1;
-      seen[COUNTED] = 0;
+      ranks[size++] = rank;
     }
 
     int[] take() {
-      int[] taken = Arrays.copyOf(ranks, size);
-      for (int rank : taken) {
-        seen[Math.min(rank, COUNTED)] = 0;
+      int kept = 0;
+      for (int i = 0; i < size; i++) {
+        int rank = ranks[i];
+        int flag = Math.min(rank, COUNTED);
+        ranks[kept] = rank;
+        kept += 1 - seen[flag];
+        seen[flag] = (byte) ((rank - COUNTED) >>> 31);
+      }
+      for (int i = 0; i < kept; i++) {
+        seen[Math.min(ranks[i], COUNTED)] = 0;
       }
       size = 0;
-      return taken;
+      return Arrays.copyOf(ranks, kept);
     }
   }
 }
