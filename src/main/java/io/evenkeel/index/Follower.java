@@ -165,14 +165,15 @@ final class Follower implements AutoCloseable {
         });
   }
 
-  /** Everything indexed so far. */
-  Snapshot snapshot() throws IOException {
+  /** Everything indexed so far. A deferred snapshot only promises it. */
+  Snapshot snapshot(boolean deferred) throws IOException {
     Map<Integer, Mark> ready = new HashMap<>(marks);
     if (reconciling != null) {
       ready.remove(reconciling.group());
     }
-    return new Snapshot(
-        indexes.indexId(), indexes.serving().refresh(), indexes.standby().refresh(), ready);
+    Segments serving = deferred ? indexes.serving().segments() : indexes.serving().refresh();
+    Segments standby = deferred ? indexes.standby().segments() : indexes.standby().refresh();
+    return new Snapshot(indexes.indexId(), serving, standby, ready, deferred);
   }
 
   private void stopReconciling() {

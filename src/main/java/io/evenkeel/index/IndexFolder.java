@@ -1,5 +1,6 @@
 package io.evenkeel.index;
 
+import io.evenkeel.index.batch.BatchingWriter;
 import io.evenkeel.index.kernel.Kernel;
 import io.evenkeel.index.lucene.ListingFields;
 import io.evenkeel.index.lucene.Role;
@@ -54,6 +55,7 @@ final class IndexFolder implements Closeable {
 
   private final Directory directory;
   private final IndexWriter writer;
+  private final BatchingWriter documents;
   private final Kernel kernel;
   private Segments segments = Segments.none();
   private long nextSerial;
@@ -63,6 +65,7 @@ final class IndexFolder implements Closeable {
     this.kernel = new Kernel(heap / 6, heap / 8, clock);
     this.directory = directory;
     this.writer = writer;
+    this.documents = new BatchingWriter(writer);
   }
 
   /** Opens what the folder holds if it is intact and of that index, and otherwise empties it. */
@@ -135,11 +138,11 @@ final class IndexFolder implements Closeable {
 
   void put(String id, List<IndexableField> fields) throws IOException {
     fields.add(new NumericDocValuesField(ListingFields.SERIAL, nextSerial++));
-    writer.updateDocument(ListingFields.idTerm(id), fields);
+    documents.put(ListingFields.idTerm(id), fields);
   }
 
   void remove(String id) throws IOException {
-    writer.deleteDocuments(ListingFields.idTerm(id));
+    documents.remove(ListingFields.idTerm(id));
   }
 
   /** Removes the listings of such roles, among the roles that the last refresh saw. */
@@ -155,6 +158,7 @@ final class IndexFolder implements Closeable {
    * All that has been written. It stays open until the next refresh, unless a reference is added.
    */
   Segments refresh() throws IOException {
+    documents.flush();
     Segments old = segments;
     DirectoryReader newer =
         old.reader() instanceof DirectoryReader reader
@@ -166,6 +170,11 @@ final class IndexFolder implements Closeable {
     } else if (kernel.wantsRenumbering()) {
       segments = old.next(old.reader(), kernel);
     }
+    return segments;
+  }
+
+  /** What the last refresh saw. */
+  Segments segments() {
     return segments;
   }
 

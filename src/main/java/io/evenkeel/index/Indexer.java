@@ -36,6 +36,7 @@ final class Indexer implements AutoCloseable {
   private final Backlog backlog;
   private final Clock clock;
   private final Pace pace;
+  private final Deferral deferral;
   private final Consumer<Snapshot> publisher;
   private final Runnable onCaughtUp;
   private final Thread thread = new Thread(this::run, "indexer");
@@ -50,12 +51,14 @@ final class Indexer implements AutoCloseable {
   private long verifyAtNanos;
   private long retryAtNanos;
   private int failures;
+  private boolean deferring;
 
   Indexer(Parts parts, Pace pace, Consumer<Snapshot> publisher, Runnable onCaughtUp) {
     this.parts = parts;
     this.backlog = parts.backlog();
     this.clock = parts.clock();
     this.pace = pace;
+    this.deferral = new Deferral(clock.nowNanos());
     this.publisher = publisher;
     this.onCaughtUp = onCaughtUp;
     retryAtNanos = clock.nowNanos();
@@ -71,6 +74,11 @@ final class Indexer implements AutoCloseable {
 
   void wake() {
     LockSupport.unpark(thread);
+  }
+
+  /** Says that a search is starting, which ends any deferral. */
+  void searched() {
+    deferral.searched(clock.nowNanos());
   }
 
   /** Asks for the indexes' checksums to be verified. */
@@ -141,6 +149,7 @@ final class Indexer implements AutoCloseable {
       now = clock.nowNanos();
       behind |= !pace.keepsUp(backlog, now);
       pace.indexed(entry.bytes(), now - started);
+      deferral.indexed(entry.changes().size(), now);
       backlog.done();
     }
     if (behind) {
@@ -193,17 +202,24 @@ final class Indexer implements AutoCloseable {
 
   private long publishIfDue(Follower current) throws IOException {
     long now = clock.nowNanos();
-    long wait = pace.untilDueNanos(now, backlog.peek() == null);
+    boolean defer = deferral.allowed(now);
+    long wait = deferring && !defer ? 0 : pace.untilDueNanos(now, backlog.peek() == null);
     if (wait > 0) {
       return wait;
     }
     if (pace.takeHurry() && backlog.peek() != null) {
       pace.hurry();
     }
-    Snapshot snapshot = current.snapshot();
+    Snapshot snapshot = current.snapshot(defer);
     pace.published(now, clock.nowNanos());
     publisher.accept(snapshot);
-    return Long.MAX_VALUE;
+    deferring = defer;
+    if (defer) {
+      pace.unpublished(now);
+    } else {
+      deferral.refreshed(now);
+    }
+    return 0;
   }
 
   /** A commit only shortens the next start, so one that fails loses nothing. */

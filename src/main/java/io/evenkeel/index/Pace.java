@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Pace {
   private static final long INTERVAL_NANOS = Duration.ofMillis(750).toNanos();
+  private static final long LEAST_GAP_NANOS = Duration.ofMillis(350).toNanos();
   private static final long MAX_BACKLOG_NANOS = Duration.ofMillis(350).toNanos();
   private static final long MAX_AGE_NANOS = Duration.ofMillis(1300).toNanos();
   private static final double SMOOTHING_BYTES = 1 << 20;
@@ -47,14 +48,16 @@ final class Pace {
     if (since == null) {
       return Long.MAX_VALUE;
     }
+    // The interval counts from the start of the last snapshot, so a slow one adds nothing to it.
     long sincePublished = nowNanos - publishedNanos;
+    long untilRegular =
+        Math.max(INTERVAL_NANOS - publishCostNanos, LEAST_GAP_NANOS) - sincePublished;
     if (!backlogEmpty) {
-      return Math.max(
-          INTERVAL_NANOS - sincePublished, hurried ? 0 : MAX_BACKLOG_NANOS - (nowNanos - since));
+      return Math.max(untilRegular, hurried ? 0 : LEAST_GAP_NANOS - (nowNanos - since));
     }
     // Hurried snapshots may take half of the thread's time at most.
     boolean urgent = hurried || nowNanos - since >= INTERVAL_NANOS;
-    return (urgent ? Math.min(publishCostNanos, INTERVAL_NANOS) : INTERVAL_NANOS) - sincePublished;
+    return urgent ? Math.min(publishCostNanos - sincePublished, untilRegular) : untilRegular;
   }
 
   /** Call before checking whether the backlog is empty, so that no request to hurry is lost. */

@@ -18,7 +18,7 @@ import org.apache.lucene.index.IndexReader;
 /** One server's search index. It knows a group from the first time that the group is reset. */
 public final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable {
   private static final long BACKLOG_LIMIT_BYTES = 96L << 20;
-  private static final Duration NEW_INDEX_WAIT = Duration.ofSeconds(1);
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
 
   private final int self;
   private final Clock clock;
@@ -58,8 +58,7 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
    * is in sync is not checked here. Opening the same shares again is cheap.
    */
   public View open(ClusterMap asOf, Shares wanted) {
-    awaitIndex(Snapshot.indexIdOf(asOf));
-    Snapshot acquired = acquire();
+    Snapshot acquired = acquireFor(Snapshot.indexIdOf(asOf));
     try {
       return new View(acquired, acquired.scope(asOf, wanted, self, backlog), indexer::suspect);
     } catch (RuntimeException e) {
@@ -122,12 +121,22 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
     replace(Snapshot.nothing(Long.MAX_VALUE));
   }
 
-  /** A search right after an index is created should not find its empty shares refused. */
-  private void awaitIndex(long indexId) {
+  /**
+   * The current snapshot, after waiting for one that can answer if that is only a moment away: the
+   * index has just been created, or a refresh was deferred.
+   */
+  private Snapshot acquireFor(long indexId) {
+    indexer.searched();
+    Snapshot acquired = acquire();
     long started = System.nanoTime();
-    while (snapshot.indexId() < indexId && System.nanoTime() - started < NEW_INDEX_WAIT.toNanos()) {
+    while ((acquired.deferred() || acquired.indexId() < indexId)
+        && System.nanoTime() - started < LONGEST_WAIT.toNanos()) {
+      acquired.release();
+      indexer.wake();
       LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
+      acquired = acquire();
     }
+    return acquired;
   }
 
   private Snapshot acquire() {

@@ -24,13 +24,20 @@ final class Snapshot {
   private record ScopeKey(long mapVersion, Shares shares, long backlogRevision) {}
 
   private final long indexId;
+  private final boolean deferred;
   private final Segments serving;
   private final Segments standby;
   private final Map<Integer, Mark> marks;
   private final Map<ScopeKey, View.Scope> scopes = new ConcurrentHashMap<>();
   private final AtomicInteger users = new AtomicInteger(1);
 
-  Snapshot(long indexId, Segments serving, Segments standby, Map<Integer, Mark> marks) {
+  Snapshot(
+      long indexId,
+      Segments serving,
+      Segments standby,
+      Map<Integer, Mark> marks,
+      boolean deferred) {
+    this.deferred = deferred;
     this.indexId = indexId;
     this.serving = serving;
     this.standby = standby;
@@ -41,7 +48,7 @@ final class Snapshot {
 
   /** A snapshot that answers no group. */
   static Snapshot nothing(long indexId) {
-    return new Snapshot(indexId, Segments.none(), Segments.none(), Map.of());
+    return new Snapshot(indexId, Segments.none(), Segments.none(), Map.of(), false);
   }
 
   static long indexIdOf(ClusterMap map) {
@@ -51,6 +58,11 @@ final class Snapshot {
 
   long indexId() {
     return indexId;
+  }
+
+  /** Whether its segments are behind its marks, so that a search has to wait for the next one. */
+  boolean deferred() {
+    return deferred;
   }
 
   Segments serving() {
@@ -123,7 +135,7 @@ final class Snapshot {
 
   private boolean answers(ClusterMap asOf, int group, Backlog backlog) {
     Mark mark = mark(group, backlog);
-    if (mark == null || indexIdOf(asOf) != indexId || group >= asOf.groups().size()) {
+    if (deferred || mark == null || indexIdOf(asOf) != indexId || group >= asOf.groups().size()) {
       return false;
     }
     long generation = asOf.group(group).generation();

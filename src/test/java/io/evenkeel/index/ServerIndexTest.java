@@ -14,10 +14,12 @@ import io.evenkeel.wire.Hashes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,6 +50,24 @@ class ServerIndexTest {
     IndexedServer.await(server::allSearchable);
 
     assertThat(ids(Shares.OWN, "nurse")).containsExactly("a");
+  }
+
+  @Test
+  void aSearchSeesAllThatWasCalledSearchableWhileRefreshesWereDeferred() {
+    server.start().refresh();
+    int written = 0;
+    int refreshed;
+    do {
+      assertThat(written).as("listings before a refresh is deferred").isLessThan(50_000);
+      for (int end = written + 400; written < end; written++) {
+        write("id" + written, "nurse", 0);
+      }
+      server.skip(Duration.ofMillis(500));
+      server.refresh();
+      refreshed = server.index().readServing(IndexReader::numDocs);
+    } while (refreshed == written);
+
+    assertThat(server.search(Shares.OWN, Plan.of(Node.ALL, 0)).total()).isEqualTo(written);
   }
 
   @Test

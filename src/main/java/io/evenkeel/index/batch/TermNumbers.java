@@ -1,0 +1,113 @@
+package io.evenkeel.index.batch;
+
+import com.carrotsearch.hppc.BitMixer;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.BytesRefComparator;
+import org.apache.lucene.util.StringHelper;
+import org.apache.lucene.util.StringSorter;
+
+/** Numbers distinct terms from 0. A cell holds a short term whole, so finding it reads one line. */
+final class TermNumbers {
+  private static final int INLINE_BYTES = 11;
+  private static final long NUMBER = 0xFFFF_FFFFL;
+
+  /** Two longs a cell: eight bytes of the term; then three more, its length, and its number + 1. */
+  private long[] cells = new long[2 * 1024];
+
+  private byte[] bytes = new byte[0];
+  private int[] starts = new int[1];
+  private int size;
+
+  int size() {
+    return size;
+  }
+
+  int numberOf(BytesRef term) {
+    long head = pack(term, 0, Long.BYTES);
+    long rest =
+        term.length <= INLINE_BYTES
+            ? pack(term, Long.BYTES, INLINE_BYTES) << 8 | term.length
+            : StringHelper.murmurhash3_x86_32(term, 0) | 0xFF;
+    long tail = rest << Integer.SIZE;
+    int cell = home(head, tail, cells);
+    for (; cells[cell + 1] != 0; cell = (cell + 2) & (cells.length - 1)) {
+      if (cells[cell] == head && (cells[cell + 1] & ~NUMBER) == tail) {
+        int number = (int) cells[cell + 1] - 1;
+        if (term.length <= INLINE_BYTES || term.bytesEquals(get(number, new BytesRef()))) {
+          return number;
+        }
+      }
+    }
+    cells[cell] = head;
+    cells[cell + 1] = tail | (size + 1);
+    return add(term);
+  }
+
+  private static long pack(BytesRef term, int from, int to) {
+    long packed = 0;
+    for (int i = from, end = Math.min(to, term.length); i < end; i++) {
+      packed = packed << 8 | (term.bytes[term.offset + i] & 0xFF);
+    }
+    return packed;
+  }
+
+  private static int home(long head, long tail, long[] cells) {
+    return (int) BitMixer.mix64(head ^ tail * 31) & (cells.length - 2);
+  }
+
+  private int add(BytesRef term) {
+    bytes = ArrayUtil.grow(bytes, starts[size] + term.length);
+    starts = ArrayUtil.grow(starts, size + 2);
+    System.arraycopy(term.bytes, term.offset, bytes, starts[size], term.length);
+    starts[size + 1] = starts[size] + term.length;
+    if (3 * size > cells.length) {
+      grow();
+    }
+    return size++;
+  }
+
+  private void grow() {
+    long[] grown = new long[4 * cells.length];
+    for (int old = 0; old < cells.length; old += 2) {
+      if (cells[old + 1] != 0) {
+        int cell = home(cells[old], cells[old + 1] & ~NUMBER, grown);
+        while (grown[cell + 1] != 0) {
+          cell = (cell + 2) & (grown.length - 1);
+        }
+        grown[cell] = cells[old];
+        grown[cell + 1] = cells[old + 1];
+      }
+    }
+    cells = grown;
+  }
+
+  /** Points {@code out} at a term. */
+  BytesRef get(int number, BytesRef out) {
+    out.bytes = bytes;
+    out.offset = starts[number];
+    out.length = starts[number + 1] - starts[number];
+    return out;
+  }
+
+  /** The numbers, in the order of their terms' bytes. */
+  int[] sorted() {
+    int[] numbers = IntStream.range(0, size).toArray();
+    new StringSorter(BytesRefComparator.NATURAL) {
+      @Override
+      protected void get(BytesRefBuilder builder, BytesRef result, int i) {
+        TermNumbers.this.get(numbers[i], result);
+      }
+
+      @Override
+      protected void swap(int i, int j) {
+        int number = numbers[i];
+        numbers[i] = numbers[j];
+        numbers[j] = number;
+      }
+    }.sort(0, size);
+    return numbers;
+  }
+}
