@@ -93,7 +93,8 @@ public final class HttpServer implements AutoCloseable {
 
   private static HttpServer bind(InetSocketAddress address, ChannelInitializer<Channel> pipeline)
       throws IOException {
-    EventLoopGroup ioThreads = Sockets.threads("http", Runtime.getRuntime().availableProcessors());
+    EventLoopGroup ioThreads =
+        Sockets.threads("http", Integer.getInteger("evenkeel.httpThreads", defaultThreads()));
     ChannelFuture bound =
         new ServerBootstrap()
             .group(ioThreads)
@@ -115,6 +116,14 @@ public final class HttpServer implements AutoCloseable {
           bound.cause());
     }
     return new HttpServer(ioThreads, bound.channel());
+  }
+
+  /**
+   * Few, because a busy thread finds more work waiting, while an idle one must be woken for each.
+   */
+  private static int defaultThreads() {
+    int cores = Runtime.getRuntime().availableProcessors();
+    return Math.max(Math.min(2, cores), cores / 4);
   }
 
   /** The port that it listens on. */

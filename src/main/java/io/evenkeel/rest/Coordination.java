@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -29,6 +30,8 @@ public final class Coordination {
   private static final String UNCOORDINATED =
       "No majority of the coordinators answers this router. Searches and writes go on, but a failed server is neither reported here nor replaced, and the index cannot be changed.";
 
+  private static final int CHECKS_TO_DOUBT = 3;
+  private static final long RETEST_MILLIS = 200;
   private static final Duration MAP_WAIT = Duration.ofSeconds(10);
   private static final Duration CATCH_UP_WAIT = Duration.ofSeconds(1);
 
@@ -36,7 +39,7 @@ public final class Coordination {
   private final MapSource maps;
   private final Tree tree;
   private final RemoteCoordinators coordinators;
-  private volatile boolean coordinated = true;
+  private final AtomicInteger failedChecks = new AtomicInteger();
 
   public Coordination(
       ClusterConfig cluster, MapSource maps, RemoteCoordinators coordinators, Tree tree) {
@@ -50,27 +53,34 @@ public final class Coordination {
     return cluster;
   }
 
+  /** The map's health. Without coordinators the map hides new failures, so it is never green. */
   public Health health(ClusterMap map) {
-    return Health.of(map, cluster.initialServers());
+    Health known = Health.of(map, cluster.initialServers());
+    if (isCoordinated()) {
+      return known;
+    }
+    return new Health(
+        known.status() == Health.Status.GREEN ? Health.Status.YELLOW : known.status(),
+        Stream.concat(Stream.of(UNCOORDINATED), known.problems().stream()).toList(),
+        known.groups(),
+        known.wholeGroups(),
+        known.unwritableGroups(),
+        known.unreadableGroups());
   }
 
   /** Asks the coordinators how they are, for {@link #isCoordinated}. To be called regularly. */
   public void checkCoordinators() {
     coordinators
         .standings()
-        .thenAccept(standings -> coordinated = standings.stream().anyMatch(Standing::working));
+        .thenAccept(
+            standings ->
+                failedChecks.updateAndGet(
+                    failed -> standings.stream().anyMatch(Standing::working) ? 0 : failed + 1));
   }
 
-  /** Whether some coordinator was in touch with a leader at the last check. */
+  /** Whether some coordinator was in touch with a leader at one of the last few checks. */
   public boolean isCoordinated() {
-    return coordinated;
-  }
-
-  /** The map's problems, after that of the map itself if it can no longer change. */
-  public List<String> problems(Health health) {
-    return Stream.concat(
-            coordinated ? Stream.empty() : Stream.of(UNCOORDINATED), health.problems().stream())
-        .toList();
+    return failedChecks.get() < CHECKS_TO_DOUBT;
   }
 
   /** The servers that are part of the cluster, running or not. */
@@ -90,7 +100,7 @@ public final class Coordination {
    * just have changed the map, so this is asked before saying that something does not exist.
    */
   public CompletableFuture<ClusterMap> latest() {
-    if (!coordinated) {
+    if (!isCoordinated()) {
       return CompletableFuture.completedFuture(maps.current());
     }
     return coordinators
@@ -138,14 +148,18 @@ public final class Coordination {
   public ClusterMap await(Predicate<ClusterMap> condition, Duration timeout) {
     long startNanos = System.nanoTime();
     ClusterMap map = maps.current();
+    CompletableFuture<ClusterMap> next = CompletableFuture.completedFuture(map);
     while (!condition.test(map)) {
       Duration left = timeout.minusNanos(System.nanoTime() - startNanos);
       if (!left.isPositive()) {
         break;
       }
-      maps.atLeast(map.version() + 1)
-          .copy()
-          .completeOnTimeout(map, left.toMillis() + 1, TimeUnit.MILLISECONDS)
+      if (next.isDone()) {
+        next = maps.atLeast(map.version() + 1);
+      }
+      next.copy()
+          .completeOnTimeout(
+              map, Math.min(RETEST_MILLIS, left.toMillis() + 1), TimeUnit.MILLISECONDS)
           .join();
       map = maps.current();
     }

@@ -44,7 +44,7 @@ public record Status(
             .put("router", routerName)
             .put("map_version", map.version())
             .put("health", health.status().toString())
-            .putPOJO("problems", coordination.problems(health))
+            .putPOJO("problems", health.problems())
             .put(
                 "placement",
                 coordination
