@@ -25,12 +25,15 @@ import io.evenkeel.schema.value.Units;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +47,8 @@ public record SearchParser(Schema schema, TermStatistics statistics, long nowMil
 
   /** The longest body of a search. */
   public static final int MAX_BODY_BYTES = 1 << 20;
+
+  private static final Pattern COUNT = Pattern.compile("\\d+");
 
   /** URL parameters that stand for the body's field of the same name. */
   private static final Set<String> PLAIN_PARAMETERS =
@@ -66,8 +71,28 @@ public record SearchParser(Schema schema, TermStatistics statistics, long nowMil
           .flatMap(Set::stream)
           .collect(Collectors.toUnmodifiableSet());
 
-  /** Reads the body of {@code _search}, which may be empty. URL parameters override it. */
+  /**
+   * Reads the body of {@code _search}, which may be empty. URL parameters override it. The body
+   * must not change afterwards, because it is kept to recognize a repeat.
+   */
   public SearchRequest search(byte[] body, Map<String, String> parameters) {
+    Map<String, String> own = new HashMap<>(parameters);
+    own.keySet().retainAll(PARAMETERS);
+    var key = new RecentSearches.Key(schema, new BytesRef(body), own);
+    RecentSearches recent = RecentSearches.of(statistics);
+    SearchRequest request = recent.get(key);
+    if (request == null) {
+      ParseContext context = newContext();
+      request = search(context, body, own);
+
+      if (!context.usedNow() && request.highlighter() == null) {
+        recent.put(key, request);
+      }
+    }
+    return request;
+  }
+
+  private SearchRequest search(ParseContext context, byte[] body, Map<String, String> parameters) {
     ObjectNode json = read(body, parameters);
     for (String name : PLAIN_PARAMETERS) {
       if (parameters.containsKey(name)) {
@@ -79,6 +104,7 @@ public record SearchParser(Schema schema, TermStatistics statistics, long nowMil
     }
     boolean sourceInUrl = !Collections.disjoint(parameters.keySet(), SourceFilter.PARAMETERS);
     return search(
+        context,
         ParseContext.options(json, "search"),
         sourceInUrl ? SourceFilter.fromParameters(parameters) : null);
   }
@@ -89,17 +115,22 @@ public record SearchParser(Schema schema, TermStatistics statistics, long nowMil
     Options options = ParseContext.options(json, "count");
     options.get("query");
     options.finish();
-    return search(ParseContext.options(json.put("size", 0), "count"), null);
+    return search(newContext(), ParseContext.options(json.put("size", 0), "count"), null);
   }
 
   /** Reads one query, for its matches alone. */
   public Node query(JsonNode query) {
-    return new QueryParser(new ParseContext(schema, statistics, nowMillis)).filter(query);
+    return new QueryParser(newContext()).filter(query);
   }
 
-  private SearchRequest search(Options options, @Nullable SourceFilter sourceInUrl) {
+  private ParseContext newContext() {
+    return new ParseContext(schema, statistics, nowMillis);
+  }
+
+  private SearchRequest search(
+      ParseContext context, Options options, @Nullable SourceFilter sourceInUrl) {
     try {
-      SearchRequest request = request(options, sourceInUrl);
+      SearchRequest request = request(context, options, sourceInUrl);
       options.finish();
       return request;
     } catch (IllegalArgumentException | DateTimeException e) {
@@ -107,8 +138,8 @@ public record SearchParser(Schema schema, TermStatistics statistics, long nowMil
     }
   }
 
-  private SearchRequest request(Options options, @Nullable SourceFilter sourceInUrl) {
-    var context = new ParseContext(schema, statistics, nowMillis);
+  private SearchRequest request(
+      ParseContext context, Options options, @Nullable SourceFilter sourceInUrl) {
     int from = options.integer("from", 0, 0, Integer.MAX_VALUE);
     int size = options.integer("size", 10, 0, Integer.MAX_VALUE);
     checkWindow((long) from + size);
@@ -160,7 +191,7 @@ public record SearchParser(Schema schema, TermStatistics statistics, long nowMil
     options.allowOnly("profile", "false");
     // A number asks for a total that is exact at least that far, and totals are always exact.
     boolean total =
-        options.text("track_total_hits", "true").matches("\\d+")
+        COUNT.matcher(options.text("track_total_hits", "true")).matches()
             || options.flag("track_total_hits", true);
     return new SearchRequest.Shown(
         total, options.flag("version", false), options.flag("seq_no_primary_term", false));

@@ -3,7 +3,7 @@
  * SearchRequest}: the plan that servers run, and what is needed to write the answer.
  *
  * <p>Subpackages, lowest first: {@code plan}, {@code result}, {@code lucene}, {@code parse}, {@code
- * aggs} and {@code render}. Parsers are thread-safe; a request is used by one thread at a time.
+ * aggs} and {@code render}. Parsers and requests are thread-safe.
  */
 @NullMarked
 package io.evenkeel.query;

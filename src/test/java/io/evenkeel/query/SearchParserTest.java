@@ -11,6 +11,7 @@ import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.Glob;
 import java.io.IOException;
 import java.time.Duration;
@@ -83,6 +84,22 @@ class SearchParserTest {
     assertThat(request.plan().sort()).extracting(SortKey::descending).containsExactly(true, false);
     assertThat(request.source().includes()).containsExactly(new Glob("title"));
     assertThat(request.timeout()).hasSeconds(2);
+  }
+
+  @Test
+  void aRepeatIsParsedAgainIfAnythingThatItDependsOnHasChanged() {
+    byte[] plain = "{\"query\":{\"exists\":{\"field\":\"n\"}}}".getBytes(UTF_8);
+    byte[] timed = "{\"query\":{\"range\":{\"posted\":{\"gt\":\"now\"}}}}".getBytes(UTF_8);
+    var later = new SearchParser(parser.schema(), parser.statistics(), NOW + 1);
+    var unmapped =
+        new SearchParser(Schema.parse(Schema.define(new byte[0])), parser.statistics(), NOW);
+    SearchRequest first = parser.search(plain, Map.of());
+
+    assertThat(later.search(plain.clone(), Map.of("preference", "a"))).isSameAs(first);
+    assertThat(parser.search(plain, Map.of("size", "1")).size()).isEqualTo(1);
+    assertThat(unmapped.search(plain, Map.of()).plan().query()).isEqualTo(Node.NONE);
+    assertThat(later.search(timed, Map.of()).plan())
+        .isNotEqualTo(parser.search(timed, Map.of()).plan());
   }
 
   @Test

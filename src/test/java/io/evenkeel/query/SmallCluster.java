@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.index.kernel.Kernel;
+import io.evenkeel.index.kernel.KernelSearch;
 import io.evenkeel.index.lucene.ListingFields;
 import io.evenkeel.index.lucene.LuceneSearch;
 import io.evenkeel.index.lucene.SegmentRoles;
@@ -31,10 +33,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.lucene.document.NumericDocValuesField;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.index.MultiTerms;
@@ -51,7 +55,7 @@ final class SmallCluster implements TermStatistics {
 
   private final Schema schema;
   private final List<String> listings;
-  private final List<LuceneSearch> servers = new ArrayList<>();
+  private final List<Server> servers = new ArrayList<>();
   private final Map<String, Terms> fields = new HashMap<>();
 
   SmallCluster(Schema schema, List<String> listings, int serverCount) throws IOException {
@@ -65,7 +69,9 @@ final class SmallCluster implements TermStatistics {
         roles.add(new SegmentRoles(leaf.reader()));
       }
       var all = new Selection(Map.of(0, new Selection.Owners(0, Set.of(0))));
-      servers.add(new LuceneSearch(readers[server], roles, all));
+      KernelSearch kernel =
+          new Kernel(1 << 24, 1 << 24, () -> 0L).advance(readers[server]).select(all);
+      servers.add(new Server(new LuceneSearch(readers[server], roles, all), kernel));
     }
     var whole = new MultiReader(readers);
     for (Mapped.Leaf field : schema.leaves()) {
@@ -82,7 +88,9 @@ final class SmallCluster implements TermStatistics {
             new ByteBuffersDirectory(), config.setMergePolicy(NoMergePolicy.INSTANCE))) {
       for (int i = server; i < listings.size(); i += serverCount) {
         assertThat(schema.check(listing(i).source()).newFields()).isNull();
-        writer.addDocument(ListingFields.of(schema, 0, listing(i)));
+        List<IndexableField> document = ListingFields.of(schema, 0, listing(i));
+        document.add(new NumericDocValuesField(ListingFields.SERIAL, i));
+        writer.addDocument(document);
       }
       return DirectoryReader.open(writer);
     }
@@ -102,7 +110,7 @@ final class SmallCluster implements TermStatistics {
   Partial run(Plan plan) throws IOException {
     Plan sent = PLANS.decode(PLANS.encode(plan));
     Partial merged = Partial.EMPTY;
-    for (LuceneSearch server : servers) {
+    for (Server server : servers) {
       Partial received = PARTIALS.decode(PARTIALS.encode(server.search(sent)));
       merged = Partial.merge(plan, List.of(merged, received));
     }
@@ -146,6 +154,20 @@ final class SmallCluster implements TermStatistics {
     json.writeEndObject();
     request.writeAggregations(merged, true, json);
     json.writeEndObject();
+  }
+
+  /** Answers by the kernel where it can, and requires Lucene to find the same. */
+  private record Server(LuceneSearch lucene, KernelSearch kernel) {
+    Partial search(Plan plan) throws IOException {
+      Partial general = lucene.search(plan);
+      Partial fast = kernel.search(plan);
+      if (fast == null) {
+        return general;
+      }
+      assertThat(fast.total()).as("the kernel's total").isEqualTo(general.total());
+      assertThat(fast.hits()).as("the kernel's hits").isEqualTo(general.hits());
+      return fast;
+    }
   }
 
   private interface Count {

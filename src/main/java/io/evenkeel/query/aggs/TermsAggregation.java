@@ -16,7 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.stream.IntStream;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code terms} aggregation. */
@@ -91,16 +91,16 @@ final class TermsAggregation implements Aggregation {
             ? new AggPartial.Terms(List.of(), new long[0], List.of(), 0, 0)
             : (AggPartial.Terms) result;
     long[] counts = terms.counts();
-    List<Integer> eligible =
-        IntStream.range(0, counts.length)
-            .filter(i -> counts[i] >= minCount)
-            .boxed()
-            .sorted(order(terms))
-            .toList();
-    List<Integer> shown = eligible.subList(0, Math.min(size, eligible.size()));
-    long others = eligible.stream().skip(size).mapToLong(i -> counts[i]).sum();
+    List<Integer> shown = first(terms);
+    long others = terms.otherCount();
+    for (long count : counts) {
+      others += count >= minCount ? count : 0;
+    }
+    for (int bucket : shown) {
+      others -= counts[bucket];
+    }
     json.writeNumberField("doc_count_error_upper_bound", errorBound(terms));
-    json.writeNumberField("sum_other_doc_count", terms.otherCount() + others);
+    json.writeNumberField("sum_other_doc_count", others);
     json.writeArrayFieldStart("buckets");
     for (int bucket : shown) {
       json.writeStartObject();
@@ -109,6 +109,24 @@ final class TermsAggregation implements Aggregation {
       json.writeEndObject();
     }
     json.writeEndArray();
+  }
+
+  /** The buckets to show, in order. There are usually many more, which are not worth sorting. */
+  private List<Integer> first(AggPartial.Terms terms) {
+    Comparator<Integer> order = order(terms);
+    var kept = new PriorityQueue<Integer>(order.reversed());
+    for (int bucket = 0; bucket < terms.counts().length; bucket++) {
+      if (terms.counts()[bucket] >= minCount
+          && (kept.size() < size || order.compare(bucket, kept.element()) < 0)) {
+        kept.add(bucket);
+        if (kept.size() > size) {
+          kept.remove();
+        }
+      }
+    }
+    List<Integer> first = new ArrayList<>(kept);
+    first.sort(order);
+    return first;
   }
 
   /** The first keys are among every server's first keys, so their counts are whole. */
@@ -121,16 +139,23 @@ final class TermsAggregation implements Aggregation {
   }
 
   private Comparator<Integer> order(AggPartial.Terms terms) {
-    Comparator<String> keys =
-        plan.numeric() ? Comparator.comparingLong(Long::parseLong) : SortValue::compareText;
-    Comparator<Integer> byKey = Comparator.comparing(terms.keys()::get, keys);
-    Comparator<Integer> byCount = Comparator.comparingLong(i -> terms.counts()[i]);
-    return switch (plan.order()) {
-      case COUNT_DESCENDING -> byCount.reversed().thenComparing(byKey);
-      case COUNT_ASCENDING -> byCount.thenComparing(byKey);
-      case KEY_ASCENDING -> byKey;
-      case KEY_DESCENDING -> byKey.reversed();
+    long[] counts = terms.counts();
+    List<String> keys = terms.keys();
+    return (a, b) -> {
+      int byCount = Long.compare(counts[a], counts[b]);
+      return switch (plan.order()) {
+        case COUNT_DESCENDING -> byCount != 0 ? -byCount : compareKeys(keys.get(a), keys.get(b));
+        case COUNT_ASCENDING -> byCount != 0 ? byCount : compareKeys(keys.get(a), keys.get(b));
+        case KEY_ASCENDING -> compareKeys(keys.get(a), keys.get(b));
+        case KEY_DESCENDING -> compareKeys(keys.get(b), keys.get(a));
+      };
     };
+  }
+
+  private int compareKeys(String a, String b) {
+    return plan.numeric()
+        ? Long.compare(Long.parseLong(a), Long.parseLong(b))
+        : SortValue.compareText(a, b);
   }
 
   private void writeKey(String key, JsonGenerator json) throws IOException {

@@ -18,6 +18,10 @@ record Fuzziness(int oneFrom, int twoFrom, int prefixLength, boolean transpositi
     boolean transpositions = options.flag(transpositionsKey, true);
     options.allowOnly("max_expansions", "50");
     String text = options.text("fuzziness", fallback);
+    text = text.endsWith(".0") ? text.substring(0, text.length() - 2) : text;
+    if (text.length() == 1 && text.charAt(0) >= '0' && text.charAt(0) <= '9') {
+      return fixed(text.charAt(0) - '0', prefixLength, transpositions);
+    }
     Matcher auto = AUTO.matcher(text);
     if (auto.matches()) {
       boolean plain = auto.group(1) == null;
@@ -25,10 +29,7 @@ record Fuzziness(int oneFrom, int twoFrom, int prefixLength, boolean transpositi
       return new Fuzziness(
           one, plain ? 6 : Integer.parseInt(auto.group(2)), prefixLength, transpositions);
     }
-    if (!text.matches("\\d(\\.0)?")) {
-      throw options.unsupported("fuzziness", text);
-    }
-    return fixed(text.charAt(0) - '0', prefixLength, transpositions);
+    throw options.unsupported("fuzziness", text);
   }
 
   static Fuzziness fixed(int edits, int prefixLength, boolean transpositions) {

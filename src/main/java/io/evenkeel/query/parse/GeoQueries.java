@@ -9,6 +9,11 @@ import io.evenkeel.schema.value.Units;
 
 /** Queries on places. */
 final class GeoQueries {
+  private enum Measure {
+    ARC,
+    PLANE
+  }
+
   private GeoQueries() {}
 
   static Node distance(ParseContext context, Options options) {
@@ -17,9 +22,7 @@ final class GeoQueries {
       throw options.error("[distance] must be greater than zero");
     }
     // OpenSearch's query measures along the arc whichever is asked for.
-    if (!options.text("distance_type", "arc").matches("(?i)arc|plane")) {
-      throw options.unsupported("distance_type", options.text("distance_type"));
-    }
+    options.choice("distance_type", Measure.ARC);
     boolean ignoreUnmapped = common(options);
     String path = options.soleRemaining("field");
     GeoPoint centre = GeoPoint.parse(options.require(path));

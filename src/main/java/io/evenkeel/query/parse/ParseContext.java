@@ -31,6 +31,7 @@ public final class ParseContext {
   private final Weights weights;
   private final long nowMillis;
   private int clauses;
+  private boolean usedNow;
 
   public ParseContext(Schema schema, TermStatistics statistics, long nowMillis) {
     this.schema = schema;
@@ -109,14 +110,24 @@ public final class ParseContext {
     String zone = options.text("time_zone", "Z");
     try {
       return new DateMath(
-          format == null ? mapped : DateFormat.of(format), ZoneId.of(zone), nowMillis);
+          format == null ? mapped : DateFormat.of(format), ZoneId.of(zone), this::now);
     } catch (DateTimeException _) {
       throw options.unsupported("time_zone", zone);
     }
   }
 
   DateMath dates(DateFormat mapped) {
-    return new DateMath(mapped, ZoneOffset.UTC, nowMillis);
+    return new DateMath(mapped, ZoneOffset.UTC, this::now);
+  }
+
+  private long now() {
+    usedNow = true;
+    return nowMillis;
+  }
+
+  /** Whether what was parsed depends on the time. */
+  public boolean usedNow() {
+    return usedNow;
   }
 
   /** Counts a clause against the limit. */

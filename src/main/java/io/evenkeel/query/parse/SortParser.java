@@ -203,7 +203,7 @@ public final class SortParser {
   }
 
   private static long stored(NumberKind kind, JsonNode json) {
-    if (json.asText().matches("-?Infinity")) {
+    if (json.isTextual() && json.asText().matches("-?Infinity")) {
       return kind.extreme(!json.asText().startsWith("-"));
     }
     BigDecimal number = NumberKind.decimal(json);

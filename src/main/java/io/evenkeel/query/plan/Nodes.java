@@ -148,6 +148,9 @@ public final class Nodes {
 
     /** Joins a term that is given twice into one of twice the weight, as Lucene would. */
     private static List<Node> sumRepeats(List<Node> nodes) {
+      if (nodes.size() < 2) {
+        return List.copyOf(nodes);
+      }
       Map<Node, Integer> repeats = new HashMap<>();
       nodes.stream()
           .filter(Node.Term.class::isInstance)

@@ -1,7 +1,5 @@
 package io.evenkeel.query.render;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Mapped;
@@ -76,9 +74,8 @@ public record SourceFilter(boolean enabled, List<Glob> includes, List<Glob> excl
     if (includes.isEmpty() && excludes.isEmpty()) {
       return source;
     }
-    try (JsonParser parser = StrictJson.MAPPER.createParser(source)) {
-      var copy = new Copy(source, parser);
-      parser.nextToken();
+    try {
+      var copy = new Copy(source);
       copy.children("", includes.isEmpty());
       return Arrays.copyOf(copy.out.bytes(), copy.out.length());
     } catch (IOException e) {
@@ -87,8 +84,8 @@ public record SourceFilter(boolean enabled, List<Glob> includes, List<Glob> excl
   }
 
   private static boolean anyCovers(List<Glob> globs, String path) {
-    for (Glob glob : globs) {
-      if (glob.covers(path)) {
+    for (int i = 0; i < globs.size(); i++) {
+      if (globs.get(i).covers(path)) {
         return true;
       }
     }
@@ -98,61 +95,63 @@ public record SourceFilter(boolean enabled, List<Glob> includes, List<Glob> excl
   /** One pass over a source. */
   private final class Copy {
     private final byte[] source;
-    private final JsonParser parser;
+    private final JsonCursor cursor;
     private final BytesRefBuilder out = new BytesRefBuilder();
 
-    Copy(byte[] source, JsonParser parser) {
+    Copy(byte[] source) {
       this.source = source;
-      this.parser = parser;
+      this.cursor = new JsonCursor(source);
       out.grow(256);
     }
 
-    /** Copies the current object or array, and tells whether anything in it was kept. */
+    /** Copies the object or array that starts here, and tells whether anything in it was kept. */
     boolean children(String path, boolean included) throws IOException {
-      boolean object = parser.currentToken() == JsonToken.START_OBJECT;
-      out.append((byte) (object ? '{' : '['));
+      boolean object = cursor.peek() == '{';
+      copyToken(cursor.position());
       boolean any = false;
-      while (!parser.nextToken().isStructEnd()) {
+      while (cursor.peek() != (object ? '}' : ']')) {
         int mark = out.length();
         if (any) {
           out.append((byte) ',');
         }
-        if (object ? field(path, included) : value(path, included, start())) {
+        if (object ? field(path, included) : value(path, included, cursor.position())) {
           any = true;
         } else {
           out.setLength(mark);
         }
       }
-      out.append((byte) (object ? '}' : ']'));
+      copyToken(cursor.position());
       return any;
     }
 
     private boolean field(String parent, boolean parentIncluded) throws IOException {
-      int start = start();
-      String path = Mapped.join(parent, parser.currentName());
-      parser.nextToken();
+      int start = cursor.position();
+      String path = Mapped.join(parent, cursor.string());
       if (anyCovers(excludes, path)) {
-        parser.skipChildren();
+        cursor.skipValue();
         return false;
       }
       return value(path, parentIncluded || anyCovers(includes, path), start);
     }
 
-    /** Copies the current value, with whatever lies between {@code start} and it. */
+    /** Copies the next value, with whatever lies between {@code start} and it. */
     private boolean value(String path, boolean included, int start) throws IOException {
-      if (parser.currentToken().isStructStart()) {
-        out.append(source, start, start() - start);
+      byte first = cursor.peek();
+      if (first == '{' || first == '[') {
+        out.append(source, start, cursor.position() - start);
         return children(path, included) || included;
       }
       if (included) {
-        parser.finishToken();
-        out.append(source, start, (int) parser.currentLocation().getByteOffset() - start);
+        copyToken(start);
+      } else {
+        cursor.skipToken();
       }
       return included;
     }
 
-    private int start() {
-      return (int) parser.currentTokenLocation().getByteOffset();
+    private void copyToken(int start) {
+      cursor.skipToken();
+      out.append(source, start, cursor.position() - start);
     }
   }
 }

@@ -1,7 +1,7 @@
 /**
  * What a hit shows of its listing: the filtered source, and highlighted fragments.
  *
- * <p>A {@link SourceFilter} is immutable. A {@link Highlighter} serves one search at a time.
+ * <p>{@link SourceFilter} and {@link Highlighter} are immutable.
  */
 @NullMarked
 package io.evenkeel.query.render;

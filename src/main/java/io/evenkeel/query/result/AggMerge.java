@@ -54,7 +54,7 @@ final class AggMerge {
   }
 
   private static AggPartial terms(List<AggPlan> subPlans, List<AggPartial> parts) {
-    int expected = ((AggPartial.Terms) parts.getFirst()).keys().size() * 2;
+    int expected = ((AggPartial.Terms) parts.getFirst()).keys().size() * Math.min(parts.size(), 4);
     var slots = new ObjectIntHashMap<String>(expected);
     List<String> keys = new ArrayList<>(expected);
     var sums = new Sums(expected, subPlans);
@@ -90,7 +90,9 @@ final class AggMerge {
     }
 
     void add(int slot, long[] partCounts, List<List<AggPartial>> partSubs, int index) {
-      counts = ArrayUtil.grow(counts, slot + 1);
+      if (slot == counts.length) {
+        counts = ArrayUtil.grow(counts);
+      }
       counts[slot] += partCounts[index];
       if (!partSubs.isEmpty() && !partSubs.get(index).isEmpty()) {
         subParts.computeIfAbsent(slot, _ -> new ArrayList<>()).add(partSubs.get(index));

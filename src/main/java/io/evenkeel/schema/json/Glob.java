@@ -1,16 +1,16 @@
 package io.evenkeel.schema.json;
 
 /** A pattern for field names, in which {@code *} stands for any characters. */
-public record Glob(String pattern) {
-  public boolean isLiteral() {
-    return pattern.indexOf('*') < 0;
+public record Glob(String pattern, boolean isLiteral) {
+  public Glob(String pattern) {
+    this(pattern, pattern.indexOf('*') < 0);
   }
 
   public boolean matches(String name) {
-    int star = pattern.indexOf('*');
-    if (star < 0) {
+    if (isLiteral) {
       return pattern.equals(name);
     }
+    int star = pattern.indexOf('*');
     if (!name.regionMatches(0, pattern, 0, star)) {
       return false;
     }
@@ -31,6 +31,11 @@ public record Glob(String pattern) {
 
   /** Whether the pattern matches a dotted path, or an object that holds it. */
   public boolean covers(String path) {
+    if (isLiteral) {
+      int end = pattern.length();
+      return (path.length() == end || (path.length() > end && path.charAt(end) == '.'))
+          && path.startsWith(pattern);
+    }
     for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
       if (matches(path.substring(0, dot))) {
         return true;

@@ -3,9 +3,11 @@ package io.evenkeel.schema.json;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.runtime.ApiException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +18,7 @@ public final class Options {
   private final JsonNode json;
   private final String name;
   private final String errorType;
-  private final List<String> read = new ArrayList<>();
+  private final Set<String> read = new HashSet<>(4);
 
   /** Errors are 400s of type {@code errorType} that start with {@code [name]}. */
   public Options(JsonNode json, String name, String errorType) {
@@ -88,7 +90,7 @@ public final class Options {
   }
 
   public boolean flag(String key, boolean fallback) {
-    String text = text(key, String.valueOf(fallback));
+    String text = text(key, fallback ? "true" : "false");
     return switch (text) {
       case "true" -> true;
       case "false" -> false;
@@ -168,9 +170,8 @@ public final class Options {
 
   /** Refuses any option that was not read. */
   public void finish() {
-    List<String> keys = remaining();
-    if (!keys.isEmpty()) {
-      throw error("does not support [" + keys.getFirst() + "]");
+    if (read.size() < json.size()) {
+      throw error("does not support [" + remaining().getFirst() + "]");
     }
   }
 

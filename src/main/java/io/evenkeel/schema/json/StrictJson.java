@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.ApiException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Parses UTF-8 JSON, refusing repeated keys, trailing text and deep nesting. */
@@ -69,7 +70,12 @@ public final class StrictJson {
 
   /** An array's elements, or any other value alone. */
   public static List<JsonNode> oneOrMany(JsonNode value) {
-    return value.isArray() ? value.valueStream().toList() : List.of(value);
+    if (!value.isArray()) {
+      return List.of(value);
+    }
+    List<JsonNode> elements = new ArrayList<>(value.size());
+    value.forEach(elements::add);
+    return elements;
   }
 
   /** The start of a value, to quote in an error. */

@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -14,13 +15,13 @@ import java.util.regex.Pattern;
  *
  * @param zone applies to dates that name none, and to rounding
  */
-public record DateMath(DateFormat format, ZoneId zone, long nowMillis) {
+public record DateMath(DateFormat format, ZoneId zone, LongSupplier nowMillis) {
   private static final Pattern STEP = Pattern.compile("(?:([+-])(\\d{0,9})|/)([yMwdhHms])");
 
   /** Epoch milliseconds. With {@code roundUp}, rounding gives the last millisecond of its unit. */
   public long parse(String text, boolean roundUp) {
     if (text.startsWith("now")) {
-      return apply(nowMillis, text.substring("now".length()), roundUp);
+      return apply(nowMillis.getAsLong(), text.substring("now".length()), roundUp);
     }
     int split = text.indexOf("||");
     if (split < 0) {
