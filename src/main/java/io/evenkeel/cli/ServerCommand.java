@@ -4,7 +4,7 @@ import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.local.NodeLog;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.server.ServerNode;
+import io.evenkeel.server.Server;
 import java.io.IOException;
 import java.util.logging.Level;
 import org.slf4j.Logger;
@@ -37,7 +37,7 @@ final class ServerCommand extends NodeCommand {
     VECTOR_LOG.setLevel(Level.SEVERE);
     NodeConfig node = node(Address.parse(address), location.machine(), location.zone());
     metrics.serve(node, settings());
-    ServerNode server = ServerNode.start(cluster, node);
+    Server server = Server.start(cluster, node);
     server.joined().thenAccept(version -> LOG.info("{}{}{}", name(), NodeLog.JOINED, version));
     return server;
   }

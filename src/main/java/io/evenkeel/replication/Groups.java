@@ -22,7 +22,7 @@ final class Groups {
   private final Map<Integer, Member> members;
 
   /** Groups that an earlier run left on the disk, and that this one has not opened. */
-  private final Set<Integer> unopened;
+  private final Set<Integer> unopened = new TreeSet<>();
 
   private final Map<Integer, Long> unwantedSince = new HashMap<>();
   private final StallWatch indexWatch;
@@ -32,13 +32,15 @@ final class Groups {
     this.host = host;
     this.members = members;
     indexWatch = new StallWatch(host.loop);
-    unopened = new TreeSet<>(host.store.groups());
   }
 
   void adopt(ClusterMap map) {
     ClusterMap earlier = host.map;
     if (map.version() <= earlier.version()) {
       return;
+    }
+    if (earlier.version() == 0) {
+      unopened.addAll(host.store.groups());
     }
     host.map = map;
     for (Group group : map.groupsChangedSince(earlier)) {

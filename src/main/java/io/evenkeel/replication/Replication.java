@@ -61,7 +61,7 @@ public final class Replication implements ShareGuard, Mover {
    * @param copyBytesPerSecond how fast one server sends copies, in all
    */
   public record Limits(long keptLogBytes, long copyBytesPerSecond, long copyPieceBytes) {
-    public static final Limits DEFAULT = new Limits(32 << 20, 48 << 20, 512 << 10);
+    public static final Limits DEFAULT = new Limits(16 << 20, 48 << 20, 512 << 10);
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Replication.class);

@@ -21,6 +21,7 @@ import io.evenkeel.statistics.Publisher;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
 import io.evenkeel.store.RecordStore;
+import io.evenkeel.store.StoreException;
 import io.evenkeel.tree.MapBarrier;
 import io.evenkeel.tree.Tree;
 import java.io.IOException;
@@ -37,7 +38,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One run of a server. If its record store fails, it leaves its groups and ends the process. */
+/** One run of a server. If its record store fails, it leaves its groups and is of no more use. */
 public final class ServerNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ServerNode.class);
   private static final int SEARCH_THREADS =
@@ -54,6 +55,7 @@ public final class ServerNode implements AutoCloseable {
   private final MapFollower maps;
   private final RemoteCoordinators coordinators;
   private final CompletableFuture<Long> joined = new CompletableFuture<>();
+  private final CompletableFuture<StoreException> failure = new CompletableFuture<>();
   private boolean closed;
 
   private ServerNode(ClusterConfig cluster, NodeConfig node) throws IOException {
@@ -62,7 +64,13 @@ public final class ServerNode implements AutoCloseable {
     Files.createDirectories(node.data());
     store = RecordStore.open(node.data().resolve("records"), cluster.clusterId());
     closers.push(store::close);
-    network = NettyNetwork.open(cluster.clusterId(), node);
+    store.failure().thenAccept(failure::complete);
+    try {
+      network = NettyNetwork.open(cluster.clusterId(), node);
+    } catch (IOException | RuntimeException e) {
+      store.close();
+      throw e;
+    }
     closers.push(network::close);
     loop = loop("replication");
     calls = new Calls(network, loop);
@@ -89,6 +97,11 @@ public final class ServerNode implements AutoCloseable {
   /** Completes with a map version that names this run, once it has started to serve. */
   public CompletableFuture<Long> joined() {
     return joined;
+  }
+
+  /** Completes when the record store fails. */
+  public CompletableFuture<StoreException> failure() {
+    return failure;
   }
 
   private synchronized void join(Replica self) {
@@ -120,7 +133,7 @@ public final class ServerNode implements AutoCloseable {
                 Replication.Limits.DEFAULT));
     serveSearches(self, tree, index, replication);
     placement.moveWith(replication);
-    replication.failure().thenAcceptAsync(ServerNode::fatal);
+    replication.failure().thenAccept(failure::complete);
     replication.start();
     closers.push(() -> replication.stop().completeOnTimeout(null, 2, TimeUnit.SECONDS).join());
     LOG.info("{} has joined the cluster as server {}", node.name(), self.server());
@@ -160,10 +173,10 @@ public final class ServerNode implements AutoCloseable {
     return pool;
   }
 
-  private static Void fatal(Throwable failure) {
+  private static Void fatal(Throwable cause) {
     Thread thread = Thread.currentThread();
-    thread.getUncaughtExceptionHandler().uncaughtException(thread, Futures.cause(failure));
-    throw new IllegalStateException("the server cannot go on", failure);
+    thread.getUncaughtExceptionHandler().uncaughtException(thread, Futures.cause(cause));
+    throw new IllegalStateException("the server cannot go on", cause);
   }
 
   @Override

@@ -44,7 +44,17 @@ public final class RecordStore implements RecordReader, AutoCloseable {
 
   /** Opens or creates a real store in the folder. */
   public static RecordStore open(Path folder, String clusterId) {
-    return new RecordStore(RocksDisk.open(folder), clusterId);
+    RocksDisk disk = RocksDisk.open(folder);
+    try {
+      return new RecordStore(disk, clusterId);
+    } catch (StoreException e) {
+      disk.close();
+      if (!disk.failure().isDone()) {
+        throw e;
+      }
+      // The very first read found damage, so the next opening replaces the store.
+      return new RecordStore(RocksDisk.open(folder), clusterId);
+    }
   }
 
   private void check(ByteReader stamp, String clusterId) {
