@@ -30,7 +30,7 @@ public final class Coordinator {
   private final RaftRunner.Parts parts;
   private final int index;
   private final Calls calls;
-  private final Excuses excuses = new Excuses();
+  private final Excuses excuses;
   private final Membership membership;
   private final MapFeed feed;
   private @Nullable Leadership leadership;
@@ -45,6 +45,7 @@ public final class Coordinator {
       Calls calls) {
     this.index = index;
     this.calls = calls;
+    excuses = new Excuses(loop);
     parts = new RaftRunner.Parts(cluster, tuning, loop, network, this::applied);
     membership = new Membership(parts, index, disk, calls, excuses);
     feed = MapFeed.forCoordinator(loop, network, this::inTouch, this::heard);

@@ -1,9 +1,11 @@
 package io.evenkeel.coordinator;
 
+import io.evenkeel.runtime.Clock;
 import io.microraft.MembershipChangeMode;
-import java.util.ArrayList;
-import java.util.List;
+import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -13,20 +15,34 @@ import org.jspecify.annotations.Nullable;
  * cover a later failure of the same coordinator.
  */
 final class Excuses {
+  private static final long NOTICE_NANOS = Duration.ofSeconds(5).toNanos();
+
   private final Set<Integer> excused = new TreeSet<>();
-  private final List<Member> toRemove = new ArrayList<>();
+
+  /** The members that the excused were when a leader was first known. */
+  private final Map<Integer, Member> members = new TreeMap<>();
+
+  private final Clock clock;
+  private long declaredNanos;
   private boolean mayHaveLostWrites;
 
+  Excuses(Clock clock) {
+    this.clock = clock;
+  }
+
   void add(int index, @Nullable RaftRunner runner) {
+    declaredNanos = clock.nowNanos();
+    excused.add(index);
     if (runner != null && runner.inTouch()) {
-      listForRemoval(index, runner);
+      settle(runner);
     } else {
-      excused.add(index);
       mayHaveLostWrites = true;
     }
   }
 
-  Set<Integer> current() {
+  /** Those that a survey with no leader need not wait for. */
+  Set<Integer> use() {
+    mayHaveLostWrites |= !excused.isEmpty();
     return excused;
   }
 
@@ -40,26 +56,29 @@ final class Excuses {
     mayHaveLostWrites = false;
   }
 
-  /** Turns excuses into removals, once there is a leader. */
+  /** Turns excuses into removals while there is a leader, and ends those that are done. */
   void settle(RaftRunner runner) {
     if (!runner.inTouch()) {
       return;
     }
-    excused.forEach(index -> listForRemoval(index, runner));
-    excused.clear();
     Roster roster = runner.committedRoster();
-    toRemove.removeIf(lost -> !roster.members().contains(lost) || lost.index() == runner.leader());
-    if (runner.leads() && !toRemove.isEmpty()) {
-      var _ =
-          runner.changeRoster(
-              toRemove.getFirst(), MembershipChangeMode.REMOVE_MEMBER, roster.logIndex());
+    excused.removeIf(index -> (index == runner.leader() && isOld()) || isRemoved(index, roster));
+    members.keySet().retainAll(excused);
+    for (Member lost : members.values()) {
+      if (runner.leads() && lost.index() != runner.leader()) {
+        var _ = runner.changeRoster(lost, MembershipChangeMode.REMOVE_MEMBER, roster.logIndex());
+        return;
+      }
     }
   }
 
-  private void listForRemoval(int index, RaftRunner runner) {
-    Member lost = runner.committedRoster().at(index);
-    if (lost != null) {
-      toRemove.add(lost);
-    }
+  /** A leader that has just died is still taken for the leader. One that outlasts this is alive. */
+  private boolean isOld() {
+    return clock.nowNanos() - declaredNanos > NOTICE_NANOS;
+  }
+
+  private boolean isRemoved(int index, Roster roster) {
+    Member listed = roster.at(index);
+    return listed == null || !listed.equals(members.computeIfAbsent(index, _ -> listed));
   }
 }

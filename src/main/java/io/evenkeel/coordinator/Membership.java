@@ -32,7 +32,6 @@ import org.slf4j.LoggerFactory;
 final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final Duration PAUSE = Duration.ofMillis(200);
-  private static final Duration CONFIRM_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration ADMIT_TIMEOUT = Duration.ofSeconds(2);
 
   /** Puts a refounded log above any that the old group's lost members could bring back. */
@@ -91,14 +90,13 @@ final class Membership {
       return completedFuture(ownReport(null));
     }
     Roster founders = requireNonNull(store).founders();
-    // MicroRaft counts a learner's replies as signs of a quorum, so a leader that has lost its
-    // quorum may neither step down nor answer the read.
-    var confirmed = new CompletableFuture<Boolean>();
-    var _ = leader.confirmLead().handle((_, failure) -> confirmed.complete(failure == null));
-    loop.schedule(CONFIRM_TIMEOUT, () -> confirmed.complete(false));
-    return confirmed.thenApplyAsync(
-        leads -> ownReport(leads ? new Lead(index, leader.committedRoster(), founders) : null),
-        loop);
+    return leader
+        .confirmLead()
+        .handleAsync(
+            (_, failure) ->
+                ownReport(
+                    failure == null ? new Lead(index, leader.committedRoster(), founders) : null),
+            loop);
   }
 
   private Report ownReport(@Nullable Lead lead) {
@@ -111,7 +109,7 @@ final class Membership {
   }
 
   private CompletableFuture<Admit.Reply> admit(Admit request) {
-    if (runner == null) {
+    if (runner == null || runner.committedRoster().logIndex() != request.rosterIndex()) {
       return completedFuture(new Admit.Reply(false));
     }
     return runner
@@ -122,6 +120,8 @@ final class Membership {
   private void step() {
     if (runner != null && runner.hasEnded()) {
       stopRaft();
+    } else if (runner != null && runner.leadsWithoutQuorum()) {
+      restartRaft(runner);
     }
     if (isWorking() || (runner != null && runner.leader() == index)) {
       loop.schedule(PAUSE, this::step);
@@ -183,7 +183,7 @@ final class Membership {
     var reports = new TreeMap<>(findings.reports());
     reports.put(index, ownReport(null));
     catchUpWithTerm(Verdict.highestTerm(reports));
-    switch (Verdict.of(index, reports, excuses.current())) {
+    switch (Verdict.of(index, reports, excuses.use())) {
       case Verdict.Wait(String reason) ->
           announce(runner == null || reports.size() > 1 ? reason : "cannot reach the others");
       case Verdict.Resume(int highestTerm, Position floor) -> resume(highestTerm, floor);
@@ -197,10 +197,16 @@ final class Membership {
    */
   private void catchUpWithTerm(int term) {
     if (runner != null && runner.leader() < 0 && requireNonNull(store).term() < term) {
-      runner.stop();
       store.enterTerm(term);
-      runner = new RaftRunner(parts, store, runner.floor());
+      restartRaft(runner);
     }
+  }
+
+  /** The store has been in this process's hands throughout, so no survey is needed. */
+  private void restartRaft(RaftRunner running) {
+    running.stop();
+    requireNonNull(store).flush();
+    runner = new RaftRunner(parts, store, running.floor());
   }
 
   private void resume(int highestTerm, Position floor) {

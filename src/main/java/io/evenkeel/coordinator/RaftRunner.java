@@ -18,8 +18,11 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.report.RaftGroupMembers;
 import io.microraft.report.RaftNodeReport;
 import io.microraft.transport.Transport;
+import java.time.Duration;
 import java.time.ZoneOffset;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -34,11 +37,14 @@ final class RaftRunner implements Transport {
       Network network,
       MapReplica.Listener listener) {}
 
+  private static final long SILENCE_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final Parts parts;
   private final LogStore store;
   private final LoopExecutor executor;
   private final MapReplica replica;
   private final RaftNode node;
+  private final Map<Member, Long> heardNanos = new HashMap<>();
   private Position floor;
   private long leaderCommitIndex;
   private int caughtUpInTerm = -1;
@@ -108,6 +114,7 @@ final class RaftRunner implements Transport {
 
   void receive(RaftPacket packet) {
     if (packet.to().equals(store.self()) && clearsFloor(packet) && !hasEnded()) {
+      heardNanos.put(packet.from(), parts.loop().nowNanos());
       if (packet.body() instanceof RaftPacket.Append append) {
         leaderCommitIndex = Math.max(leaderCommitIndex, append.commitIndex());
       }
@@ -146,6 +153,26 @@ final class RaftRunner implements Transport {
     return leader() == store.self().index() && inTouch();
   }
 
+  /**
+   * MicroRaft steps down when a quorum falls silent, but it counts learners towards that quorum. A
+   * leader left with only a learner would lead for ever and commit nothing.
+   */
+  boolean leadsWithoutQuorum() {
+    if (leader() != store.self().index()) {
+      return false;
+    }
+    List<Member> voters = committedRoster().voters();
+    long heard =
+        voters.stream().filter(voter -> voter.equals(store.self()) || isHeard(voter)).count();
+    // Of four voters or six, half can commit. Of two, it takes both.
+    return heard * 2 < voters.size() || (heard == 1 && voters.size() == 2);
+  }
+
+  private boolean isHeard(Member member) {
+    Long nanos = heardNanos.get(member);
+    return nanos != null && parts.loop().nowNanos() - nanos < SILENCE_NANOS;
+  }
+
   /** Whether it knows a leader, and has caught up with it at some time in this term. */
   boolean inTouch() {
     return leader() >= 0 && caughtUpInTerm == node.getTerm().getTerm();
@@ -163,7 +190,9 @@ final class RaftRunner implements Transport {
 
   private void noteProgress(long commitIndex, Runnable onCaughtUp) {
     int term = node.getTerm().getTerm();
-    if (commitIndex >= leaderCommitIndex && store.termAt(commitIndex) == term) {
+    if (caughtUpInTerm != term
+        && commitIndex >= leaderCommitIndex
+        && store.termAt(commitIndex) == term) {
       caughtUpInTerm = term;
       onCaughtUp.run();
     }

@@ -72,7 +72,7 @@ sealed interface Verdict {
     boolean nothingLost = best.roster().voters().size() == 2 && absent.size() == 1;
     if (!unexcused.isEmpty() && !nothingLost) {
       return new Wait(
-          "has no quorum, because %s lost their stores; restore the disks, or use declare-lost"
+          "has no quorum without the lost store of %s; restore the disk, or use declare-lost"
               .formatted(names(unexcused)));
     }
     return best.member().index() == self

@@ -170,6 +170,21 @@ class RejoinTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theOperatorsWordCountsEvenBeforeTheSurvivorHasNoticedTheLoss(boolean leaderSurvives) {
+    forEachSeed(
+        split -> {
+          List<Integer> lost = List.of(leaderSurvives ? split.b : split.a, split.c);
+          lost.forEach(split.all::kill);
+          split.rig.world.heal();
+          lost.forEach(i -> split.rig.await(split.rig.client.coordinators().declareLost(i)));
+          split.rig.pin("alone");
+          lost.forEach(split.all::start);
+          split.assertAllRecoverTheWrite();
+        });
+  }
+
   @Test
   void aWriteThatEveryCoordinatorLostComesBackFromTheServers() {
     var rig = new Rig(1, 3);
@@ -211,8 +226,9 @@ class RejoinTest {
     assertThat(rig.leadersMap().groups()).isEqualTo(serversRestart ? List.of() : groups);
   }
 
-  @Test
-  void aLeaderLeftWithOnlyALearnerStillAnswersARestartedVoter() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLeaderLeftWithOnlyALearnerMakesWayForARestartedVoter(boolean empty) {
     forEachSeed(
         split -> {
           split.rig.world.heal();
@@ -222,7 +238,7 @@ class RejoinTest {
                       && message.toString().contains("ADD_OR_PROMOTE_TO_FOLLOWER"));
           split.all.start(split.c);
           split.rig.world.runFor(Duration.ofSeconds(3));
-          split.all.start(split.b);
+          split.restartB(empty ? EMPTY : split.all.disk(split.b).read());
           split.rig.pin("with-a-learner");
           split.rig.world.filter((_, _, _) -> false);
           split.assertAllRecoverTheWrite();

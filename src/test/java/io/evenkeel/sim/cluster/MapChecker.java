@@ -10,14 +10,14 @@ import java.util.TreeMap;
 
 /** The invariants of the map, over every version that any node ever holds. */
 final class MapChecker {
-  private final TreeMap<Long, ClusterMap> versions = new TreeMap<>(Map.of(0L, ClusterMap.EMPTY));
-  private final Map<Long, Integer> compared = new HashMap<>();
-  private final ArrayDeque<ClusterMap> unchecked = new ArrayDeque<>();
-
   /**
    * Comparing reads the whole map, so a large cluster compares only the first few nodes' copies.
    */
   private static final int COPIES_COMPARED = 16;
+
+  private final TreeMap<Long, ClusterMap> versions = new TreeMap<>(Map.of(0L, ClusterMap.EMPTY));
+  private final Map<Long, Integer> compared = new HashMap<>();
+  private final ArrayDeque<ClusterMap> unchecked = new ArrayDeque<>();
 
   void saw(ClusterMap map) {
     unchecked.add(map);
@@ -25,6 +25,10 @@ final class MapChecker {
 
   ClusterMap newest() {
     return versions.lastEntry().getValue();
+  }
+
+  ClusterMap atMost(long version) {
+    return versions.floorEntry(version).getValue();
   }
 
   /** Checks the maps that nodes have taken since the last call. */

@@ -32,9 +32,11 @@ final class Searches {
     this.tally = tally;
   }
 
-  /** Searches one group, as of a random router's map. */
+  /** Searches one group, as of a random router's map or one that is many versions older. */
   void search(Ledger ledger) {
-    ClusterMap map = cluster.any(cluster.routers).maps.current();
+    long version = cluster.any(cluster.routers).maps.current().version();
+    int behind = cluster.random().nextInt(4) == 0 ? cluster.random().nextInt(30) : 0;
+    ClusterMap map = cluster.maps.atMost(Math.max(0, version - behind));
     if (ledger.isCurrentIn(map)) {
       var search = new Search(ledger, map, cluster.any(map.groups()));
       for (int owner : search.group.owners()) {
@@ -73,7 +75,7 @@ final class Searches {
         run != null
             && ledger.isCurrentIn(server.maps.current())
             && run.replication().canAnswer(group, mapVersion)
-            && server.maps.at(mapVersion) != null;
+            && server.maps.current().version() >= mapVersion;
     return answers ? run.index().searchable(group) : null;
   }
 
