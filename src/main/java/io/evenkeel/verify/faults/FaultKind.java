@@ -22,6 +22,7 @@ public enum FaultKind {
   PAUSE_EVERYTHING,
   ISOLATE_SERVER,
   ISOLATE_ZONE,
+  ISOLATE_MAJORITY,
   ONE_WAY_CUT,
   RANDOM_CUTS,
   STORM,
@@ -45,7 +46,13 @@ public enum FaultKind {
 
   /** Whether nodes must talk through the {@link Switchboard}. */
   public boolean cutsLinks() {
-    return EnumSet.of(ISOLATE_SERVER, ISOLATE_ZONE, ONE_WAY_CUT, RANDOM_CUTS, CUT_OFF_LEADER)
+    return EnumSet.of(
+            ISOLATE_SERVER,
+            ISOLATE_ZONE,
+            ISOLATE_MAJORITY,
+            ONE_WAY_CUT,
+            RANDOM_CUTS,
+            CUT_OFF_LEADER)
         .contains(this);
   }
 
@@ -69,6 +76,7 @@ public enum FaultKind {
       case PAUSE_EVERYTHING -> Stage.freeze(stage.all(""), stage::linger);
       case ISOLATE_SERVER -> stage.isolate(stage.pick(1, "server"), stage::linger);
       case ISOLATE_ZONE -> Partitions.zoneWithRouter(stage);
+      case ISOLATE_MAJORITY -> Partitions.majorityFromCoordinators(stage);
       case ONE_WAY_CUT -> Partitions.oneWay(stage);
       case RANDOM_CUTS -> Partitions.atRandom(stage);
       case STORM -> storm(stage);

@@ -9,6 +9,7 @@ import io.evenkeel.client.CommandException;
 import io.evenkeel.verify.history.Event.End;
 import io.evenkeel.verify.history.Event.Header;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStreamWriter;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipException;
 
 /** Writes a history as gzipped JSON Lines, and is its clock. */
 public final class Recorder implements Closeable {
@@ -52,8 +54,8 @@ public final class Recorder implements Closeable {
         throw new CommandException("The run that wrote " + file + " did not finish.");
       }
       return events;
-    } catch (JsonProcessingException e) {
-      throw new CommandException(file + " is not a history.", e);
+    } catch (JsonProcessingException | ZipException | EOFException e) {
+      throw new CommandException(file + " is not a whole history.", e);
     }
   }
 
