@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.query.parse.ParseContext;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.SortKey;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -100,6 +102,22 @@ class SearchParserTest {
     assertThat(unmapped.search(plain, Map.of()).plan().query()).isEqualTo(Node.NONE);
     assertThat(later.search(timed, Map.of()).plan())
         .isNotEqualTo(parser.search(timed, Map.of()).plan());
+  }
+
+  @Test
+  void theDeepestQueryThatIsAcceptedReachesTheServers() throws IOException {
+    String words =
+        IntStream.range(0, 20)
+            .mapToObj(i -> i % 2 == 0 ? " | night" : " + the")
+            .collect(Collectors.joining());
+    String query =
+        "{'simple_query_string':{'fields':['body','title'],'query':'nurse" + words + "'}}";
+    for (int depth = 1; depth < ParseContext.MAX_DEPTH; depth++) {
+      query = "{'bool':{'should':{'match':{'body':'java'}},'must':" + query + "}}";
+    }
+
+    assertThat(total(new SmallCluster(Fixture.schema(), Fixture.listings(), 1), query))
+        .isPositive();
   }
 
   @Test

@@ -113,6 +113,7 @@ class SchemaTest {
           {'settings':{'index':{'codec':'best_compression'}}}                   | [index.codec]
           {'settings':{'analysis':{'filter':{'f':{'type':'shingle'}}}}}         | [shingle]
           {'settings':{'analysis':{'normalizer':{'n':{'filter':'kstem'}}}}}     | [kstem]
+          {'settings':{'analysis.char_filter.c':{'type':'pattern_replace','pattern':'a','replacement':'$1'}}} | No group 1
           {'aliases':{'jobs':{}}}                                               | [jobs]
           """)
   void refusesADefinitionThatItCannotHonour(String body, String cause) {

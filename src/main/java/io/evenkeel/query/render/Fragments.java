@@ -50,8 +50,8 @@ record Fragments(
             options.choice("order", Order.NONE) == Order.SCORE,
             options.choice("encoder", Encoder.DEFAULT) == Encoder.HTML,
             options.flag("require_field_match", true));
-    if (fragments.preTag.length() + fragments.postTag.length() > 1000) {
-      throw options.error("tags are limited to 1000 characters");
+    if (fragments.preTag.length() + fragments.postTag.length() > 200) {
+      throw options.error("tags are limited to 200 characters");
     }
     options.finish();
     return fragments;

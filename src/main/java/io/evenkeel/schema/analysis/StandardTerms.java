@@ -15,9 +15,8 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The terms that {@code StandardAnalyzer} gives for a text, found several times faster. It applies
- * Unicode's word rules to ASCII itself, and hands every other stretch to the analyzer. Confined to
- * one thread.
+ * The terms that {@code StandardAnalyzer} gives for a text, found faster. It applies Unicode's word
+ * rules to ASCII itself, and hands every other stretch to the analyzer. Confined to one thread.
  */
 public final class StandardTerms {
   private static final int LETTER = 1;

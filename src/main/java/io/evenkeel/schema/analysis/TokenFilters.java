@@ -59,7 +59,7 @@ final class TokenFilters {
       }
       case "pattern_replace" -> {
         Pattern pattern = Pattern.compile(options.text("pattern"));
-        String replacement = options.text("replacement", "");
+        String replacement = Tokenizers.replacement(options, pattern);
         boolean all = options.flag("all", true);
         yield new Step(in -> new PatternReplaceFilter(in, pattern, replacement, all), true);
       }

@@ -63,11 +63,25 @@ final class Tokenizers {
       }
       case "pattern_replace" -> {
         Pattern pattern = Pattern.compile(options.text("pattern"));
-        String replacement = options.text("replacement", "");
+        String replacement = replacement(options, pattern);
         yield in -> new PatternReplaceCharFilter(pattern, replacement, in);
       }
       default -> throw options.unsupported("type", type);
     };
+  }
+
+  /** Reads a {@code replacement}, and tries it now rather than on the first text that matches. */
+  static String replacement(Options options, Pattern pattern) {
+    String replacement = options.text("replacement", "");
+    try {
+      Matcher empty = Pattern.compile("|" + pattern.pattern()).matcher("");
+      if (empty.find()) {
+        empty.appendReplacement(new StringBuilder(), replacement);
+      }
+      return replacement;
+    } catch (IndexOutOfBoundsException e) {
+      throw options.error("has a bad [replacement]: " + e.getMessage());
+    }
   }
 
   /** Reads a list of rules written {@code from => to}. */
