@@ -235,7 +235,7 @@ class RejoinTest {
           split.rig.world.filter(
               (_, to, message) ->
                   to.equals(split.all.address(split.a))
-                      && message.toString().contains("ADD_OR_PROMOTE_TO_FOLLOWER"));
+                      && message.toString().matches(".*Admit\\[.*PROMOTE.*"));
           split.all.start(split.c);
           split.rig.world.runFor(Duration.ofSeconds(3));
           split.restartB(empty ? EMPTY : split.all.disk(split.b).read());
