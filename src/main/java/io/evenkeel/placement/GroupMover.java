@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
  * twelve groups, so they also bound how fast any server is filled.
  */
 public final class GroupMover {
-  /** Moves a second for levelling, filling and draining. */
+  /** Moves a second for levelling and filling. */
   private static final int GENTLE_PACE = 30;
+
+  /** Moves a second off a running server, which hands over only four groups at a time. */
+  private static final int HANDOVER_PACE = 100;
 
   /** Moves a second for a word near the promise's limit, and for a lost server's listings. */
   private static final int URGENT_PACE = 200;
@@ -91,7 +94,7 @@ public final class GroupMover {
       Supplier<@Nullable M> scan,
       long nowNanos) {
     double seconds = secondsSinceLastPlan(nowNanos);
-    double limit = seconds * (lost ? URGENT_PACE : GENTLE_PACE);
+    double limit = seconds * (lost ? URGENT_PACE : HANDOVER_PACE);
     var batch = new ArrayList<Planned<M>>();
     for (int read = 0; read < seconds * READ_PACE && batch.size() < limit; read++) {
       M listing = scan.get();

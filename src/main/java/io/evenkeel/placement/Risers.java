@@ -51,10 +51,11 @@ final class Risers {
     long pooledWrites = 0;
     Sketch pooled = Sketch.EMPTY;
     for (Round round : window) {
-      if (pooledWrites < ENOUGH_WRITES) {
-        pooledWrites += round.news().writes();
-        pooled = pooled.merge(round.news().written());
+      if (pooledWrites > 0 && pooledWrites + round.news().writes() > ENOUGH_WRITES) {
+        break;
       }
+      pooledWrites += round.news().writes();
+      pooled = pooled.merge(round.news().written());
     }
     return pooled.wordsFrom(sightings(ADMIT_SHARE, pooledWrites), MAX_RISERS / 2);
   }

@@ -16,8 +16,12 @@ public final class WordList {
   /** The tracked words, and those near enough that a burst could make them so within seconds. */
   private static final int ADMITTED_RANKS = 9_000;
 
-  /** A word leaves well below where it joins, so that the list does not flutter. */
+  /**
+   * A word leaves a little below the rank and mean that admit one, so the list does not flutter.
+   */
   private static final int KEPT_RANKS = 9_500;
+
+  private static final double KEPT_FROM = 0.95;
 
   /** After this many words join at once, more are likely to be waiting behind them. */
   private static final int MANY_JOINED = 300;
@@ -62,7 +66,8 @@ public final class WordList {
     }
     risers.review(word -> tally.sums()[Arrays.binarySearch(words, word)], nowNanos);
     int[] admitted = tally.commonest(ADMITTED_RANKS);
-    int[] kept = keep(words, tally, admitted, pinned);
+    double admittedFrom = leastAdmittedMean(tally, admitted);
+    int[] kept = keep(words, tally, admitted, admittedFrom, pinned);
     long[] hashes = Arrays.stream(kept).mapToLong(i -> words[i]).toArray();
     long joined = Arrays.stream(hashes).filter(word -> list.slotOf(word) < 0).count();
     if (!Arrays.equals(hashes, list.hashes())) {
@@ -71,7 +76,7 @@ public final class WordList {
     rising = Arrays.stream(risers.spot(news, nowNanos)).filter(w -> list.slotOf(w) < 0).toArray();
     nominated = news.nominees().wordsFrom(1, ADMITTED_RANKS);
     boolean due = nominationIsDue(asked, tally, news, nowNanos) || joined > MANY_JOINED;
-    nominateFrom = due ? leastAdmittedMean(tally, admitted) : 0;
+    nominateFrom = due ? (int) Math.ceil(admittedFrom) : 0;
     float[] means = new float[kept.length];
     for (int slot = 0; slot < kept.length; slot++) {
       means[slot] = (float) tally.mean(kept[slot]);
@@ -80,10 +85,11 @@ public final class WordList {
   }
 
   /** The positions of the words that stay or join. */
-  private int[] keep(long[] words, Tally tally, int[] admitted, Set<Long> pinned) {
+  private int[] keep(
+      long[] words, Tally tally, int[] admitted, double admittedFrom, Set<Long> pinned) {
     boolean[] keep = new boolean[words.length];
     for (int i : tally.commonest(KEPT_RANKS)) {
-      keep[i] = tally.sums()[i] > 0 && list.slotOf(words[i]) >= 0;
+      keep[i] = tally.mean(i) >= KEPT_FROM * admittedFrom && list.slotOf(words[i]) >= 0;
     }
     for (int i : admitted) {
       keep[i] |= tally.mean(i) >= 1;
@@ -110,9 +116,9 @@ public final class WordList {
     return changesSinceNomination > 0 && (overdue || muchChanged);
   }
 
-  private static int leastAdmittedMean(Tally tally, int[] admitted) {
+  private static double leastAdmittedMean(Tally tally, int[] admitted) {
     double least = Arrays.stream(admitted).mapToDouble(tally::mean).min().orElse(0);
-    return admitted.length < ADMITTED_RANKS ? 1 : Math.max(1, (int) Math.ceil(least));
+    return admitted.length < ADMITTED_RANKS ? 1 : Math.max(1, least);
   }
 
   private static long[] union(long[] sorted, long[]... others) {

@@ -68,7 +68,7 @@ class GroupMoverTest {
       assertThat(level(mover)).isEmpty();
     }
 
-    assertThat(reads / shelf.size()).as("passes").isBetween(2, 10);
+    assertThat(reads / shelf.size()).as("passes, which end up 20 s apart").isBetween(25, 35);
   }
 
   @Test
@@ -96,7 +96,7 @@ class GroupMoverTest {
     var drained = mover.evacuate(List.of(7), false, _ -> 2, this::next, tick());
     var rescued = mover.evacuate(List.of(7), true, _ -> 2, this::next, tick());
 
-    assertThat(drained).hasSize(30).allMatch(move -> move.listing().owner() == 7);
+    assertThat(drained).hasSize(100).allMatch(move -> move.listing().owner() == 7);
     assertThat(rescued).hasSize(200).doesNotContainAnyElementsOf(drained);
   }
 
