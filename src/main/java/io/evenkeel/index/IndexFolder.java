@@ -41,15 +41,17 @@ final class IndexFolder implements Closeable {
 
   /** What an index is for, which decides what it is worth spending on it. */
   enum Duty {
-    SERVING(8, 33),
-    STANDBY(12, 50);
+    SERVING(8, 33, 9),
+    STANDBY(12, 50, 7);
 
     private final int segmentsPerTier;
     private final int deletedPercent;
+    private final int cachePercentOfHeap;
 
-    Duty(int segmentsPerTier, int deletedPercent) {
+    Duty(int segmentsPerTier, int deletedPercent, int cachePercentOfHeap) {
       this.segmentsPerTier = segmentsPerTier;
       this.deletedPercent = deletedPercent;
+      this.cachePercentOfHeap = cachePercentOfHeap;
     }
   }
 
@@ -60,9 +62,9 @@ final class IndexFolder implements Closeable {
   private Segments segments = Segments.none();
   private long nextSerial;
 
-  private IndexFolder(Directory directory, IndexWriter writer, Clock clock) {
+  private IndexFolder(Directory directory, IndexWriter writer, Duty duty, Clock clock) {
     long heap = Runtime.getRuntime().maxMemory();
-    this.kernel = new Kernel(heap / 6, heap / 8, clock);
+    this.kernel = new Kernel(heap / 6, heap * duty.cachePercentOfHeap / 100, clock);
     this.directory = directory;
     this.writer = writer;
     this.documents = new BatchingWriter(writer);
@@ -77,7 +79,7 @@ final class IndexFolder implements Closeable {
     var directory = FSDirectory.open(path);
     var writer = new IndexWriter(directory, config(duty));
     writer.setLiveCommitData(label.entrySet());
-    var folder = new IndexFolder(directory, writer, clock);
+    var folder = new IndexFolder(directory, writer, duty, clock);
     try {
       folder.nextSerial = lastSerial(folder.refresh().reader()) + 1;
       return folder;

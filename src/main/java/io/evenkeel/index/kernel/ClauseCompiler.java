@@ -33,10 +33,22 @@ final class ClauseCompiler {
       case Node.Bool n -> bool(n, true);
       case Node.DisMax n when n.tieBreaker() >= 0 && n.tieBreaker() <= 1 ->
           new DisMaxClause(each(n.choices(), true), n.tieBreaker(), scratch);
-      case Node.All _, Node.None _, Node.Exists _, Node.Distance _, Node.Box _ -> filter(node);
-      case Node.TermSet _, Node.TermRange _, Node.Prefix _, Node.Wildcard _ -> filter(node);
-      case Node.NumberRange _, Node.NumberSet _ -> filter(node);
-      default -> throw new Declined("only Lucene scores this");
+      default -> {
+        if (!isFilter(node)) {
+          throw new Declined("only Lucene scores this");
+        }
+        yield filter(node);
+      }
+    };
+  }
+
+  /** Whether the node is known to score nothing. */
+  static boolean isFilter(Node node) {
+    return switch (node) {
+      case Node.All _, Node.None _, Node.Exists _, Node.Distance _, Node.Box _ -> true;
+      case Node.TermSet _, Node.TermRange _, Node.Prefix _, Node.Wildcard _ -> true;
+      case Node.NumberRange _, Node.NumberSet _ -> true;
+      default -> false;
     };
   }
 
@@ -92,7 +104,7 @@ final class ClauseCompiler {
         TermWeight.of(ordinary(weight), ordinary(averageLength), lengths), scratch);
   }
 
-  private Clause anyTerm(Node.TermSet set) throws IOException, Declined {
+  Clause anyTerm(Node.TermSet set) throws IOException, Declined {
     if (set.field().equals(ListingFields.ID)) {
       return new Filters.AnyOf(
           List.of(edition.withIds(set.texts()).clause(TermWeight.NONE, scratch)), scratch);

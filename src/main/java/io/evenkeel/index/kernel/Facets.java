@@ -54,7 +54,7 @@ final class Facets {
     return clauses;
   }
 
-  private AggPartial buckets(List<Clause> clauses, List<AggPlan> subs, Matches matches)
+  private AggPartial.Buckets buckets(List<Clause> clauses, List<AggPlan> subs, Matches matches)
       throws IOException, Declined {
     long[] counts = new long[clauses.size()];
     List<List<AggPartial>> subResults = new ArrayList<>();
@@ -71,14 +71,23 @@ final class Facets {
   }
 
   private AggPartial terms(AggPlan.Terms plan, Matches matches) throws IOException, Declined {
-    if (plan.numeric() || !plan.subs().isEmpty()) {
-      throw new Declined("a terms aggregation on numbers or with others inside");
+    if (plan.numeric()) {
+      throw new Declined("a terms aggregation on numbers");
     }
     KeywordColumn column = edition.derive(new KeywordColumn.Of(plan.field()));
     int limit = column.codeLimit();
     int[] counts = column.count(matches, limit, matches.scratch());
     counts[0] = 0;
-    return new TermBuckets(counts, limit, column::value, column::compareValues).limit(plan);
+    AggPartial.Terms kept =
+        new TermBuckets(counts, limit, column::value, column::compareValues).limit(plan);
+    if (plan.subs().isEmpty()) {
+      return kept;
+    }
+    List<Clause> clauses = new ArrayList<>();
+    for (String key : kept.keys()) {
+      clauses.add(compiler.anyTerm(new Node.TermSet(plan.field(), List.of(key))));
+    }
+    return TermBuckets.withSubs(kept, buckets(clauses, plan.subs(), matches));
   }
 
   private AggPartial stats(AggPlan.Stats plan, Matches matches) throws IOException, Declined {

@@ -74,15 +74,26 @@ public final class KernelSearch {
   private List<Hit> hits(Plan plan, Clause query, Matches matches) throws IOException, Declined {
     var ranking = new Ranking(plan, edition, query, matches.scratch());
     SortKey first = Ranking.keys(plan).getFirst();
-    if (matches.count() <= FEW_MATCHES + matches.window().size() / 4) {
-      ranking.offerAll(matches);
-    } else if (first instanceof SortKey.Numeric key) {
-      TopByNumber.offer(matches, key, edition.derive(new NumberColumn.Of(key.field())), ranking);
+    Window window = matches.window();
+    if (matches.count() <= FEW_MATCHES + window.size() / 4) {
+      ranking.offerAll(window, matches.positions());
+    } else if (plan.sort().isEmpty() && scoresAlike(plan.query())) {
+      ranking.offerTies(window, matches.positions());
     } else if (ranking.bestScoreFirst()) {
       TopByScore.offer(matches, query, plan.topN(), ranking);
+    } else if (first instanceof SortKey.Numeric key) {
+      TopByNumber.offer(matches, key, edition.derive(new NumberColumn.Of(key.field())), ranking);
+    } else if (first instanceof SortKey.Distance key && !key.descending()) {
+      TopByDistance.offer(matches, key, edition.derive(new PointColumn.Of(key.field())), ranking);
     } else {
-      ranking.offerAll(matches);
+      ranking.offerAll(window, matches.positions());
     }
     return ranking.hits(ownerByRole);
+  }
+
+  private static boolean scoresAlike(Node node) {
+    return node instanceof Node.Bool bool
+        ? bool.should().isEmpty() && bool.must().stream().allMatch(KernelSearch::scoresAlike)
+        : node instanceof Node.Constant || ClauseCompiler.isFilter(node);
   }
 }

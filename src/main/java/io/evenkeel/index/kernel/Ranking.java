@@ -98,11 +98,20 @@ final class Ranking {
     return cursor.length == 0 ? Long.MIN_VALUE : cursor[0];
   }
 
-  void offerAll(Matches matches) {
-    long[] positions = matches.positions();
-    for (int i = 0; i < matches.window().size(); i++) {
+  void offerAll(Window window, long[] positions) {
+    for (int i = 0; i < window.size(); i++) {
       if (positions[i] != 0) {
-        offer(matches.window(), i, positions[i]);
+        offer(window, i, positions[i]);
+      }
+    }
+    flush();
+  }
+
+  /** Offers matches that tie on every key, so that only the lowest hashes matter. */
+  void offerTies(Window window, long[] positions) {
+    for (int i = 0; i < window.size(); i++) {
+      if (positions[i] != 0 && table.lowestHash(window.words()[i]) <= top.lastHash()) {
+        offer(window, i, positions[i]);
       }
     }
   }

@@ -27,6 +27,7 @@ final class Table {
   private final int[] roleOfSlot;
   private final byte[] hashHeads;
   private final long[] ownerBits;
+  private final long[] lowestHashes;
   private final SlotIndex byHash;
   private final SlotIndex bySerial;
   private final Map<Role, Integer> roleNumbers = new HashMap<>();
@@ -42,6 +43,8 @@ final class Table {
     this.roleOfSlot = new int[this.capacity];
     this.hashHeads = new byte[this.capacity];
     this.ownerBits = new long[Words.toHold(capacity)];
+    this.lowestHashes = new long[ownerBits.length];
+    Arrays.fill(lowestHashes, Long.MAX_VALUE);
     this.byHash = new SlotIndex(this.capacity);
     this.bySerial = new SlotIndex(this.capacity);
   }
@@ -68,6 +71,10 @@ final class Table {
    */
   long hashAtLeast(int slot) {
     return (long) hashHeads[slot] << 56;
+  }
+
+  long lowestHash(int word) {
+    return lowestHashes[word];
   }
 
   long seqNo(int slot) {
@@ -131,6 +138,7 @@ final class Table {
     hashHeads[slot] = (byte) (hash >> 56);
     Owner owner = role(roleNumber).owner();
     ownerBits[slot >>> 6] |= 1L << owner.server() | 1L << owner.previous();
+    lowestHashes[slot >>> 6] = Math.min(lowestHashes[slot >>> 6], hash);
     byHash.add(hash, slot);
     bySerial.add(serial, slot);
   }

@@ -124,9 +124,7 @@ final class Aggregator {
       return kept;
     }
     List<Node> filters = kept.keys().stream().map(key -> filter(plan, key)).toList();
-    List<List<AggPartial>> subs = filters(filters, plan.subs(), docs).subs();
-    return new AggPartial.Terms(
-        kept.keys(), kept.counts(), subs, kept.otherCount(), kept.errorBound());
+    return TermBuckets.withSubs(kept, filters(filters, plan.subs(), docs));
   }
 
   private ObjectLongHashMap<String> countNumbers(String field, FixedBitSet[] docs)

@@ -44,6 +44,12 @@ public record TermBuckets(
         Arrays.asList(keptKeys), keptCounts, List.of(), otherCount, largestOther);
   }
 
+  /** Adds the sub-aggregations of a bucket for each kept key. */
+  public static AggPartial.Terms withSubs(AggPartial.Terms kept, AggPartial.Buckets byKey) {
+    return new AggPartial.Terms(
+        kept.keys(), kept.counts(), byKey.subs(), kept.otherCount(), kept.errorBound());
+  }
+
   private IntBinaryOperator order(AggPlan.Order order) {
     return switch (order) {
       case COUNT_DESCENDING ->

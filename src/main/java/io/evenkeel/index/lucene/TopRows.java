@@ -24,6 +24,15 @@ public final class TopRows {
     return limit;
   }
 
+  /** The hash of the row that would be dropped next, or the highest there is if none would. */
+  public long lastHash() {
+    if (worstFirst.size() < size) {
+      return Long.MAX_VALUE;
+    }
+    long[] ranks = worstFirst.element().ranks();
+    return ranks[ranks.length - 1];
+  }
+
   /** Whether a row with these ranks would be kept for now. */
   public boolean admits(long[] ranks) {
     return worstFirst.size() < size || compare(ranks, worstFirst.element().ranks()) < 0;
