@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.concurrent.EventExecutor;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -109,25 +110,33 @@ final class Exchange {
   }
 
   /** Runs the handler. The future never fails, and completes on the I/O thread or a worker. */
-  CompletableFuture<FullHttpResponse> run(Executor ioThread, Executor workers) {
+  CompletableFuture<FullHttpResponse> run(EventExecutor ioThread, Executor workers) {
     phase = Phase.RUNNING;
     Accepted request = Objects.requireNonNull(accepted);
     boolean offload =
         request.route().isBlocking()
             || request.body().isCompressed()
             || request.body().size() > INLINE_BODY_BYTES;
-    CompletableFuture<RestResponse> answer =
-        offload
-            ? CompletableFuture.completedFuture(request).thenComposeAsync(this::handle, workers)
-            : CompletableFuture.completedFuture(request).thenCompose(this::handle);
-    return answer.handleAsync(this::render, request.route().isBlocking() ? workers : ioThread);
+    Executor home = request.route().isBlocking() ? workers : task -> runOn(ioThread, task);
+    return CompletableFuture.completedFuture(request)
+        .thenComposeAsync(ready -> handle(ready, home), offload ? workers : home)
+        .handleAsync(this::render, home);
   }
 
-  private CompletableFuture<RestResponse> handle(Accepted request) {
+  private static void runOn(EventExecutor thread, Runnable task) {
+    if (thread.inEventLoop()) {
+      task.run();
+    } else {
+      thread.execute(task);
+    }
+  }
+
+  private CompletableFuture<RestResponse> handle(Accepted request, Executor home) {
     return request
         .route()
         .handler()
-        .handle(new RestRequest(request.params(), request.body().take(), startNanos, claim::add));
+        .handle(
+            new RestRequest(request.params(), request.body().take(), startNanos, claim::add, home));
   }
 
   private FullHttpResponse render(@Nullable RestResponse answer, @Nullable Throwable failure) {

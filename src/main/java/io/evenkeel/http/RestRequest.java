@@ -2,6 +2,7 @@ package io.evenkeel.http;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.ApiException;
+import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 
 /**
@@ -11,8 +12,10 @@ import java.util.function.LongConsumer;
  * @param body whole and decompressed; empty if there was none
  * @param startNanos when its first line was read, on {@link System#nanoTime}
  * @param memory charges more bytes to the body budget until the response is sent, or throws a 429
+ * @param home where the response will be rendered. Completing there saves a change of thread
  */
-public record RestRequest(Params params, byte[] body, long startNanos, LongConsumer memory) {
+public record RestRequest(
+    Params params, byte[] body, long startNanos, LongConsumer memory, Executor home) {
   /** The body as an object, which is empty if there is no body. */
   public ObjectNode json() {
     return Json.parseObject(body);

@@ -6,6 +6,9 @@ import java.time.Duration;
  * Decides which searches to shed. A burst may queue, because it drains. A queue that has stood for
  * a while only adds delay, so it is then cut to what the cluster finishes in a tenth of a second.
  * Thread-safe.
+ *
+ * <p>The queue is judged by its mean length, not its least: answers come a frame at a time, so even
+ * a standing queue is short for a moment.
  */
 final class Admission {
   private static final int BURST_LIMIT = 4096;
@@ -13,10 +16,15 @@ final class Admission {
   private static final long WINDOW_NANOS = Duration.ofMillis(500).toNanos();
   private static final int WINDOWS_PER_QUEUE = 5;
 
+  /** How many windows must shed nothing before bursts are allowed again. */
+  private static final int CALM_WINDOWS = 4;
+
   private int running;
   private int limit = BURST_LIMIT;
+  private int calmWindows = CALM_WINDOWS;
   private long windowStartNanos;
-  private int fewestRunning;
+  private int arrivals;
+  private long runningAtArrivals;
   private int finished;
   private boolean shed;
 
@@ -28,6 +36,8 @@ final class Admission {
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
       endWindow(nowNanos);
     }
+    arrivals++;
+    runningAtArrivals += running;
     if (running >= limit) {
       shed = true;
       return false;
@@ -39,15 +49,21 @@ final class Admission {
   synchronized void leave() {
     running--;
     finished++;
-    fewestRunning = Math.min(fewestRunning, running);
   }
 
   private void endWindow(long nowNanos) {
     int tight = Math.clamp(finished / WINDOWS_PER_QUEUE, LEAST_LIMIT, BURST_LIMIT);
-    boolean stillShedding = shed && limit < BURST_LIMIT && fewestRunning > 0;
-    limit = fewestRunning > tight || stillShedding ? tight : BURST_LIMIT;
+    boolean standing = running > tight && runningAtArrivals > (long) tight * arrivals;
+    long windows = (nowNanos - windowStartNanos) / WINDOW_NANOS;
+    if (standing || (shed && calmWindows < CALM_WINDOWS && windows == 1)) {
+      calmWindows = 0;
+    } else {
+      calmWindows = (int) Math.min(CALM_WINDOWS, calmWindows + windows);
+    }
+    limit = calmWindows < CALM_WINDOWS ? tight : BURST_LIMIT;
     windowStartNanos = nowNanos;
-    fewestRunning = running;
+    arrivals = 0;
+    runningAtArrivals = 0;
     finished = 0;
     shed = false;
   }

@@ -19,10 +19,12 @@ import io.evenkeel.statistics.StatisticsClient;
 import io.evenkeel.tree.Tree;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a router's searches. Its futures complete on its loop, which must not be kept busy. */
+/** Runs a router's searches. Thread-safe. */
 public final class SearchService {
   /** What every search uses. */
   record Parts(
@@ -32,6 +34,11 @@ public final class SearchService {
       Ownership ownership,
       FanOut fanOut,
       DocumentClient documents) {}
+
+  /** Wrapped once, or every refusal would fill in a wrapper's stack trace. */
+  @SuppressWarnings("StaticAssignmentOfThrowable") // Nobody reads its stack trace.
+  private static final CompletionException SHED =
+      new CompletionException(ApiException.overloaded("too many searches are waiting"));
 
   private final Parts parts;
   private final StatisticsClient statistics;
@@ -50,18 +57,20 @@ public final class SearchService {
    *
    * @param parse makes the request, usually once and on the calling thread
    * @param onlyServers the servers whose listings to search, or null for all
+   * @param caller where to complete. A search counts as waiting until then, so a backlog there
+   *     sheds too
    */
   public CompletableFuture<SearchResult> search(
       IndexInfo index,
       Function<TermStatistics, SearchRequest> parse,
-      @Nullable Set<Integer> onlyServers) {
+      @Nullable Set<Integer> onlyServers,
+      Executor caller) {
     if (!admission.tryEnter(parts.loop.nowNanos())) {
-      return CompletableFuture.failedFuture(
-          ApiException.overloaded("too many searches are waiting"));
+      return CompletableFuture.failedFuture(SHED);
     }
     return Futures.attempt(() -> plan(index, parse, onlyServers))
         .thenComposeAsync(Search::start, parts.loop)
-        .whenComplete((_, _) -> admission.leave());
+        .whenCompleteAsync((_, _) -> admission.leave(), caller);
   }
 
   /** Brings the weights up to date after a refresh, if the index has changed enough to matter. */

@@ -33,16 +33,35 @@ class AdmissionTest {
     assertThat(shed).isZero();
   }
 
+  @Test
+  void aQueueThatEmptiesOnlyForAMomentIsStillCut() {
+    for (int frame = 0; frame < 8; frame++) {
+      for (long end = nowMillis + 400; nowMillis < end; nowMillis++) {
+        arrive(CAPACITY);
+      }
+      finish(running);
+    }
+    assertThat(shed).isPositive();
+  }
+
   private void offer(int perMilli, int millis) {
     for (long end = nowMillis + millis; nowMillis < end; nowMillis++) {
-      for (int i = 0; i < perMilli; i++) {
-        boolean entered = admission.tryEnter(nowMillis * 1_000_000);
-        running += entered ? 1 : 0;
-        shed += entered ? 0 : 1;
-      }
-      for (int i = 0; i < CAPACITY && running > 0; i++, running--) {
-        admission.leave();
-      }
+      arrive(perMilli);
+      finish(CAPACITY);
+    }
+  }
+
+  private void arrive(int searches) {
+    for (int i = 0; i < searches; i++) {
+      boolean entered = admission.tryEnter(nowMillis * 1_000_000);
+      running += entered ? 1 : 0;
+      shed += entered ? 0 : 1;
+    }
+  }
+
+  private void finish(int searches) {
+    for (int i = 0; i < searches && running > 0; i++, running--) {
+      admission.leave();
     }
   }
 }

@@ -135,7 +135,9 @@ public final class DeleteByQuery {
     byte[] body =
         search.put("size", Math.min(pageSize, maxDocs - deleted)).toString().getBytes(UTF_8);
     SearchResult result =
-        searcher.search(index, nowMillis, null, parser -> parser.search(body, Map.of())).join();
+        searcher
+            .search(index, nowMillis, null, parser -> parser.search(body, Map.of()), request.home())
+            .join();
     if (!result.missing().isEmpty()) {
       throw Searcher.incomplete(result);
     }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,8 @@ public record Searcher(
                   "preference", "allow_partial_search_results", "search_type", "request_cache"))
           .toList();
 
-  CompletableFuture<Answer> search(Params params, Function<SearchParser, SearchRequest> parse) {
+  CompletableFuture<Answer> search(
+      Params params, Function<SearchParser, SearchRequest> parse, Executor caller) {
     boolean partialAllowed = params.flag("allow_partial_search_results", true);
     Set<Integer> only = Preference.servers(params.get("preference", ""), coordination.map());
     params.choice("search_type", "query_then_fetch", "dfs_query_then_fetch"); // Both get DFS.
@@ -45,7 +47,7 @@ public record Searcher(
             index ->
                 index.isEmpty()
                     ? completedFuture(withoutIndex(parse))
-                    : search(index.get(), clock.millis(), only, parse)
+                    : search(index.get(), clock.millis(), only, parse, caller)
                         .thenApply(result -> answer(index.get(), result, partialAllowed)));
   }
 
@@ -53,11 +55,13 @@ public record Searcher(
       OpenIndex index,
       long nowMillis,
       @Nullable Set<Integer> only,
-      Function<SearchParser, SearchRequest> parse) {
+      Function<SearchParser, SearchRequest> parse,
+      Executor caller) {
     return service.search(
         index.info(),
         statistics -> parse.apply(new SearchParser(index.schema(), statistics, nowMillis)),
-        only);
+        only,
+        caller);
   }
 
   /** There is nothing to find, but a search that could never work is still refused. */
@@ -92,7 +96,12 @@ public record Searcher(
 
   /** How many listings there are. Fails unless every server is answered for. */
   public CompletableFuture<Long> count(OpenIndex index) {
-    return search(index, clock.millis(), null, parser -> parser.count(new byte[0], Map.of()))
+    return search(
+            index,
+            clock.millis(),
+            null,
+            parser -> parser.count(new byte[0], Map.of()),
+            Runnable::run)
         .thenApply(result -> answer(index, result, false).total());
   }
 }

@@ -120,7 +120,7 @@ public final class Searches {
 
   private CompletableFuture<Answer> run(
       RestRequest request, Params params, Function<SearchParser, SearchRequest> parse) {
-    return Futures.attempt(() -> searcher.search(params, parse))
+    return Futures.attempt(() -> searcher.search(params, parse, request.home()))
         .whenComplete(
             (answer, _) -> {
               int complete = answer != null && answer.isComplete() ? 1 : 0;
