@@ -1,0 +1,56 @@
+# The fault simulator
+
+The protocols had been checked by reasoning only. docs/simulation.md says what the simulator does. This
+page is about whether it can be believed, and what it found.
+
+## One writer per id, not a linearizability search
+
+A general checker searches for an order of concurrent writes after the run, and reports a failure far
+from its cause. Here each id has one write in flight, through any router, and each source holds its
+write's number. The order is then known, every reply is checked as it arrives, and a failure stops the
+run at the event that shows it. Unknown outcomes still overlap later writes and reads, which is where
+the bugs of retries lie. The price is that racing writers of one id are left to other tests.
+
+Searches do not go through the fan-out. Each share is taken from any server whose guard says yes, even
+one that is paused or cut off. That is more than a router would ever do, so it tests the guard alone.
+
+## Planted bugs
+
+The first 6,400 seeds broke no promise, which could as well have meant a blind checker. So single checks
+were removed from the product, one at a time, and 400 seeds were run on each.
+
+| Removed | Seeds that failed |
+|---|---|
+| Receipts, which keep a retry from applying twice | 256 |
+| Waiting for followers' syncs before a commit | 92 |
+| The guard's check that the index is at most 2 s behind | 70 |
+| The guard's check that a map version is not too old | 0, then 42 |
+| The lease | 27 |
+| Waiting for every member's index before publishing a move | 19 |
+| Waiting for every holder after a full restart | 8 |
+| The compare-and-set on a group's epoch | 4 |
+| Waiting for every coordinator's report | 2 |
+| The vote floor | 1 |
+| Waiting out a removed member's lease | 1 |
+| The expiry of a delayed write | 0 |
+
+The old map's check was hidden, because searches only named versions that servers still kept. They now
+name older ones too. The removed member's lease needs a client on the wrong side of a partition, so that
+became a fault of its own; the row is from before. Removing the expiry still goes unseen: it takes a
+write that is given up on while its leader could still admit it. The last four rows show that 400 seeds
+are thin cover for the rare faults, and that their directed tests are needed.
+
+## What it found
+
+All were failures to recover. None lost a write or gave a wrong answer.
+
+| Fault | Seeds |
+|---|---|
+| A group of one could not grow ([map-spread.md](map-spread.md)) | 17 in 1,000 |
+| A former joiner had the longest log after a full restart but could never lead, and the holders deferred to it for ever | 2 traced, of 6 stuck in 6,000 |
+| A new group whose leader lost its disk before the first entry was synced passed for one that had lost its data | 1 traced, of the same 6 |
+| No coordinator could be elected after a staggered restart ([coordinator-rejoin.md](coordinator-rejoin.md)) | 1 in 2,000 |
+| A leading coordinator left with only a learner never stepped down | 5 in 40,000 |
+
+Two early failures were the simulator's own. It asked for recovery after drains and losses had left one
+machine, and it did not restart a server whose orderly stop had been held up by a pause.

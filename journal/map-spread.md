@@ -1,0 +1,47 @@
+# Getting the map to 2,000 servers
+
+An eviction must reach its group within a fraction of a second, and no node's traffic may grow in step
+with the cluster. The figures are from the simulator; docs/simulation.md has the current ones.
+
+## Watchers, not a fixed tree
+
+In a fixed tree by server id, a dead parent cuts off its subtree until the map says that it is dead,
+and that news must travel through the same tree. So each node chooses two parents at random from the
+level above, renews its watch every second and replaces a silent one. Heartbeats between neighbours
+carry the version as a third path. The price is that every delta arrives twice. The fixed tree was not
+built. Versions share all but the changed chunks of their lists, so keeping five seconds of them is
+cheap, and a group whose only change is its next generation costs a few bytes in a delta.
+
+## What grew with the cluster
+
+The steady state was flat from the first run. The guess that this was the part that mattered was wrong.
+
+| At 2,000 servers | First version (`a7d887a`) | After (`8930e43`) |
+|---|---|---|
+| Busiest coordinator at the first start | 492 MB/s for 0.5 s | 55 MB/s for 0.8 s |
+| Leader during moves | 2,877 messages/s with 2,001 peers | 601 with 549 |
+| Leader during a repair | 969 kB/s | 230 kB/s |
+
+- A node without a map watched a coordinator, so the layout was pushed to all 2,000. Such a node now
+  only polls. That moved the flood to the first server to register, which then sent 302 MB/s at 1,000
+  servers. So a feed now takes 64 watchers, has a budget for pulls, and refers the rest onwards.
+- Every server sent its own publications. One in 32 now gathers them.
+- A delta of up to 256 groups was pushed to each server in it, which is quadratic. The limit is 32.
+
+Still in step with the cluster: a delta describes every changed group to every node, so a server's bytes
+grow with the cluster's rate of change. After a power cut every server registers with the leader
+itself. And the leader's probes reach every server in turn, which keeps a connection open to each.
+
+## Grace for a group's last copy
+
+The design gives such a group no grace. On about 100 real servers, the first searches after a load
+saturated the CPUs, healthy servers missed heartbeats, and groups left with one copy were given new
+members at once. The copies and 1.7M moves fed the overload for three to four minutes. Now a server
+that refuses connections still gets no grace, one that is only silent gets 10 s, and one that returns
+before its replacement has a copy is kept. The simulator has no notion of CPU, so it could not have
+found this, and that run has not been repeated with the change.
+
+## A group of one
+
+Growing a small group first counted as a change that can wait, behind the handover of a lost member's
+share. But a group of one can commit no moves. The simulator found it stuck in 17 of 1,000 seeds.
