@@ -37,6 +37,10 @@ final class Part {
     this.kernel = edition == null ? null : edition.select(selection);
   }
 
+  Segments segments() {
+    return segments;
+  }
+
   Partial search(Plan plan) throws IOException {
     int hash = plan.hashCode();
     Partial answer = recent.get(plan, hash);

@@ -2,6 +2,9 @@ package io.evenkeel.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.index.IndexFolder.Duty;
+import io.evenkeel.index.kernel.Kernel;
+import io.evenkeel.index.lucene.Selection;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Partial;
@@ -12,11 +15,14 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.apache.lucene.index.IndexReader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +106,26 @@ class KernelAgreementTest {
     }
   }
 
+  @Test
+  void agreesWithACacheThatKeepsForgettingAndStandsAsideWithASmallerOne() throws IOException {
+    var random = new Random(1);
+    try (var server = new IndexedServer(folder, Sample.MAPPINGS).start()) {
+      write(server, random, 500);
+    }
+    try (var index = IndexFolder.open(folder.resolve("serving"), Duty.SERVING, 1, () -> 0)) {
+      IndexReader reader = index.refresh().reader();
+      var own = new Selection.Owners(0, Set.of(0));
+      var part =
+          new Part(
+              Segments.none().next(reader, new Kernel(60_000, () -> 0)),
+              new Selection(Map.of(0, own, 1, own, 2, own)));
+      Sample.some(200, new RandomPlans(random)::plan).forEach(plan -> compare(part, plan));
+
+      assertThat(compared.get()).isPositive();
+      assertThat(new Kernel(6_000, () -> 0).advance(reader)).isNull();
+    }
+  }
+
   private static void write(IndexedServer server, Random random, int count) {
     for (int i = 0; i < count; i++) {
       byte[] source = random.nextInt(8) == 0 ? null : Sample.random(random).json();
@@ -111,8 +137,11 @@ class KernelAgreementTest {
   }
 
   private void compare(View view, Plan plan) {
+    compare(view.parts().getFirst(), plan);
+  }
+
+  private void compare(Part part, Plan plan) {
     try {
-      Part part = view.parts().getFirst();
       Partial first = part.byKernel(plan);
       Partial kernel = first != null ? first : part.byKernel(plan);
       (kernel == null ? declined : compared).incrementAndGet();

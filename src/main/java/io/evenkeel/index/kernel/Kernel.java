@@ -9,11 +9,15 @@ import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.Bits;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Follows one Lucene index, and makes an edition of each of its refreshes. */
 public final class Kernel {
-  /** A slot's row, id and entries in the numbering, with room for the tail. */
-  private static final int BYTES_PER_DOCUMENT = 100;
+  private static final Logger LOG = LoggerFactory.getLogger(Kernel.class);
+
+  /** With less cache than this, the usual columns alone would keep pushing each other out. */
+  private static final int CACHE_BYTES_PER_DOCUMENT = 90;
 
   private static final int LEAST_TAIL = 512;
   private static final long RATE_SPAN_NANOS = Duration.ofSeconds(5).toNanos();
@@ -31,14 +35,14 @@ public final class Kernel {
   private int sizeAtSpanStart;
   private boolean untidy;
 
-  /**
-   * Starts with nothing in memory.
-   *
-   * @param tableBytes an index whose table would be larger is left to Lucene
-   * @param cacheBytes the most to spend on postings and columns
-   */
+  /** Spends at most the smaller of the two on each of its table and its cache. */
   public Kernel(long tableBytes, long cacheBytes, Clock clock) {
-    this.maxDocuments = Math.min(tableBytes / BYTES_PER_DOCUMENT, Arrivals.MAX_COUNT / 2);
+    this(Math.min(tableBytes, cacheBytes), clock);
+  }
+
+  /** Spends at most {@code cacheBytes} on postings and columns, and less than that on the table. */
+  public Kernel(long cacheBytes, Clock clock) {
+    this.maxDocuments = Math.min(cacheBytes / CACHE_BYTES_PER_DOCUMENT, Arrivals.MAX_COUNT / 2);
     this.derivations = new Derivations(cacheBytes);
     this.clock = clock;
   }
@@ -63,6 +67,11 @@ public final class Kernel {
   /** The edition of a reader, usable while that is open, or null if the index is too large. */
   public @Nullable Edition advance(IndexReader reader) throws IOException {
     if (reader.numDocs() > maxDocuments) {
+      if (numbering != null || tables == 0) {
+        LOG.warn(
+            "an index has over {} listings, so its searches will be slower; raise -Xmx or add servers",
+            maxDocuments);
+      }
       numbering = null;
       untidy = false;
       tables++; // No later table is the successor of the last, so nothing is carried over.

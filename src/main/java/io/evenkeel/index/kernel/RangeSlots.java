@@ -18,8 +18,10 @@ record RangeSlots(String field, long min, long max) implements Source<long[]> {
   public long[] extend(long[] bitmap, Extent covered, Edition edition)
       throws IOException, Declined {
     NumberColumn.Range range = edition.derive(new NumberColumn.Of(field)).range(min, max);
-    for (int word = covered.size() >>> 6; word < Words.toHold(edition.extent().size()); word++) {
-      bitmap[word] |= range.within(word, -1);
+    int size = edition.extent().size();
+    for (int word = covered.size() >>> 6; word < Words.toHold(size); word++) {
+      // Another thread may be halfway through giving the column later slots.
+      bitmap[word] |= range.within(word, word < size >>> 6 ? -1 : (1L << size) - 1);
     }
     return bitmap;
   }

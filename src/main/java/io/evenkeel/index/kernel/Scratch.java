@@ -10,18 +10,22 @@ import java.util.function.IntFunction;
  */
 final class Scratch {
   private static final ThreadLocal<Scratch> OF_THREAD = ThreadLocal.withInitial(Scratch::new);
-  private static final int ARRAYS_KEPT = 32;
+  private static final int SMALL_KEPT = 32;
+  private static final int LARGE_KEPT = 3;
+  private static final int LARGE = 10_000;
 
-  private final Pool<long[]> longs = new Pool<>(long[]::new);
-  private final Pool<int[]> ints = new Pool<>(int[]::new);
-  private final Pool<float[]> floats = new Pool<>(float[]::new);
-  private final Pool<double[]> doubles = new Pool<>(double[]::new);
+  private final Pool<long[]> longs = new Pool<>(long[]::new, SMALL_KEPT);
+  private final Pool<int[]> ints = new Pool<>(int[]::new, SMALL_KEPT);
+  private final Pool<int[]> largeInts = new Pool<>(int[]::new, LARGE_KEPT);
+  private final Pool<float[]> floats = new Pool<>(float[]::new, SMALL_KEPT);
+  private final Pool<double[]> doubles = new Pool<>(double[]::new, SMALL_KEPT);
 
   /** This thread's arrays, all free again. */
   static Scratch reset() {
     Scratch scratch = OF_THREAD.get();
     scratch.longs.taken = 0;
     scratch.ints.taken = 0;
+    scratch.largeInts.taken = 0;
     scratch.floats.taken = 0;
     scratch.doubles.taken = 0;
     return scratch;
@@ -32,7 +36,7 @@ final class Scratch {
   }
 
   int[] ints(int length) {
-    return ints.take(length);
+    return (length < LARGE ? ints : largeInts).take(length);
   }
 
   float[] floats(int length) {
@@ -46,18 +50,19 @@ final class Scratch {
   private static final class Pool<T> {
     private final IntFunction<T> create;
     private final List<T> arrays = new ArrayList<>();
-    private final int[] lengths = new int[ARRAYS_KEPT];
+    private final int[] lengths;
     private int taken;
 
-    Pool(IntFunction<T> create) {
+    Pool(IntFunction<T> create, int kept) {
       this.create = create;
-      while (arrays.size() < ARRAYS_KEPT) {
+      this.lengths = new int[kept];
+      while (arrays.size() < kept) {
         arrays.add(create.apply(0));
       }
     }
 
     T take(int length) {
-      if (taken == ARRAYS_KEPT) {
+      if (taken == lengths.length) {
         return create.apply(length);
       }
       if (lengths[taken] < length) {
