@@ -18,6 +18,9 @@ final class Groups {
   /** A map can be old just after a start, so data that it disowns is kept this long. */
   private static final long DISCARD_DELAY = 30 * Timing.SECOND;
 
+  /** While all is well, a group with nothing under way is looked at on every fifth tick only. */
+  private static final int QUIET_TICKS = 5;
+
   private final Host host;
   private final Map<Integer, Member> members;
 
@@ -27,6 +30,8 @@ final class Groups {
   private final Map<Integer, Long> unwantedSince = new HashMap<>();
   private final StallWatch indexWatch;
   private long indexSteps;
+  private long ticks;
+  private boolean mapChanged;
 
   Groups(Host host, Map<Integer, Member> members) {
     this.host = host;
@@ -43,6 +48,7 @@ final class Groups {
       unopened.addAll(host.store.groups());
     }
     host.map = map;
+    mapChanged = true;
     for (Group group : map.groupsChangedSince(earlier)) {
       boolean stored = unopened.remove(group.id());
       if (!members.containsKey(group.id()) && (stored || group.involves(host.self.server()))) {
@@ -90,7 +96,12 @@ final class Groups {
     // A slow index only slows writes. One that has stopped altogether takes the server out.
     boolean indexStuck = indexWatch.stalled(holding, indexSteps);
     host.neighbours.ailing(diskStuck || indexStuck);
+    boolean round = ++ticks % QUIET_TICKS == 0 || mapChanged || !host.neighbours.allWell();
+    mapChanged = false;
     for (Member member : members.values()) {
+      if (!round && !member.busy()) {
+        continue;
+      }
       member.tick();
       if (!unwanted(member)) {
         unwantedSince.remove(member.id);

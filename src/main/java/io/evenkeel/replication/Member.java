@@ -237,6 +237,15 @@ final class Member implements GroupLog.Observer {
     }
   }
 
+  /** Whether something is under way that a tick could move on. */
+  boolean busy() {
+    return standing == null
+        || pledge != null
+        || group.inSync().size() < group.members().size()
+        || log.state().applied().epoch() != group.epoch()
+        || (leader != null && leader.moves().underWay());
+  }
+
   /** Whether this server's disk has held the group up for too long. */
   boolean diskStuck() {
     boolean unsynced = log.durable() < log.last().position();

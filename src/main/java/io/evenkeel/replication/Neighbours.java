@@ -243,6 +243,16 @@ final class Neighbours {
     return replica.equals(self) ? health : peer == null ? Health.WELL : peer.health;
   }
 
+  /** Whether every neighbour is answering as usual. */
+  boolean allWell() {
+    for (Replica replica : wanted) {
+      if (!inTouch(replica)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Whether most of many neighbours are silent, which suggests that the fault is here. */
   boolean mostlySilent() {
     long silent = wanted.stream().filter(each -> silenceNanos(each) > Timing.SILENCE).count();
