@@ -11,6 +11,7 @@ final class Census {
   private final BitSet involved = new BitSet();
   private final BitSet inSync = new BitSet();
   private final BitSet behind = new BitSet();
+  private final BitSet offeredACopy = new BitSet();
 
   Census(ClusterMap map) {
     this.map = map;
@@ -27,6 +28,9 @@ final class Census {
         involved.set(member);
         if (!group.inSync().contains(map.server(member).replica())) {
           behind.set(member);
+          if (map.serves(group.leader(), group)) {
+            offeredACopy.set(member);
+          }
         }
       }
     }
@@ -42,6 +46,11 @@ final class Census {
 
   boolean isInSyncAnywhere(int server) {
     return inSync.get(server);
+  }
+
+  /** Whether it is in sync nowhere, although a running leader is waiting for it. */
+  boolean isShutOut(int server) {
+    return offeredACopy.get(server) && !inSync.get(server);
   }
 
   /** Whether it is a member of some group in which its latest run is not in sync. */

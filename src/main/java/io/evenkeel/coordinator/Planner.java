@@ -20,12 +20,14 @@ final class Planner {
   private final Duration grace;
   private final RandomGenerator random;
   private final Map<Integer, Long> downSinceNanos = new HashMap<>();
+  private final Laggards laggards;
   private long idleAtVersion = -1;
 
   Planner(ClusterConfig cluster, Duration grace, RandomGenerator random) {
     this.cluster = cluster;
     this.grace = grace;
     this.random = random;
+    laggards = new Laggards(grace);
   }
 
   /**
@@ -39,7 +41,7 @@ final class Planner {
     if (!map.laidOut()) {
       return layOut(map);
     }
-    if (map.version() == idleAtVersion && downSinceNanos.isEmpty()) {
+    if (map.version() == idleAtVersion && downSinceNanos.isEmpty() && laggards.isIdle()) {
       return List.of();
     }
     var commands = new ArrayList<Command>();
@@ -53,11 +55,23 @@ final class Planner {
         commands.add(new Command.DeclareLost(server.id()));
       }
     }
-    var plan = new MemberPlan(map, cluster.groupSize(), random);
+    laggards.observe(census, nowNanos);
+    var plan = new MemberPlan(setAside(map), cluster.groupSize(), random);
     IntPredicate pastShortGrace = surelyStopped.or(downFor(grace.dividedBy(6), nowNanos));
-    commands.addAll(plan.make(pastShortGrace, downFor(grace, nowNanos)));
+    commands.addAll(plan.make(pastShortGrace, downFor(grace, nowNanos).or(laggards::contains)));
     idleAtVersion = commands.isEmpty() && plan.sawEverything() ? map.version() : -1;
     return commands;
+  }
+
+  /** The map with the laggards shown as down, which is how the plan is to treat them. */
+  private ClusterMap setAside(ClusterMap map) {
+    List<ServerInfo> servers =
+        map.servers().stream()
+            .map(
+                each ->
+                    each.live() && laggards.contains(each.id()) ? each.withState(State.DOWN) : each)
+            .toList();
+    return new ClusterMap(map.version(), servers, map.groups(), map.index(), map.pinnedWords());
   }
 
   private IntPredicate downFor(Duration time, long nowNanos) {

@@ -30,6 +30,7 @@ class PlannerTest {
   private Planner planner;
   private long nowNanos;
   private boolean refusing = true;
+  private int diskFull = -1;
   private int changes;
   private int mostAtOnce;
 
@@ -86,6 +87,26 @@ class PlannerTest {
             .toList());
     apply(planner.plan(new Census(map()), _ -> false, nowNanos));
     assertThat(map().group(0).members()).containsExactlyInAnyOrderElementsOf(members);
+  }
+
+  @Test
+  void aServerThatAnswersButNeverCatchesUpIsReplacedAndLaterTriedAgain() {
+    start(12);
+    diskFull = 4;
+    settle();
+    nowNanos += GRACE.multipliedBy(4).toNanos();
+    settle();
+    assertThat(changes).isZero();
+
+    nowNanos += GRACE.toNanos();
+    settle();
+    assertThat(map().groupsOf(4)).isEmpty();
+    assertWholeAcrossZones(3);
+
+    diskFull = -1;
+    nowNanos += GRACE.multipliedBy(21).toNanos();
+    settle();
+    assertEven();
   }
 
   @Test
@@ -187,12 +208,12 @@ class PlannerTest {
   /** Evicts the dead, then brings members in, drops former owners, and lets former members go. */
   private Stream<Command> nextStep(Group group) {
     var inSync = new ArrayList<>(group.inSyncServers());
-    inSync.removeIf(server -> !map().server(server).live() || group.mayRetire(server));
+    inSync.removeIf(server -> !works(server) || group.mayRetire(server));
     if (inSync.isEmpty()) {
       return Stream.empty();
     }
     group.members().stream()
-        .filter(member -> map().server(member).live() && !inSync.contains(member))
+        .filter(member -> works(member) && !inSync.contains(member))
         .forEach(inSync::add);
     if (!inSync.equals(group.inSyncServers())) {
       List<Replica> replicas = inSync.stream().map(id -> map().server(id).replica()).toList();
@@ -201,6 +222,10 @@ class PlannerTest {
     }
     return group.leavingOwners().stream()
         .map(id -> new Command.DropOwner(group.id(), group.epoch(), 0, id, map().version()));
+  }
+
+  private boolean works(int server) {
+    return server != diskFull && map().server(server).live();
   }
 
   private void apply(List<Command> commands) {

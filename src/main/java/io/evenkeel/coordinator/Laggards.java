@@ -1,0 +1,46 @@
+package io.evenkeel.coordinator;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The servers that answer but never get in sync. One with a full disk is restarted by its
+ * supervisor again and again, so it is never down for a whole grace period, and yet it must be
+ * replaced.
+ */
+final class Laggards {
+  private static final int GRACES_OF_PATIENCE = 5;
+  private static final int GRACES_SET_ASIDE = 20;
+
+  private final long graceNanos;
+  private final Map<Integer, Long> shutOutSinceNanos = new HashMap<>();
+  private final Map<Integer, Long> setAsideNanos = new HashMap<>();
+
+  Laggards(Duration grace) {
+    graceNanos = grace.toNanos();
+  }
+
+  void observe(Census census, long nowNanos) {
+    setAsideNanos.keySet().removeIf(census::isInSyncAnywhere);
+    setAsideNanos.values().removeIf(since -> nowNanos - since > GRACES_SET_ASIDE * graceNanos);
+    for (int server = 0; server < census.map().servers().size(); server++) {
+      if (!census.isShutOut(server)) {
+        shutOutSinceNanos.remove(server);
+      } else if (nowNanos - shutOutSinceNanos.computeIfAbsent(server, _ -> nowNanos)
+          >= GRACES_OF_PATIENCE * graceNanos) {
+        setAsideNanos.put(server, nowNanos);
+      }
+    }
+  }
+
+  /** Whether the server should lose its groups, and be given none for a while. */
+  boolean contains(int server) {
+    return setAsideNanos.containsKey(server);
+  }
+
+  /** Whether time alone can change nothing here. */
+  boolean isIdle() {
+    return shutOutSinceNanos.isEmpty() && setAsideNanos.isEmpty();
+  }
+}
