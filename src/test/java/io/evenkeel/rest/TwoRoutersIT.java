@@ -1,0 +1,88 @@
+package io.evenkeel.rest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.client.Request;
+import io.evenkeel.testing.TestCluster;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.opensearch.client.opensearch.core.search.TotalHitsRelation;
+
+/** Requests take turns between two routers. The last test kills the rest of the cluster. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class TwoRoutersIT {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() {
+    cluster = TestCluster.start(2, 2);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  @Order(1)
+  void anIndexCreatedThroughOneRouterIsThereForTheOther() {
+    for (int round = 0; round < 4; round++) {
+      String index = "/jobs" + round;
+      cluster.deleteIndex();
+      assertThat(cluster.send("PUT", index, "").orThrow().json().get("acknowledged").asBoolean())
+          .isTrue();
+      assertThat(cluster.send("GET", index + "/_count", "").orThrow().json().get("count").asInt())
+          .isZero();
+      cluster.send("PUT", index + "/_doc/1", "{\"n\":" + round + "}").orThrow();
+      assertThat(cluster.send("GET", index + "/_source/1", "").text())
+          .isEqualTo("{\"n\":" + round + "}");
+    }
+  }
+
+  @Test
+  @Order(2)
+  void aRouterLeftAloneSaysWhatItCannotKnow() throws IOException, InterruptedException {
+    cluster.deleteIndex();
+    cluster.send("PUT", "/jobs/_doc/1?refresh", "{}").orThrow();
+    cluster.local().nodes().stream()
+        .filter(node -> !node.name().startsWith("router"))
+        .forEach(node -> node.kill());
+    var get = cluster.client().sendAsync(Request.get("/jobs/_doc/1"));
+    var write = cluster.client().sendAsync(Request.put("/jobs/_doc/2", "{}"));
+
+    try (var client = OfficialClient.of(cluster.url())) {
+      var found = client.api().search(s -> s.index("jobs"), Void.class);
+      assertThat(found.hits().total().relation()).isEqualTo(TotalHitsRelation.Gte);
+      assertThat(found.shards().failures())
+          .extracting(failure -> failure.node())
+          .containsExactlyInAnyOrder("server-0", "server-1");
+    }
+    assertThat(cluster.send("GET", "/jobs/_count?allow_partial_search_results=false", "").status())
+        .isEqualTo(503);
+    assertThat(
+            cluster
+                .send("POST", "/jobs/_delete_by_query", "{\"query\":{\"match_all\":{}}}")
+                .status())
+        .isEqualTo(503);
+    assertThat(get.join().status()).isEqualTo(503);
+    assertThat(write.join().status()).isIn(503, 504);
+    assertThat(healthOnceDoubted())
+        .contains("No majority of the coordinators")
+        .doesNotContain("green");
+  }
+
+  private static String healthOnceDoubted() throws InterruptedException {
+    String health = "green";
+    for (int tries = 0; tries < 150 && !health.contains("No majority"); tries++) {
+      Thread.sleep(Duration.ofMillis(200));
+      health = cluster.send("GET", "/_cluster/health", "").text();
+    }
+    return health;
+  }
+}
