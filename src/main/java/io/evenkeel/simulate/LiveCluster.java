@@ -67,7 +67,7 @@ record LiveCluster(ClusterClient client) {
     return differing.isEmpty() ? "audit agrees" : "AUDIT DIFFERS for " + differing;
   }
 
-  private void awaitNoMoves() {
+  void awaitNoMoves() {
     long before = -1;
     for (int second = 0; second < QUIET_PATIENCE_SECONDS; second += 2) {
       long moved = balance().path("moved").asLong();

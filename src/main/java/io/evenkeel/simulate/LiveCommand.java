@@ -70,7 +70,7 @@ final class LiveCommand implements Callable<Integer> {
     JsonNode status = run.cluster.status();
     List<String> up = LiveCluster.servers(status, "up");
     int perSecond = writes > 0 ? writes : Traffic.WRITES_PER_SERVER * up.size();
-    if (scenario != LiveScenario.LOAD) {
+    if (scenario != LiveScenario.LOAD && scenario != LiveScenario.HOT_WORD) {
       run.every(Duration.ofSeconds(1).dividedBy(searches), run.searches::sendNext);
     }
     String note = scenario.play(run, new LiveScenario.Setting(up, listings, perSecond));

@@ -1,5 +1,6 @@
 package io.evenkeel.simulate;
 
+import io.evenkeel.client.Request;
 import io.evenkeel.corpus.Vocabulary;
 import java.util.stream.LongStream;
 
@@ -33,6 +34,10 @@ record LiveListings(Texts texts, long loaded) {
 
   LongStream keptBetween(long from, long to) {
     return LongStream.range(from, to).filter(this::isKept);
+  }
+
+  static String searchOn(String server) {
+    return INDEX + "/_search?preference=_only_nodes:" + Request.escape(server);
   }
 
   static String lot(long number) {

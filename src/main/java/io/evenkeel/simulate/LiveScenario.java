@@ -23,6 +23,9 @@ enum LiveScenario {
   HOLLOWING,
   EXPIRY,
 
+  /** Times searches for a word of which one server was given twice its share. */
+  HOT_WORD,
+
   /** Keeps up mixed writes while someone kills or adds servers, until the cluster has settled. */
   WATCH,
 
@@ -71,6 +74,9 @@ enum LiveScenario {
       case EXPIRY -> {
         run.keepWriting(setting.writesPerSecond(), writes::expire);
         run.watchFor(setting.secondsFor(0.6));
+      }
+      case HOT_WORD -> {
+        return HotWord.play(run, setting);
       }
       case WATCH, DRAIN -> {
         return settle(run, setting, this == DRAIN ? setting.servers().size() / 5 : 0);

@@ -6,11 +6,13 @@ import io.evenkeel.client.CommandException;
 import io.evenkeel.client.Request;
 import io.evenkeel.client.Response;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** Builds a scenario's bulks and sends them. Only the counting of replies is thread-safe. */
 final class LiveWrites {
@@ -83,7 +85,7 @@ final class LiveWrites {
 
   /** Deletes some of the listings that one server serves, kept ones aside. */
   void hollow(String server, int writes) {
-    String path = LiveListings.INDEX + "/_search?preference=_only_nodes:" + Request.escape(server);
+    String path = LiveListings.searchOn(server);
     String body =
         "{\"query\":{\"term\":{\"kept\":false}},\"_source\":false,\"size\":" + writes + "}";
     client
@@ -97,21 +99,23 @@ final class LiveWrites {
             });
   }
 
-  /** Writes loaded listings, again if need be until every one is acknowledged. Thread-safe. */
   void load(long from, long to) {
+    writeAll(LongStream.range(from, to).boxed().toList(), "");
+  }
+
+  /** Writes listings, again if need be until every one is acknowledged. Thread-safe. */
+  void writeAll(List<Long> numbers, String extraWords) {
     var bulk = new StringBuilder();
-    for (long number = from; number < to; number++) {
-      listings.index(bulk, number, Texts.PLAIN, "");
-    }
+    numbers.forEach(number -> listings.index(bulk, number, Texts.PLAIN, extraWords));
     for (int tries = 1;
-        acknowledged(client.send(Request.ndjson(BULK, bulk))) < to - from;
+        acknowledged(client.send(Request.ndjson(BULK, bulk))) < numbers.size();
         tries++) {
       if (tries == LOAD_TRIES) {
         throw new CommandException("The cluster keeps refusing listings; see 'evenkeel status'.");
       }
       LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
     }
-    done.add(to - from);
+    done.add(numbers.size());
   }
 
   void awaitReplies() {

@@ -1,0 +1,67 @@
+# When to move a listing
+
+Edits and deletes bypass placement, so some listings must move. A move costs about as much as a
+write, and finding one is dearer still: the leader analyses stored listings until it meets the hot
+word, which for the rarest tracked words takes 100 to 300 tries.
+
+The first design moved whenever a steered word passed 1.15x, picking listings that lowered the sum
+of `exp(15 * load) / mean` by 30% (df74b9b).
+
+## A fixed 1.15x fights placement
+
+The first simulation, of 210 servers, had not finished loading after four minutes. On 60 servers
+growing to 2,000 listings each (120,000 in all):
+
+| Moves | Moved | Analysed | Worst word, mean of the last 60 s |
+|---|---|---|---|
+| None | 0 | 0 | 1.25x |
+| From 1.15x and 7 listings over | 56,796 | 3,331,960 | 1.25x |
+| From 1.15x and 8.5 listings over | 48,995 | 1,683,347 | 1.25x |
+| From 1.26x, with the herding weight below | 4,474 | 62,925 | 1.26x |
+
+The rule steers only a listing's worst word. So every word drifts up to the load of the rarest
+ones, about 10 listings over the mean, and a cluster with words at the floor has hundreds of
+(server, word) pairs past 1.15x when all is well. A move below that level cures one pair and
+disturbs a hundred words on two servers.
+
+The trigger is now 10 listings over the mean of the 5,000th word, held between 1.15x and 1.27x. On
+24 servers growing to 12,000 listings each, 9 listings moved 8,804 and 10 moved 2,375, for the same
+worst word (1.149x and 1.152x).
+
+Sharpness 30 replaced 15 because it finds a move in about half the tries (74 against 149 near the
+floor), with the same worst word. Both are dear, so a pass that finds nothing starts a rest that
+doubles up to ten minutes, or until the load rises.
+
+## Moves herd too
+
+Weighting a pending move on its hot words only looked tidy, and pushed the totals from 1.11x to
+1.29x: twelve groups all corrected the same total. Weighting every word made phantom excesses
+instead. Now a move weighs 12 on hot words and on words that recur, and 1 on the rest. A source is
+judged by the lower of its report and the leader's estimate, and a target by the higher, so a guess
+can stop a move and never start one. In steady traffic under 1% of moves are of a listing that had
+moved before.
+
+## Not during a bulk load
+
+Loading 240,000 listings into 12 real servers moved 42,000 of them, most between 1.15x and 1.28x,
+where growth alone would have cured the word. While the cluster grows by more than 0.4% a second,
+the trigger is now 1.27x. Loading 2,040,000 into 102 servers then moved 19,000.
+
+## Filling and draining
+
+With a quarter more servers, every old one is at 1.25x in every word, and hunting for words is
+pointless. So only a word's excess on top of a server's total counts there, and totals more than 6%
+apart are levelled with any listing that lowers the smooth worst load. The ratio still passes 1.3x
+when empty servers join, because the mean falls at once. Leaving them out of the mean would have
+hidden that from the report and not from an audit, so they are counted.
+
+Draining ran at 30 moves a second per group, on the assumption that twelve groups would go at once.
+The coordinators hand over four at a time, and a server with 4,000 listings took 66 to 139 s. The
+pace is now 100.
+
+## Still open
+
+After 20 of 102 real servers were lost in one zone, moves went on at about 550 a second for ten
+minutes, under 510 writes a second. The simulator does not reproduce it (2 to 5 a second on 60
+servers), and nine real servers with the later, longer word list moved 7 a second. The cause was not
+found. The zone's survivors were in 29 groups each, while a pending move weighs only 12.
