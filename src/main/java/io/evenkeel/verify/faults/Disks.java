@@ -1,5 +1,6 @@
 package io.evenkeel.verify.faults;
 
+import io.evenkeel.client.CommandException;
 import io.evenkeel.local.NodeFolder;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -14,6 +15,7 @@ import org.apache.lucene.util.IOUtils;
 /** Faults of one node's disk. */
 final class Disks {
   private static final int DAMAGED_BYTES = 64;
+  private static final int LOG_ROOM_BYTES = 16 << 10;
 
   private Disks() {}
 
@@ -35,6 +37,23 @@ final class Disks {
     IOUtils.rm(node.data());
     Files.move(backup, node.data());
     stage.cluster.startAll();
+  }
+
+  /** For a while no file of a server can grow much past its log, as on a nearly full disk. */
+  static void fill(Stage stage) throws IOException {
+    NodeFolder server = stage.pick("server");
+    long pid = server.process().orElseThrow().pid();
+    limitFileSize(pid, Long.toString(Files.size(server.log()) + LOG_ROOM_BYTES));
+    stage.linger();
+    limitFileSize(pid, "unlimited");
+  }
+
+  private static void limitFileSize(long pid, String bytes) throws IOException {
+    Process command =
+        new ProcessBuilder("prlimit", "--pid=" + pid, "--fsize=" + bytes + ":").start();
+    if (command.onExit().join().exitValue() != 0) {
+      throw new CommandException("prlimit failed on process " + pid + ", which may have exited.");
+    }
   }
 
   /** Overwrites a few bytes in about half of the files in one of a server's folders. */

@@ -30,6 +30,7 @@ public enum FaultKind {
   OLD_DISK,
   EMPTY_COORDINATOR,
   OLD_COORDINATOR,
+  FULL_DISK,
   DAMAGE_INDEX,
   DAMAGE_STORE,
   ADD_SERVER,
@@ -84,6 +85,7 @@ public enum FaultKind {
       case OLD_DISK -> Disks.rollBack(stage, stage.pick("server"));
       case EMPTY_COORDINATOR -> Disks.empty(stage, stage.pick("coordinator"));
       case OLD_COORDINATOR -> Disks.rollBack(stage, stage.pick("coordinator"));
+      case FULL_DISK -> Disks.fill(stage);
       case DAMAGE_INDEX -> Disks.damage(stage, "index");
       case DAMAGE_STORE -> Disks.damage(stage, "records");
       case ADD_SERVER -> Membership.add(stage);

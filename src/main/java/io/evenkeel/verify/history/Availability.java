@@ -64,7 +64,7 @@ public final class Availability {
 
   public List<String> lines() {
     var lines = new ArrayList<String>();
-    lines.add("Fault                    Times  Searches Incomplete  Failed Slowest ms Write stall");
+    lines.add("Fault                    Times  Searches Incomplete  Failed Slowest ms    Stall ms");
     costs.forEach(
         (kind, cost) ->
             lines.add(cost.row(kind, faults.stream().filter(f -> f.kind().equals(kind)).count())));
