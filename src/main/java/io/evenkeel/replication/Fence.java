@@ -67,9 +67,14 @@ final class Fence {
 
   /** A run that ended more than a lease ago is in nobody's majority either. */
   private boolean grantsNothing(Replica replica) {
-    return host.ended(replica)
+    return restarted(replica)
         && host.now() - endedNanos.computeIfAbsent(replica, _ -> host.now())
             > Timing.promise(Timing.LEASE);
+  }
+
+  /** A server that was declared lost may be running behind a partition. An earlier run is not. */
+  private boolean restarted(Replica replica) {
+    return host.map.server(replica.server()).bootId() != replica.bootId();
   }
 
   /** Notes that the current epoch has committed, so every earlier removal has taken effect. */
@@ -86,7 +91,7 @@ final class Fence {
     }
     boolean extended = earlierSets.stream().anyMatch(this::missesAMajority) || missedASet;
     for (Removed each : removed) {
-      boolean longWait = extended && !host.ended(each.replica);
+      boolean longWait = extended && !restarted(each.replica);
       long endsNanos = each.promiseEndsNanos + (longWait ? Timing.promise(Timing.EXTENSION) : 0);
       if (host.now() - endsNanos < 0 && !host.neighbours.knows(each.replica, each.mapVersion)) {
         return true;

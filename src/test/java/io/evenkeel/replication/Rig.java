@@ -40,6 +40,7 @@ final class Rig {
   final Map<Integer, MemoryDisk> disks = new TreeMap<>();
   private final Map<Integer, SimServer> servers = new TreeMap<>();
   private final Set<Address> withoutCoordinators = new HashSet<>();
+  private final Map<Integer, SimMaps> serverMaps = new TreeMap<>();
   private long boots = 1;
 
   /** Three servers that all hold one group, which makes every id's members plain. */
@@ -72,6 +73,7 @@ final class Rig {
   private void boot(int server) {
     SimNode node = world.boot(address(server));
     SimMaps maps = maps(node);
+    serverMaps.put(server, maps);
     MemoryDisk disk = disks.computeIfAbsent(server, _ -> new MemoryDisk());
     servers.put(server, SimServer.start(node, map().server(server).replica(), disk, maps, maps));
   }
@@ -101,6 +103,10 @@ final class Rig {
 
   void cutFromCoordinators(int server) {
     withoutCoordinators.add(address(server));
+  }
+
+  void freezeMap(int server) {
+    requireNonNull(serverMaps.get(server)).freeze();
   }
 
   void cutBothWays(int one, int other) {

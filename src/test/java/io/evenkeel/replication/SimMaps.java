@@ -24,6 +24,7 @@ final class SimMaps implements MapSource, CoordinatorClient {
   private final LocalCoordinator coordinator;
   private final BooleanSupplier connected;
   private final MapHistory history;
+  private boolean frozen;
 
   SimMaps(SimNode node, LocalCoordinator coordinator, BooleanSupplier connected) {
     this.node = node;
@@ -41,8 +42,13 @@ final class SimMaps implements MapSource, CoordinatorClient {
     }
   }
 
+  /** Keeps this node on the map that it has, whoever is ahead. */
+  void freeze() {
+    frozen = true;
+  }
+
   private void fetch() {
-    if (coordinator.current().version() > history.current().version()) {
+    if (!frozen && coordinator.current().version() > history.current().version()) {
       history.advance(coordinator.current());
     }
   }
