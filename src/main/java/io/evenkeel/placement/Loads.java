@@ -79,8 +79,7 @@ public final class Loads {
     int best = candidates[0];
     float least = Float.POSITIVE_INFINITY;
     for (int candidate : candidates) {
-      int[] counts = view(candidate).estimate;
-      float load = rule.smooth() ? smoothLoad(counts, slots) : worstLoad(counts, slots);
+      float load = worstLoad(view(candidate).estimate, slots);
       if (load < least) {
         least = load;
         best = candidate;
@@ -105,14 +104,6 @@ public final class Loads {
       worst = Math.max(worst, load(counts[slot], slot));
     }
     return worst;
-  }
-
-  private float smoothLoad(int[] counts, int[] slots) {
-    double sum = 0;
-    for (int slot : slots) {
-      sum += cost(counts[slot], slot);
-    }
-    return (float) Math.log(sum);
   }
 
   float load(int count, int slot) {

@@ -48,9 +48,6 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "What a leader's own choice weighs.")
   private int herdingWeight = Rule.DEFAULT.herdingWeight();
 
-  @Option(names = "--smooth", description = "Places by the exponential sum, not the worst load.")
-  private boolean smooth;
-
   @Option(names = "--alone", description = "Leaves out hashing and the naive methods.")
   private boolean alone;
 
@@ -88,7 +85,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
   /** The cluster is loaded by hashing or by two choices, with no moves, once for all scenarios. */
   private Outcome play(Scenario scenario, Method method) {
-    Rule rule = new Rule(herdingWeight, true, smooth);
+    Rule rule = new Rule(herdingWeight, true);
     World start =
         loaded.computeIfAbsent(
             method == Method.HASHING ? method : Method.EVENKEEL,

@@ -6,6 +6,8 @@
  * is a number from which its words are drawn again when needed. Replication is not simulated: a
  * write commits at once, a batch of moves takes two ticks, and a copy takes a fixed time per
  * listing. Leaders run in parallel, but a seed always gives the same result.
+ *
+ * <p>The {@code Live} classes play the same scenarios on a real cluster, over HTTP.
  */
 @NullMarked
 package io.evenkeel.simulate;
