@@ -42,7 +42,7 @@ final class IndexFolder implements Closeable {
   /** What an index is for, which decides what it is worth spending on it. */
   enum Duty {
     SERVING(8, 33, 9),
-    STANDBY(12, 50, 7);
+    STANDBY(12, 50, 16);
 
     private final int segmentsPerTier;
     private final int deletedPercent;
@@ -64,7 +64,7 @@ final class IndexFolder implements Closeable {
 
   private IndexFolder(Directory directory, IndexWriter writer, Duty duty, Clock clock) {
     long heap = Runtime.getRuntime().maxMemory();
-    this.kernel = new Kernel(heap * duty.cachePercentOfHeap / 100, clock);
+    this.kernel = new Kernel(heap * duty.cachePercentOfHeap / 100, duty == Duty.STANDBY, clock);
     this.directory = directory;
     this.writer = writer;
     this.documents = new BatchingWriter(writer);
@@ -121,7 +121,17 @@ final class IndexFolder implements Closeable {
             .setSegmentsPerTier(duty.segmentsPerTier)
             .setMaxMergeAtOnce(duty.segmentsPerTier)
             .setDeletesPctAllowed(duty.deletedPercent);
-    var merges = new ConcurrentMergeScheduler();
+    var merges =
+        new ConcurrentMergeScheduler() {
+          // The default would end the process. The indexer learns of it from its next call.
+          @Override
+          protected void handleMergeException(Throwable cause) {
+            if (cause instanceof Error error) {
+              throw error;
+            }
+            LOG.warn("a merge of the search index failed: {}", cause.toString());
+          }
+        };
     merges.setMaxMergesAndThreads(8, 2);
     return new IndexWriterConfig(LuceneLayout.ANALYZER)
         .setRAMBufferSizeMB(BUFFER_MIB)

@@ -40,9 +40,11 @@ final class Derivations {
   }
 
   private final long maxBytes;
+  private final boolean compact;
   private final Cache<Source<?>, Entry<?>> entries;
 
-  Derivations(long maxBytes) {
+  Derivations(long maxBytes, boolean compact) {
+    this.compact = compact;
     this.maxBytes = maxBytes;
     entries =
         Caffeine.newBuilder()
@@ -50,6 +52,11 @@ final class Derivations {
             .maximumWeight(maxBytes)
             .weigher((Source<?> _, Entry<?> entry) -> entry.bytes)
             .build();
+  }
+
+  /** Whether values should take their smallest form rather than their quickest. */
+  boolean compact() {
+    return compact;
   }
 
   long maxBytes() {

@@ -101,7 +101,7 @@ public final class Edition {
         builder.add(slot, 1);
       }
     }
-    return builder.build(table);
+    return builder.build(this);
   }
 
   History history() {

@@ -16,10 +16,10 @@ public final class Habits {
     this.sources = new ArrayDeque<>(sources);
   }
 
-  /** The costly values that the model uses most, as many as will fit in the follower's cache. */
+  /** The costly values that the model uses most, as many as half fill the follower's cache. */
   public static Habits of(Edition model, Edition follower) {
     double scale = (double) follower.table().capacity() / model.table().capacity();
-    long bytes = (long) (0.8 * follower.derivations().maxBytes() / scale);
+    long bytes = (long) (0.5 * follower.derivations().maxBytes() / scale);
     return new Habits(model.derivations().mostUsed(bytes));
   }
 

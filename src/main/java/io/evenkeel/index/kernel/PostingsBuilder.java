@@ -79,9 +79,12 @@ final class PostingsBuilder {
    * Postings of just these slots. Dense ones are quicker and larger. A field of short values has
    * few common terms, so it can afford them for rarer terms too.
    */
-  Postings build(Table table) {
+  Postings build(Edition edition) {
+    Table table = edition.table();
+    int quicker = lengths.ownAverage() < SHORT_FIELD ? endWord / 4 : 2 * endWord;
+    int smaller = 16 * table.words();
     Postings empty =
-        count() > (lengths.ownAverage() < SHORT_FIELD ? endWord / 4 : 2 * endWord)
+        count() > (edition.derivations().compact() ? smaller : quicker)
             ? new DensePostings(table.words(), lengths.ownAverage())
             : SparsePostings.empty(table.words());
     return appendTo(empty);

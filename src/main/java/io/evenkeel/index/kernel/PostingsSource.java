@@ -44,7 +44,7 @@ sealed interface PostingsSource extends Source<Postings> {
     PostingsBuilder builder = builder(0, edition);
     earlier.renumber(edition.history().slotsOfLastTable(), builder);
     read(edition, covered.nextSerial(), 0, builder);
-    return builder.build(edition.table());
+    return builder.build(edition);
   }
 
   private PostingsBuilder builder(int firstSlot, Edition edition) throws IOException, Declined {
