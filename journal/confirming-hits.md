@@ -1,0 +1,40 @@
+# Confirming hits cheaply
+
+## The problem
+
+Every hit is read from the record store before it is shown. In a profile of three servers under
+searches, the reading threads took about 240 µs per search. A server's whole search is meant to cost
+60 to 200 µs, so at a dozen servers the fetch would be a large part of the bill. Most of it was
+RocksDB's `get`, and waking the network thread.
+
+## Options
+
+1. **A cache on each server.** It saves the disk read, but not the 30 KB per search on the wire, and
+   it costs memory on every server. Not built.
+2. **A small key per listing with its version**, and a cache on the router. That is still a RocksDB
+   read per hit, and one more write per listing. Not built.
+3. **A cache on the router, confirmed from memory.** Chosen (396d065). Each group keeps 4,096 slots
+   with the position of the last edit of any id in the slot. The router sends the position at which
+   it last confirmed its copy. If the slot is not later, the member says so under its lease, on the
+   network thread. A collision costs one ordinary read.
+
+The round trip stays, so the promise is the same as without a cache. A cached id needs no disk, so it
+goes to any member that is being sent a message anyway. Other ids go to the leader, so that a listing
+is in one server's page cache and not in three.
+
+## Result
+
+Six servers, 60,000 listings, `bench --rate 400 --workload unrepeated`, on five shared cores with a
+load average over 100. CPU per search, summed over processes; one run each.
+
+| | Servers' reading threads | Servers' network threads | Router's network threads |
+|---|---|---|---|
+| `-Devenkeel.listingCacheBytes=0` | 873 µs | 1,063 µs | 512 µs |
+| 256 MiB | 158 µs | 1,043 µs | 467 µs |
+
+With the `job` workload the reading threads took 853 µs against 186 µs. At this low rate nearly every
+message wakes a thread, which is why all figures are higher than in the first profile.
+
+This is the best case: the whole corpus fits the cache. With millions of listings the gain depends on
+how skewed the hits are, and we have not measured it apart. We expected the network threads to gain
+from smaller and fewer messages, and they hardly did.

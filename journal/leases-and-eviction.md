@@ -1,0 +1,69 @@
+# Leases, and evicting without storms
+
+## One lease per pair
+
+A lease per group would cost a message per group and peer. Instead a lease is a promise about every
+group that two servers share, stamped with the grantor's map version. The holder uses it only once it
+has that version, so it knows of any removal that the grantor knows of. An idle server sends four
+messages a second to each neighbour, however many groups they share.
+
+The same stamp ends a wait early. A removed member whose heartbeat shows the new map has stopped
+answering. So retiring a drained server, or stopping one cleanly, stalls no write.
+
+## The first design blanked searches in an election
+
+At first a member needed a 2.5 s lease from *every* in-sync peer (a9bb356). Eviction starts at 1.5 s,
+which leaves the coordinators one second. That holds for one lost server. It fails when the leading
+coordinator dies in the same zone, because an election takes longer, and a lost zone touches every
+group.
+
+| Option | Writes resume after | Searches outlast |
+|---|---|---|
+| One 2.5 s lease | 2.6 s | 1 s without coordinators |
+| One 10 s lease (not built) | 10.2 s | 8.5 s |
+| Fresh leases from a majority, extended ones from the rest | 2.6 s; 10.2 s if a minority is left | 8.5 s |
+
+We chose the third (e337b60). Any new set that keeps a majority of the old shares a member with the
+reader's majority, and that member's short wait holds the commit. Only a minority must wait long, and
+a lone survivor cannot take writes until it has a second copy anyway. `verify` on four local servers
+then measured write stalls of 2.46 to 2.67 s, and no incomplete answer with a zone and a coordinator
+killed together.
+
+It took three tries to get the rule right.
+
+- Two removals in a row can each keep a majority and together keep a minority. So the rule looks at
+  every set since the last one that committed.
+- With one member restarted and the leader killed, the survivor waited 10 s, and an existing test
+  failed. A run that ended more than a lease ago is in nobody's majority, so it now counts as kept.
+- We counted a server that was *declared lost* as ended. It can be running behind a partition. The
+  fault simulator found an acknowledged delete reappearing, at seed 57142. Fixed in 88ebab2.
+
+## Storms
+
+The simulator has no CPU, so it showed none of this. The first bulk load on real processes, with a
+load average over 100 on 32 cores, evicted healthy servers again and again. Logging each eviction's
+reason showed three causes.
+
+1. **Heartbeats queued behind bulk writes.** No single stall passed 700 ms, but a request and its
+   answer each waited in two queues. Heartbeats are now handled before every task on the loop.
+2. **A slow index passed for a stuck one.** A release held for 8 s got its server evicted. Now only
+   an index that does nothing at all for 8 s counts.
+3. **Rejoining flooded the index.** The log arrived at network speed, which stalled the server's
+   other groups, which led to cause 2. Catching up now waits for each batch to be released.
+
+Loading 50,000 listings on four servers and five shared cores gave 80 logged eviction proposals
+before these changes and none after (680a73f). The machine was less busy for the second run, so we
+checked with 600,000 listings on three servers, at a load average near 85: none.
+
+About 100 servers on saturated virtual machines still had waves of evictions when their first
+searches met a cold JIT, on a build with the three fixes. A fixed limit cannot suit both that and a
+3 s failover. So the limit now rises while a server has itself stalled, or has seen two different
+peers answer late. One frozen peer raises nothing. The extended lease is what makes the longer wait
+harmless to searches. This last step has a scenario test, and no before-and-after run at that size.
+
+## One-way partitions
+
+Silence means no *round trip*, so a one-way cut looks the same from both ends. Each end proposes to
+evict the other, and the first proposal wins. The loser cannot return while the cut lasts, because a
+member takes a pledge only when it is in touch with the joiner. All six one-way cuts among three
+members evict one, and then stall no write for the 90 s that the test runs.

@@ -1,0 +1,50 @@
+# Laying out the record store
+
+## The problem
+
+Every listing is stored three times, under a random key, with a value of about 3 KB. A search reads
+ten of them. Loading 600,000 listings on three servers cost 111 µs per copy in RocksDB's threads, on
+busy cores, when the whole budget for a listing was about 1,150 µs.
+
+## What we tried
+
+One process drove the real log and store with 300,000 listings in 12 groups, and then read 100,000 at
+random. Figures are CPU per listing, from single runs on a machine with a load average near 110. Read
+them against each other only. The rows that were not shipped differ by one RocksDB option each, and
+were run from a patched `RocksSettings`.
+
+| Layout | Write | Of which compaction | Read | On disk | Written |
+|---|---|---|---|---|---|
+| Values in table files, LZ4 | 105 µs | 45 µs | 28 µs | 911 MB | 5.9 GB |
+| Blob files, LZ4, collection always on (a9bb356) | 86 µs | 22 µs | 20 µs | 1,055 MB | 4.1 GB |
+| The same, collection off | 72 µs | 7 µs | 24 µs | 957 MB | 3.6 GB |
+| The same, with a short log | 68 µs | 8 µs | 19 µs | 840 MB | 3.2 GB |
+| The same, not compressed | 61 µs | 8 µs | 20 µs | 971 MB | 3.4 GB |
+| Shipped (fe12952) | 66 µs | 8 µs | 23 µs | 835 MB | 3.3 GB |
+
+- **Blob files** win because compaction then moves only keys.
+- **Collection** was our mistake. We assumed that it runs when there is garbage. It rewrites the
+  oldest files at every compaction, and in a load that is pure waste. It is now switched on only while
+  a quarter of the blob bytes are garbage. With a million edits of 100,000 listings, the shipped
+  layout cost the same as before (83 against 82 µs) and left 410 MB on disk against 846 MB.
+- **The log** is needed only by a member that is out. A whole group now keeps very little of it, and
+  most entries die in the write buffer.
+- **LZ4** saves only 13%, because each listing is compressed alone. We kept it: it costs about 6 µs
+  once, reads were no slower, and page cache is what keeps reads fast.
+
+## Not built
+
+A listing reaches the write-ahead log twice, once as an entry and once when it is applied. Applying
+without that log would save about 0.9 GB of the 3.3 GB. But a killed process would then lose applied
+state that its search index already shows, and a restart would undo and redo thousands of listings.
+Indexing costs several times what the store does, so we left it.
+
+A move rewrites the whole listing, because the owner is in the same value. A separate owner key would
+make moves cheap and every read two lookups. Reads are far more common.
+
+## Shape
+
+The store is a thin layer over `Disk`, which is only sorted keys and atomic batches. So the simulator
+runs the real key layout, log and copies, and one test holds the real disk and the simulated one to
+the same answers. Writing and syncing have a thread each, since applying an entry must not queue
+behind another group's fsync.
