@@ -44,8 +44,8 @@ are needed and caches them.
 A server returns up to 100 values, where OpenSearch returns 25 for the default size. Merging drops
 none, so that relays can merge in any grouping. On the same listings, a one-shard OpenSearch gave a
 wrong top ten for `agency` in 3 of 60 searches. In the one that was checked, it counted 21 where its
-own answer with `size` 200, and this code's, was 23. The price is 30 µs to merge twelve full lists. Writing one took 69 µs while it sorted
-all 300 buckets, and takes 10 µs with a heap.
+own answer with `size` 200, and this code's, was 23. The price is 30 µs to merge twelve full lists.
+Writing one took 69 µs while it sorted all 300 buckets, and takes 10 µs with a heap.
 
 ## How it was checked, and wrong guesses
 

@@ -69,8 +69,7 @@ final class SmallCluster implements TermStatistics {
         roles.add(new SegmentRoles(leaf.reader()));
       }
       var all = new Selection(Map.of(0, new Selection.Owners(0, Set.of(0))));
-      KernelSearch kernel =
-          new Kernel(1 << 24, 1 << 24, () -> 0L).advance(readers[server]).select(all);
+      KernelSearch kernel = new Kernel(1 << 24, () -> 0L).advance(readers[server]).select(all);
       servers.add(new Server(new LuceneSearch(readers[server], roles, all), kernel));
     }
     var whole = new MultiReader(readers);
