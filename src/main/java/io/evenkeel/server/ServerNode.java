@@ -88,7 +88,8 @@ public final class ServerNode implements AutoCloseable {
             node.machine(),
             node.zone(),
             new SecureRandom().nextLong());
-    Registration.start(self, server.maps, server.coordinators, server.loop, server.calls)
+    Registration.start(
+            self, server.holdsGroups(), server.maps, server.coordinators, server.loop, server.calls)
         .thenAcceptAsync(server::join)
         .exceptionally(ServerNode::fatal);
     return server;
@@ -102,6 +103,15 @@ public final class ServerNode implements AutoCloseable {
   /** Completes when the record store fails. */
   public CompletableFuture<StoreException> failure() {
     return failure;
+  }
+
+  private boolean holdsGroups() {
+    try {
+      return !store.groups().isEmpty();
+    } catch (StoreException damage) {
+      failure.complete(damage);
+      return true;
+    }
   }
 
   private synchronized void join(Replica self) {
