@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The cache of postings and columns. A value is brought up to date by the search that needs it. */
 final class Derivations {
   private static final int BYTES_PER_ENTRY = 300;
+  private static final int ROOMY_BYTES_PER_SLOT = 350;
   private static final int MOST_WARMED = 4_000;
 
   /** A term this small takes Lucene little longer to read than to find. */
@@ -55,8 +56,8 @@ final class Derivations {
   }
 
   /** Whether values should take their smallest form rather than their quickest. */
-  boolean compact() {
-    return compact;
+  boolean compact(int slots) {
+    return compact || maxBytes < (long) ROOMY_BYTES_PER_SLOT * slots;
   }
 
   long maxBytes() {

@@ -84,7 +84,7 @@ final class PostingsBuilder {
     int quicker = lengths.ownAverage() < SHORT_FIELD ? endWord / 4 : 2 * endWord;
     int smaller = 16 * table.words();
     Postings empty =
-        count() > (edition.derivations().compact() ? smaller : quicker)
+        count() > (edition.derivations().compact(edition.extent().size()) ? smaller : quicker)
             ? new DensePostings(table.words(), lengths.ownAverage())
             : SparsePostings.empty(table.words());
     return appendTo(empty);
