@@ -4,6 +4,8 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.placement.Questions.Census;
 import io.evenkeel.placement.Questions.CensusAnswer;
+import io.evenkeel.placement.Questions.Describe;
+import io.evenkeel.placement.Questions.Description;
 import io.evenkeel.placement.Questions.Steer;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.tree.Tree;
@@ -57,8 +59,11 @@ final class CensusTaker {
       loop.schedule(IDLE, this::take);
       return;
     }
-    WordList current = list != null ? list : new WordList(loads.words());
-    list = current;
+    WordList current = list;
+    if (current == null) {
+      inheritList();
+      return;
+    }
     Set<Long> pinned = pinnedIn(maps.current());
     WordList.Question asked = current.question(pinned);
     tree.gather(new Census(asked), TIMEOUT)
@@ -68,6 +73,19 @@ final class CensusTaker {
                     () ->
                         loop.schedule(
                             finish(current, asked, pinned, gathered.answer()), this::take)));
+  }
+
+  /** A root that has just started knows no list, and must not spread that to those who do. */
+  private void inheritList() {
+    tree.gather(new Describe(), TIMEOUT)
+        .thenAcceptAsync(
+            gathered -> {
+              Description newest = gathered.answer();
+              list =
+                  new WordList(newest == null ? loads.words() : new SteeredWords(newest.words()));
+              take();
+            },
+            loop);
   }
 
   /** Uses a census, and returns the time until the next. */

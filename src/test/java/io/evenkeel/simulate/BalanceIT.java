@@ -32,7 +32,7 @@ class BalanceIT {
       await(() -> cluster.balance().at("/worst/ratio").asDouble() < Outcome.PROMISE);
       await(() -> cluster.balance().path("moved").asInt() > 0);
 
-      real.local().node("server-1").kill();
+      real.local().node("server-0").kill();
       real.local().up();
 
       await(() -> cluster.audit().equals("audit agrees"));
