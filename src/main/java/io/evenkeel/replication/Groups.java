@@ -36,7 +36,7 @@ final class Groups {
   Groups(Host host, Map<Integer, Member> members) {
     this.host = host;
     this.members = members;
-    indexWatch = new StallWatch(host.loop);
+    indexWatch = new StallWatch(host.loop, Timing.INDEX_STALL);
   }
 
   void adopt(ClusterMap map) {

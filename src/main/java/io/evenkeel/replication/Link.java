@@ -45,7 +45,7 @@ final class Link {
     this.member = member;
     this.replica = replica;
     host = member.host;
-    watch = new StallWatch(host.loop);
+    watch = new StallWatch(host.loop, Timing.STALL);
     sent = member.log().last().position();
     beginEpoch();
   }

@@ -57,7 +57,7 @@ final class Member implements GroupLog.Observer {
     fence = new Fence(host);
     settling = new Settling(host);
     proposer = new Proposer(host);
-    syncs = new StallWatch(host.loop);
+    syncs = new StallWatch(host.loop, Timing.STALL);
     evictions = new Evictions(this);
     recovery = new Recovery(this);
     copy = new CopyReceiver(this);

@@ -5,11 +5,13 @@ import io.evenkeel.runtime.Clock;
 /** Notices a position that stays put while it has somewhere to go. */
 final class StallWatch {
   private final Clock clock;
+  private final long limitNanos;
   private long position;
   private long movedNanos;
   private long askedNanos;
 
-  StallWatch(Clock clock) {
+  StallWatch(Clock clock, long limitNanos) {
+    this.limitNanos = limitNanos;
     this.clock = clock;
     movedNanos = clock.nowNanos();
     askedNanos = movedNanos;
@@ -23,6 +25,6 @@ final class StallWatch {
       movedNanos = now;
     }
     askedNanos = now;
-    return now - movedNanos > Timing.STALL;
+    return now - movedNanos > limitNanos;
   }
 }

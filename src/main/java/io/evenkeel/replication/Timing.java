@@ -29,8 +29,11 @@ final class Timing {
   /** How long after its acknowledgement a write may be missing from searches. */
   static final long VISIBILITY = 2 * SECOND;
 
-  /** How long a disk, index or follower may make no progress before its server is evicted. */
+  /** How long a disk or a follower may make no progress before its server is evicted. */
   static final long STALL = 8 * SECOND;
+
+  /** The same for an index, one step of which can take many seconds on a starved machine. */
+  static final long INDEX_STALL = 30 * SECOND;
 
   /** How long a leader may admit a write after the router sent it. */
   static final long ADMISSION = 2 * SECOND;
