@@ -47,7 +47,7 @@ reason showed three causes.
 1. **Heartbeats queued behind bulk writes.** No single stall passed 700 ms, but a request and its
    answer each waited in two queues. Heartbeats are now handled before every task on the loop.
 2. **A slow index passed for a stuck one.** A release held for 8 s got its server evicted. Now only
-   an index that does nothing at all for 8 s counts.
+   an index that does nothing at all counts.
 3. **Rejoining flooded the index.** The log arrived at network speed, which stalled the server's
    other groups, which led to cause 2. Catching up now waits for each batch to be released.
 
@@ -59,7 +59,19 @@ About 100 servers on saturated virtual machines still had waves of evictions whe
 searches met a cold JIT, on a build with the three fixes. A fixed limit cannot suit both that and a
 3 s failover. So the limit now rises while a server has itself stalled, or has seen two different
 peers answer late. One frozen peer raises nothing. The extended lease is what makes the longer wait
-harmless to searches. This last step has a scenario test, and no before-and-after run at that size.
+harmless to searches.
+
+To see it work, we pinned 15 cold servers to one core and ran `bench` against them for 170 s, once for
+each row. These are the eviction proposals that they logged.
+
+| | For silence | For a stuck disk or index |
+|---|---|---|
+| A fixed limit | 271 | 72 |
+| A limit that rises | 0 | 111 |
+| The same, and 30 s for an index (c42f9af) | 5 | 0 |
+
+The second row showed that a starved index can spend more than 8 s on one step. In none of the
+runs did `bench` finish, so this shows stability and not throughput.
 
 ## One-way partitions
 
