@@ -172,10 +172,7 @@ final class Follower implements AutoCloseable {
       ready.remove(reconciling.group());
     }
     Segments serving = deferred ? indexes.serving().segments() : indexes.serving().refresh();
-    Segments standby =
-        deferred || indexes.sides().size() == 1
-            ? indexes.standby().segments()
-            : indexes.standby().refresh();
+    Segments standby = deferred ? indexes.standby().segments() : indexes.standby().refresh();
     return new Snapshot(indexes.indexId(), serving, standby, ready, deferred);
   }
 

@@ -22,16 +22,11 @@ final class IndexPair implements Closeable {
 
   private static final Logger LOG = LoggerFactory.getLogger(IndexPair.class);
 
-  /** Keeps every listing in one index, where roles alone tell own shares from covers. */
-  private static final boolean ONE_INDEX = Boolean.getBoolean("evenkeel.oneIndex");
-
   /** One of the two. */
   record Side(IndexFolder folder, int self, boolean serving) {
     /** Whether a search at the floor or at a later generation looks for the listing here. */
     boolean holds(Owner owner, long floor) {
-      return ONE_INDEX
-          || (owner.server() == self) == serving
-          || (owner.at(floor) == self) == serving;
+      return (owner.server() == self) == serving || (owner.at(floor) == self) == serving;
     }
 
     void put(Schema schema, int group, Listing listing) throws IOException {
@@ -56,12 +51,10 @@ final class IndexPair implements Closeable {
             IndexFolder.open(folder.resolve("serving"), Duty.SERVING, indexId, clock), self, true);
     try {
       standby =
-          ONE_INDEX
-              ? serving
-              : new Side(
-                  IndexFolder.open(folder.resolve("standby"), Duty.STANDBY, indexId, clock),
-                  self,
-                  false);
+          new Side(
+              IndexFolder.open(folder.resolve("standby"), Duty.STANDBY, indexId, clock),
+              self,
+              false);
     } catch (IOException | RuntimeException e) {
       serving.folder().close();
       throw e;
@@ -81,7 +74,7 @@ final class IndexPair implements Closeable {
   }
 
   List<Side> sides() {
-    return ONE_INDEX ? List.of(serving) : List.of(serving, standby);
+    return List.of(serving, standby);
   }
 
   /** Removes what no search at a group's floor or later can see. Returns whether there was any. */
@@ -106,6 +99,7 @@ final class IndexPair implements Closeable {
 
   @Override
   public void close() {
-    sides().forEach(side -> side.folder().close());
+    serving().close();
+    standby().close();
   }
 }
