@@ -64,7 +64,7 @@ final class IndexFolder implements Closeable {
 
   private IndexFolder(Directory directory, IndexWriter writer, Duty duty, Clock clock) {
     long heap = Runtime.getRuntime().maxMemory();
-    this.kernel = new Kernel(heap * duty.cachePercentOfHeap / 100, duty == Duty.STANDBY, clock);
+    this.kernel = new Kernel(heap * duty.cachePercentOfHeap / 100, clock);
     this.directory = directory;
     this.writer = writer;
     this.documents = new BatchingWriter(writer);

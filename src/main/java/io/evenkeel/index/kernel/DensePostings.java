@@ -2,6 +2,7 @@ package io.evenkeel.index.kernel;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntUnaryOperator;
 import org.apache.lucene.util.ArrayUtil;
 
 /**
@@ -53,13 +54,14 @@ final class DensePostings implements Postings {
   }
 
   @Override
-  public void renumber(int[] newSlots, PostingsBuilder builder) {
+  public void renumber(IntUnaryOperator newSlots, PostingsBuilder builder) {
     byte[] stored = frequencies;
     for (int word = 0; word < bits.length; word++) {
       for (long rest = bits[word]; rest != 0; rest &= rest - 1) {
         int slot = Words.lowest(word, rest);
-        if (newSlots[slot] != SegmentSlots.NONE) {
-          builder.add(newSlots[slot], frequency(stored, slot));
+        int newSlot = newSlots.applyAsInt(slot);
+        if (newSlot != SegmentSlots.NONE) {
+          builder.add(newSlot, frequency(stored, slot));
         }
       }
     }

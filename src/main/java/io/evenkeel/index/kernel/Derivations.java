@@ -11,8 +11,13 @@ import org.jspecify.annotations.Nullable;
 /** The cache of postings and columns. A value is brought up to date by the search that needs it. */
 final class Derivations {
   private static final int BYTES_PER_ENTRY = 300;
-  private static final int ROOMY_BYTES_PER_SLOT = 350;
+
   private static final int MOST_WARMED = 4_000;
+
+  /** A value is hot once it has had this many uses within {@link #HOT_WITHIN} uses of any. */
+  private static final int HOT_USES = 32;
+
+  private static final int HOT_WITHIN = 2_000 * HOT_USES;
 
   /** A term this small takes Lucene little longer to read than to find. */
   private static final int CHEAP_BYTES = 2_000;
@@ -38,14 +43,17 @@ final class Derivations {
 
     /** Halved from time to time. Threads may lose each other's counts, which does no harm. */
     int uses;
+
+    int streak;
+    int streakStart;
   }
 
+  private int allUses;
   private final long maxBytes;
-  private final boolean compact;
+
   private final Cache<Source<?>, Entry<?>> entries;
 
-  Derivations(long maxBytes, boolean compact) {
-    this.compact = compact;
+  Derivations(long maxBytes) {
     this.maxBytes = maxBytes;
     entries =
         Caffeine.newBuilder()
@@ -53,11 +61,6 @@ final class Derivations {
             .maximumWeight(maxBytes)
             .weigher((Source<?> _, Entry<?> entry) -> entry.bytes)
             .build();
-  }
-
-  /** Whether values should take their smallest form rather than their quickest. */
-  boolean compact(int slots) {
-    return compact || maxBytes < (long) ROOMY_BYTES_PER_SLOT * slots;
   }
 
   long maxBytes() {
@@ -102,22 +105,40 @@ final class Derivations {
 
   <T> T get(Source<T> source, Edition edition) throws IOException, Declined {
     Entry<T> entry = entry(source);
-    entry.uses++;
+    boolean hot = countUse(entry);
     State<T> state = entry.state;
-    if (state != null && state.serves(edition.extent())) {
+    if (state != null && state.serves(edition.extent()) && !hot) {
       return state.value();
     }
     synchronized (entry) {
-      return update(source, entry, edition);
+      state = update(source, entry, edition);
+      if (hot && state.covered().size() == edition.extent().size()) {
+        state = new State<>(source.quicken(state.value(), edition), state.covered(), state.since());
+        store(source, entry, state);
+      }
+      return state.value();
     }
   }
 
-  private <T> T update(Source<T> source, Entry<T> entry, Edition edition)
+  /** Says now and then that the entry is hot. */
+  private boolean countUse(Entry<?> entry) {
+    int now = ++allUses;
+    entry.uses++;
+    if (entry.streak++ == 0) {
+      entry.streakStart = now;
+    } else if (entry.streak >= HOT_USES) {
+      entry.streak = 0;
+      return now - entry.streakStart < HOT_WITHIN;
+    }
+    return false;
+  }
+
+  private <T> State<T> update(Source<T> source, Entry<T> entry, Edition edition)
       throws IOException, Declined {
     State<T> old = entry.state;
     Extent wanted = edition.extent();
     if (old != null && old.serves(wanted)) {
-      return old.value();
+      return old;
     } else if (old != null && old.covered().edition() > wanted.edition()) {
       throw new Declined("the edition is older than the cache");
     } else if (!entry.used && source.awaitsSecondUse()) {
@@ -126,13 +147,17 @@ final class Derivations {
     }
     entry.state = null; // A value whose extension fails halfway is not extended again.
     State<T> state = next(source, old, edition);
+    store(source, entry, state);
+    return state;
+  }
+
+  private <T> void store(Source<T> source, Entry<T> entry, State<T> state) {
     entry.state = state;
     int bytes = (int) Math.min(Integer.MAX_VALUE, BYTES_PER_ENTRY + source.bytes(state.value()));
     if (bytes != entry.bytes) {
       entry.bytes = bytes;
       entries.put(source, entry);
     }
-    return state.value();
   }
 
   private static <T> State<T> next(Source<T> source, @Nullable State<T> old, Edition edition)

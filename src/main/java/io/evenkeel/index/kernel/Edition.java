@@ -101,7 +101,7 @@ public final class Edition {
         builder.add(slot, 1);
       }
     }
-    return builder.build(this);
+    return builder.smallest(table);
   }
 
   History history() {

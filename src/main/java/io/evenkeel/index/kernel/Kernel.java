@@ -42,13 +42,8 @@ public final class Kernel {
 
   /** Spends at most {@code cacheBytes} on postings and columns, and less than that on the table. */
   public Kernel(long cacheBytes, Clock clock) {
-    this(cacheBytes, false, clock);
-  }
-
-  /** A {@code compact} kernel is for searches that each see a small part of the index. */
-  public Kernel(long cacheBytes, boolean compact, Clock clock) {
     this.maxDocuments = Math.min(cacheBytes / CACHE_BYTES_PER_DOCUMENT, Arrivals.MAX_COUNT / 2);
-    this.derivations = new Derivations(cacheBytes, compact);
+    this.derivations = new Derivations(cacheBytes);
     this.clock = clock;
   }
 

@@ -9,7 +9,6 @@ final class PostingsBuilder {
   private record Arena(long[] slots, byte[] frequencies) {}
 
   private static final int LARGE = 255;
-  private static final int SHORT_FIELD = 16;
   private static final ThreadLocal<Arena> ARENA = new ThreadLocal<>();
 
   private final long[] slots;
@@ -75,19 +74,14 @@ final class PostingsBuilder {
     return count;
   }
 
-  /**
-   * Postings of just these slots. Dense ones are quicker and larger. A field of short values has
-   * few common terms, so it can afford them for rarer terms too.
-   */
-  Postings build(Edition edition) {
-    Table table = edition.table();
-    int quicker = lengths.ownAverage() < SHORT_FIELD ? endWord / 4 : 2 * endWord;
-    int smaller = 16 * table.words();
-    Postings empty =
-        count() > (edition.derivations().compact(edition.extent().size()) ? smaller : quicker)
-            ? new DensePostings(table.words(), lengths.ownAverage())
-            : SparsePostings.empty(table.words());
-    return appendTo(empty);
+  /** Postings of just these slots, in the form that takes less memory. */
+  Postings smallest(Table table) {
+    boolean common = count() > 16 * table.words();
+    return common ? dense(table) : appendTo(SparsePostings.empty(table.words()));
+  }
+
+  Postings dense(Table table) {
+    return appendTo(new DensePostings(table.words(), lengths.ownAverage()));
   }
 
   Postings appendTo(Postings earlier) {

@@ -42,9 +42,21 @@ sealed interface PostingsSource extends Source<Postings> {
   default Postings renumber(Postings earlier, Extent covered, Edition edition)
       throws IOException, Declined {
     PostingsBuilder builder = builder(0, edition);
-    earlier.renumber(edition.history().slotsOfLastTable(), builder);
+    int[] newSlots = edition.history().slotsOfLastTable();
+    earlier.renumber(slot -> newSlots[slot], builder);
     read(edition, covered.nextSerial(), 0, builder);
-    return builder.build(edition);
+    return builder.smallest(edition.table());
+  }
+
+  @Override
+  default Postings quicken(Postings postings, Edition edition) throws IOException, Declined {
+    if (!(postings instanceof SparsePostings sparse)
+        || sparse.count() < edition.table().words() / 4) {
+      return postings;
+    }
+    PostingsBuilder builder = builder(0, edition);
+    sparse.renumber(slot -> slot, builder);
+    return builder.dense(edition.table());
   }
 
   private PostingsBuilder builder(int firstSlot, Edition edition) throws IOException, Declined {

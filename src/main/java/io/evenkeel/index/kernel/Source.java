@@ -17,6 +17,11 @@ interface Source<T> {
     return create(edition);
   }
 
+  /** The same value in a form that is quicker and larger, if there is one. */
+  default T quicken(T value, Edition edition) throws IOException, Declined {
+    return value;
+  }
+
   /** Whether deriving it may cost far more than Lucene takes for one search that needs it. */
   default boolean awaitsSecondUse() {
     return false;

@@ -3,6 +3,7 @@ package io.evenkeel.index.kernel;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import org.apache.lucene.util.ArrayUtil;
 
 /**
@@ -21,7 +22,7 @@ record SparsePostings(char[] entries, int[] starts, Map<Integer, Integer> largeF
     return new SparsePostings(new char[1], new int[Words.toHold(words) + 1], Map.of());
   }
 
-  private int count() {
+  int count() {
     return starts[starts.length - 1];
   }
 
@@ -47,12 +48,13 @@ record SparsePostings(char[] entries, int[] starts, Map<Integer, Integer> largeF
   }
 
   @Override
-  public void renumber(int[] newSlots, PostingsBuilder builder) {
+  public void renumber(IntUnaryOperator newSlots, PostingsBuilder builder) {
     for (int run = 0; run < starts.length - 1; run++) {
       for (int entry = starts[run]; entry < starts[run + 1]; entry++) {
         int slot = slot(run, entry);
-        if (newSlots[slot] != SegmentSlots.NONE) {
-          builder.add(newSlots[slot], frequency(entries[entry] & LARGE, slot));
+        int newSlot = newSlots.applyAsInt(slot);
+        if (newSlot != SegmentSlots.NONE) {
+          builder.add(newSlot, frequency(entries[entry] & LARGE, slot));
         }
       }
     }

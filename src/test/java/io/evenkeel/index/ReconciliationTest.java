@@ -1,0 +1,65 @@
+package io.evenkeel.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.store.Change;
+import io.evenkeel.store.Listing;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class ReconciliationTest {
+  private static final int IDS = 80;
+  private static final byte[] SOURCE = "{\"title\":\"nurse\"}".getBytes(UTF_8);
+
+  @TempDir Path folder;
+  private final Backlog backlog = new Backlog(1 << 20);
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource(Seeds.SOURCE)
+  void aWriteBetweenAnyTwoStepsOfAScanIsNotUndone(long seed) throws IOException {
+    var random = new Random(seed);
+    var store = new IndexedServer(folder, Sample.MAPPINGS);
+    try (var follower = new Follower(0, new IndexPair(folder, 0, 1, () -> 0), store, backlog)) {
+      for (int round = 0; round < 5; round++) {
+        IntStream.range(0, IDS).forEach(_ -> write(store, random)); // The index misses these.
+        IntStream.range(0, IndexedServer.GROUPS).forEach(backlog::reset);
+        // With the deadline always past, each call checks one listing.
+        while (follower.reconcile(store.current(), () -> 0, 0) != Follower.Outcome.NOTHING_TO_DO) {
+          Change change = write(store, random);
+          Listing after = change.latest();
+          backlog.add(IndexedServer.groupOf(after.id()), after.seqNo(), List.of(change), 0);
+          follower.apply(backlog.peek(), store.current());
+          backlog.done();
+        }
+        assertAgrees(follower.snapshot(false), store);
+      }
+    }
+  }
+
+  private static Change write(IndexedServer store, Random random) {
+    String id = "id" + random.nextInt(IDS);
+    Listing before = store.listing(id);
+    store.write(id, random.nextInt(3) == 0 ? null : SOURCE, random.nextInt(3));
+    return new Change(before, store.listing(id));
+  }
+
+  private void assertAgrees(Snapshot snapshot, IndexedServer store) {
+    Shares all = IndexedServer.sharesOf(IndexedServer.SERVERS);
+    try (var view =
+        new View(snapshot, snapshot.scope(store.current(), all, 0, backlog), () -> {})) {
+      assertThat(view.search(Plan.of(Node.ALL, 2 * IDS)).hits())
+          .extracting(hit -> hit.id() + "@" + hit.seqNo())
+          .containsExactlyInAnyOrderElementsOf(
+              store.live().stream().map(each -> each.id() + "@" + each.seqNo()).toList());
+    }
+  }
+}
