@@ -42,7 +42,7 @@ are thin cover for the rare faults, and that their directed tests are needed.
 
 ## What it found
 
-All were failures to recover. None lost a write or gave a wrong answer.
+One was a wrong answer. The others were failures to recover. None lost an acknowledged write.
 
 | Fault | Seeds |
 |---|---|
@@ -51,6 +51,12 @@ All were failures to recover. None lost a write or gave a wrong answer.
 | A new group whose leader lost its disk before the first entry was synced passed for one that had lost its data | 1 traced, of the same 6 |
 | No coordinator could be elected after a staggered restart ([coordinator-rejoin.md](coordinator-rejoin.md)) | 1 in 2,000 |
 | A leading coordinator left with only a learner never stepped down | 5 in 40,000 |
+| A stale answer. A server declared lost was taken to have stopped, but ran on behind a partition and renewed an evicted peer's lease | 2 in 40,000 |
 
-Two early failures were the simulator's own. It asked for recovery after drains and losses had left one
-machine, and it did not restart a server whose orderly stop had been held up by a pause.
+The stale answer came with a later change that extended leases. It needs an operator's mistake and a
+partition at once, and the 400 seeds of the test suite never met it. After a change to leases or
+recovery, run tens of thousands.
+
+Three failures were the simulator's own. It asked for recovery after drains and losses had left one
+machine. It did not restart a server whose orderly stop had been held up by a pause. And it waited for a
+drained server to be ready when the map's entry, rightly gone, named an earlier run of it.

@@ -68,16 +68,6 @@ public final class Registration {
     return registration.registered;
   }
 
-  /** For a server whose disk holds no groups. */
-  public static CompletableFuture<Replica> start(
-      Command.RegisterServer self,
-      MapFollower maps,
-      CoordinatorClient coordinators,
-      Loop loop,
-      Calls calls) {
-    return start(self, false, maps, coordinators, loop, calls);
-  }
-
   private void findSelf(ClusterMap map) {
     ServerInfo entry = id < 0 ? map.serverNamed(self.name()) : null;
     if (entry != null && entry.bootId() == self.bootId()) {

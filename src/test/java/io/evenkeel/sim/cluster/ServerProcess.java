@@ -82,10 +82,12 @@ final class ServerProcess {
     return run() != null && run().replication().ready();
   }
 
-  /** The map's entry for the current run, if it has one. */
+  /** The map's entry for the current run, if it has one. One that is gone may name any run. */
   @Nullable ServerInfo entryIn(ClusterMap map) {
     ServerInfo entry = run != null ? map.server(run.self().server()) : null;
-    return entry != null && entry.bootId() == bootId ? entry : null;
+    return entry != null && (entry.bootId() == bootId || entry.state() == ServerInfo.State.GONE)
+        ? entry
+        : null;
   }
 
   @Override
