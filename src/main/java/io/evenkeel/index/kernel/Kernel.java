@@ -35,11 +35,6 @@ public final class Kernel {
   private int sizeAtSpanStart;
   private boolean untidy;
 
-  /** Spends at most the smaller of the two on each of its table and its cache. */
-  public Kernel(long tableBytes, long cacheBytes, Clock clock) {
-    this(Math.min(tableBytes, cacheBytes), clock);
-  }
-
   /** Spends at most {@code cacheBytes} on postings and columns, and less than that on the table. */
   public Kernel(long cacheBytes, Clock clock) {
     this.maxDocuments = Math.min(cacheBytes / CACHE_BYTES_PER_DOCUMENT, Arrivals.MAX_COUNT / 2);
