@@ -40,6 +40,12 @@ The first fix for the second fault was wrong. It only put a timeout on the read,
 Three more then showed the learner still believing in that leader and never acting. The simulated tests
 of the override had all waited 15 s before giving it, which is why they missed the third.
 
+A rejoin leaves three coordinators with no voter to spare. On real processes one with 800 log entries
+to fetch had not caught up after 2.4 s, a second died just then, and the map stood still until it
+returned. MicroRaft finds a new member's place by walking back one entry per round trip, the likely
+cause. The log is now cut every 100 entries, not 1,000. That should shorten the window and does not
+close it; the new length has not been measured.
+
 ## Failover must beat the lease
 
 MicroRaft's heartbeat settings are whole seconds, and we began with a 1 s period and a 2 s timeout.

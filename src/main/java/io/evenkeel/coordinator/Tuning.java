@@ -9,6 +9,10 @@ import java.time.Duration;
  * @param checkpointEntries how many log entries lie between two snapshots of the map
  */
 public record Tuning(Duration grace, int checkpointEntries) {
-  /** The grace period outlasts a process restart, and leaves four minutes of five for copying. */
-  public static final Tuning DEFAULT = new Tuning(Duration.ofSeconds(60), 1_000);
+  /**
+   * The grace period outlasts a process restart, and leaves four minutes of five for copying. The
+   * log is kept short because MicroRaft walks it back one round trip an entry for a new member, and
+   * until that member has caught up the coordinators have no voter to spare.
+   */
+  public static final Tuning DEFAULT = new Tuning(Duration.ofSeconds(60), 100);
 }
