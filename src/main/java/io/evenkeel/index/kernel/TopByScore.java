@@ -1,6 +1,5 @@
 package io.evenkeel.index.kernel;
 
-
 /** Offers a ranking by descending score only the words that may hold one of its hits. */
 final class TopByScore {
   /** Covers the rounding by which a bound and a score may differ. */
