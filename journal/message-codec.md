@@ -1,0 +1,28 @@
+# One derived codec for every message
+
+**Problem.** The design has dozens of kinds of message and record, and each needs a format with a
+version, a decoder that survives any bytes, and a place in the simulator.
+
+| Option | For | Against |
+|---|---|---|
+| A hand-written codec per message | Fastest | Each is a place to forget a bound, and each needs its own fuzzing |
+| Protocol Buffers | Fields can be added | Generated classes beside the records, and copying between them |
+| Jackson with a binary format | Already a dependency | Names on the wire, in a partial answer that must cost almost nothing |
+| Derive the layout from the record | One decoder; a message is one line | Reflection on the hot path; no field can be added without a new version |
+
+Only the last was built, so this was a choice by argument and not by measurement. What was measured is
+its cost. In a profile of a server answering 3,300 searches a second, writing took 7% of the samples
+and reading 5%, including the copying of listings' bytes.
+
+**Details that mattered.**
+
+- A sealed type's tag is a hash of the variant's name and not its position, so adding a variant does not
+  renumber stored ones.
+- An empty record takes one byte. Otherwise a list of a billion of them fits in five bytes, and the
+  check of a count against the remaining bytes means nothing.
+- A process reads only the classes that it has asked to receive, so a peer cannot make it build others.
+
+**A wrong guess.** Dropping a message of a kind that nobody listens for yet looked harmless. But a server
+that is starting can drop a search and then answer the probe that follows, so the router would think it
+merely busy and wait 30 s. That was found by reading, and is why an overdue server is now covered
+whatever the hedging budget.
