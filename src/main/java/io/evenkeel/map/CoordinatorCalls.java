@@ -31,5 +31,16 @@ public final class CoordinatorCalls {
    * @param working whether it votes and is in touch with a leader
    * @param detail its role, or what it is waiting for
    */
-  public record Standing(String name, boolean working, String detail) {}
+  public record Standing(String name, boolean working, String detail) {
+    private static final String SILENT = "does not answer";
+
+    static Standing silent(String name) {
+      return new Standing(name, false, SILENT);
+    }
+
+    /** Whether it is running but cannot vote yet, as after a restart. */
+    public boolean isJoining() {
+      return !working && !detail.equals(SILENT);
+    }
+  }
 }

@@ -84,8 +84,7 @@ public final class RemoteCoordinators implements CoordinatorClient {
                 i ->
                     calls
                         .call(coordinators.get(i), request, CALL_TIMEOUT)
-                        .exceptionally(
-                            _ -> new Standing("coordinator-" + i, false, "does not answer")))
+                        .exceptionally(_ -> Standing.silent("coordinator-" + i)))
             .toList();
     return Futures.all(answers);
   }

@@ -13,13 +13,16 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.tree.MapBarrier;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** The router's map, and changes to it that this router has seen by the time they return. */
 public final class Coordination {
@@ -35,11 +38,15 @@ public final class Coordination {
   private static final Duration MAP_WAIT = Duration.ofSeconds(10);
   private static final Duration CATCH_UP_WAIT = Duration.ofSeconds(1);
 
+  private record Poll(long begunNanos, List<Standing> standings) {}
+
   private final ClusterConfig cluster;
   private final MapSource maps;
   private final Tree tree;
   private final RemoteCoordinators coordinators;
   private final AtomicInteger failedChecks = new AtomicInteger();
+  private final AtomicReference<Poll> lastPoll =
+      new AtomicReference<>(new Poll(System.nanoTime(), List.of()));
 
   public Coordination(
       ClusterConfig cluster, MapSource maps, RemoteCoordinators coordinators, Tree tree) {
@@ -56,26 +63,64 @@ public final class Coordination {
   /** The map's health. Without coordinators the map hides new failures, so it is never green. */
   public Health health(ClusterMap map) {
     Health known = Health.of(map, cluster.initialServers());
-    if (isCoordinated()) {
-      return known;
-    }
+    boolean coordinated = isCoordinated();
+    var problems = new ArrayList<String>(coordinated ? List.of() : List.of(UNCOORDINATED));
+    problems.addAll(known.problems());
+    Objects.requireNonNull(lastPoll.get()).standings().stream()
+        .filter(each -> !each.working())
+        .map(Coordination::describe)
+        .forEach(problems::add);
     return new Health(
-        known.status() == Health.Status.GREEN ? Health.Status.YELLOW : known.status(),
-        Stream.concat(Stream.of(UNCOORDINATED), known.problems().stream()).toList(),
+        !coordinated && known.status() == Health.Status.GREEN
+            ? Health.Status.YELLOW
+            : known.status(),
+        problems,
         known.groups(),
         known.wholeGroups(),
         known.unwritableGroups(),
         known.unreadableGroups());
   }
 
+  private static String describe(Standing idle) {
+    return "%s is not voting (%s). Do not stop another coordinator."
+        .formatted(idle.name(), idle.detail());
+  }
+
+  /**
+   * Blocks until every coordinator that answers is voting, or the time is up, and says which. It
+   * asks afresh, since one may have restarted since the last check. A dead one is not waited for.
+   */
+  public boolean awaitVoters(Duration timeout) {
+    long startNanos = System.nanoTime();
+    while (askCoordinators().join().stream().anyMatch(Standing::isJoining)) {
+      if (timeout.minusNanos(System.nanoTime() - startNanos).isNegative()) {
+        return false;
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETEST_MILLIS));
+    }
+    return true;
+  }
+
+  private CompletableFuture<List<Standing>> askCoordinators() {
+    long begunNanos = System.nanoTime();
+    return coordinators
+        .standings()
+        .thenApply(
+            answers -> {
+              lastPoll.updateAndGet(
+                  last ->
+                      last.begunNanos() - begunNanos > 0 ? last : new Poll(begunNanos, answers));
+              return answers;
+            });
+  }
+
   /** Asks the coordinators how they are, for {@link #isCoordinated}. To be called regularly. */
   public void checkCoordinators() {
-    coordinators
-        .standings()
+    askCoordinators()
         .thenAccept(
-            standings ->
+            answers ->
                 failedChecks.updateAndGet(
-                    failed -> standings.stream().anyMatch(Standing::working) ? 0 : failed + 1));
+                    failed -> answers.stream().anyMatch(Standing::working) ? 0 : failed + 1));
   }
 
   /** Whether some coordinator was in touch with a leader at one of the last few checks. */

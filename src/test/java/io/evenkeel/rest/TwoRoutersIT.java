@@ -47,6 +47,19 @@ class TwoRoutersIT {
 
   @Test
   @Order(2)
+  void greenIsAwaitedForARestartedCoordinatorButNotForADeadOne() {
+    String green = "/_cluster/health?wait_for_status=green&timeout=50s";
+    cluster.local().node("coordinator-1").kill();
+    assertThat(cluster.send("GET", green, "").orThrow().text())
+        .contains("coordinator-1 is not voting");
+
+    cluster.local().start("coordinator-1");
+    assertThat(cluster.send("GET", green, "").orThrow().text())
+        .doesNotContain("coordinator-1 is not voting");
+  }
+
+  @Test
+  @Order(3)
   void aRouterLeftAloneSaysWhatItCannotKnow() throws IOException, InterruptedException {
     cluster.deleteIndex();
     cluster.send("PUT", "/jobs/_doc/1?refresh", "{}").orThrow();

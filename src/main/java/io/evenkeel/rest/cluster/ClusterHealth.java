@@ -52,8 +52,12 @@ public final class ClusterHealth {
     Params params = request.params();
     params.choice("level", "cluster");
     Predicate<ClusterMap> awaited = awaited(params);
-    ClusterMap map = coordination.await(awaited, params.duration("timeout", DEFAULT_TIMEOUT));
-    boolean met = awaited.test(map);
+    Duration timeout = params.duration("timeout", DEFAULT_TIMEOUT);
+    // Whoever waits for green is about to stop the next node, which may be a coordinator.
+    boolean voting =
+        !params.get("wait_for_status", "").equals("green") || coordination.awaitVoters(timeout);
+    ClusterMap map = coordination.await(awaited, timeout.minusMillis(request.elapsedMillis()));
+    boolean met = voting && awaited.test(map);
     ObjectNode body = describe(map, !met);
     if (!hasIndex(map, params)) {
       body.put("status", Health.Status.RED.toString());
