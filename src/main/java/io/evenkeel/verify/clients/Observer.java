@@ -33,9 +33,7 @@ public final class Observer {
 
   /** The names of the servers that are up. */
   public static List<String> servers(Routers routers) {
-    return routers
-        .send(Request.get("/_evenkeel/status"))
-        .body()
+    return status(routers)
         .path("servers")
         .valueStream()
         .filter(server -> server.path("state").asText().equals("up"))
@@ -55,6 +53,7 @@ public final class Observer {
   /** Run once writes have stopped. The reads that it makes are checked like any others. */
   public void settle() {
     if (await(Promise.RECOVERS, "green on every router", RECOVERY_LIMIT, this::isGreen)) {
+      await(Promise.RECOVERS, "every coordinator to vote", RECOVERY_LIMIT, this::allVote);
       Wait.sleep(Duration.ofSeconds(2));
       await(Promise.RECOVERS, "every listing read in full", RECOVERY_LIMIT, this::readAll);
       await(Promise.BALANCED, "balance in the real indexes", BALANCE_LIMIT, this::isBalanced);
@@ -77,6 +76,13 @@ public final class Observer {
               lastSeen = health.path("problems").toString();
               return health.path("status").asText().equals("green");
             });
+  }
+
+  private boolean allVote() {
+    JsonNode coordinators = status(routers).path("coordinators");
+    lastSeen = coordinators.toString();
+    return !coordinators.isEmpty()
+        && coordinators.valueStream().allMatch(each -> each.path("working").asBoolean());
   }
 
   private boolean readAll() {
@@ -120,6 +126,10 @@ public final class Observer {
             + Request.escape(server);
     var request = Request.post(path, Map.of("query", Map.of("term", term)));
     return routers.send(request).body().path("count").asLong(-1);
+  }
+
+  private static JsonNode status(Routers routers) {
+    return routers.send(Request.get("/_evenkeel/status")).body();
   }
 
   private JsonNode health(int router) {
