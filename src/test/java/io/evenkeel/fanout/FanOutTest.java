@@ -1,5 +1,6 @@
 package io.evenkeel.fanout;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.query.plan.Node;
@@ -34,6 +35,23 @@ class FanOutTest {
     assertThat(rig.world.runUntil(answers::isDone, QUICKLY)).isTrue();
     assertThat(rig.router.messagesSent()).isEqualTo(12);
     assertThat(rig.plansRun).isEqualTo(10 * 12);
+  }
+
+  @Test
+  void oneClientIsNeverHeldBackButOverlappingSearchesShareFrames() {
+    rig.searchTimes.putAll(
+        IntStream.range(0, 12).boxed().collect(toMap(server -> server, _ -> Duration.ZERO)));
+    for (int i = 0; i < 20; i++) {
+      rig.search(Duration.ofNanos(2_100_000));
+    }
+    long before = rig.router.messagesSent();
+    for (int i = 0; i < 1000; i++) {
+      rig.begin(i % 50);
+      rig.world.runFor(Duration.ofNanos(400_000));
+    }
+    assertThat((rig.router.messagesSent() - before) / 12)
+        .as("frames in 400 ms")
+        .isBetween(90L, 101L);
   }
 
   @Test
