@@ -14,7 +14,10 @@ public interface DocumentClient {
   /** Writes, and gives one result per write, in order. Writes to one id apply in order. */
   CompletableFuture<List<WriteResult>> write(List<WriteOp> ops);
 
-  /** Reads, and gives one result per id, in order, by the timeout at the latest. */
+  /**
+   * Reads, and gives one result per id, in order, by the timeout at the latest. It fails with a 400
+   * if the listings together are too large to hold.
+   */
   CompletableFuture<List<ReadResult>> read(long indexId, List<String> ids, Duration timeout);
 
   /**

@@ -1,5 +1,7 @@
 package io.evenkeel.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
@@ -8,8 +10,10 @@ import io.evenkeel.replication.ClientMessage.ReadIds;
 import io.evenkeel.replication.ClientMessage.ReadReply;
 import io.evenkeel.replication.ClientMessage.Wanted;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
+import io.evenkeel.store.Listing;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +40,9 @@ final class ReadSender {
   private static final Duration SWEEP = Duration.ofMillis(10);
   private static final int IDS_PER_MESSAGE = 256;
 
+  /** The most source that one call may gather. */
+  static final long READ_BYTES = Math.min(200L << 20, Runtime.getRuntime().maxMemory() / 8);
+
   /** One call. It is built on the caller's thread, and then belongs to the loop. */
   static final class Read {
     final CompletableFuture<List<ReadResult>> done = new CompletableFuture<>();
@@ -44,6 +51,7 @@ final class ReadSender {
     private final ReadResult[] results;
     private final List<Lookup> lookups;
     private int unanswered;
+    private long bytes;
 
     Read(ClusterMap map, long indexId, List<String> ids, long deadlineNanos) {
       this.indexId = indexId;
@@ -54,6 +62,23 @@ final class ReadSender {
       lookups = new ArrayList<>(unanswered);
       for (String id : ids) {
         lookups.add(new Lookup(this, lookups.size(), id, map.groupOf(Hashes.of(id)).id()));
+      }
+    }
+
+    private void accept(int slot, ReadResult result) {
+      results[slot] = result;
+      if (result instanceof ReadResult.Found(Listing listing)) {
+        bytes += requireNonNull(listing.source()).length;
+      }
+      if (bytes > READ_BYTES) {
+        Arrays.fill(results, ReadResult.UNCONFIRMED);
+        done.completeExceptionally(
+            ApiException.badRequest(
+                "the listings asked for exceed the limit of "
+                    + (READ_BYTES >> 20)
+                    + " MiB for one request; ask for fewer at a time"));
+      } else if (--unanswered == 0) {
+        finish();
       }
     }
 
@@ -226,12 +251,9 @@ final class ReadSender {
   }
 
   private void answer(ClusterMap map, Lookup lookup, int server, ReadResult result, long now) {
-    Read read = lookup.read;
+
     if (!(result instanceof ReadResult.Unconfirmed)) {
-      read.results[lookup.slot] = result;
-      if (--read.unanswered == 0) {
-        read.finish();
-      }
+      lookup.read.accept(lookup.slot, result);
     } else if (server == lookup.lastServer) {
       if (lookup.tries < map.group(lookup.group).inSync().size()) {
         route(map, lookup, now);
