@@ -191,6 +191,16 @@ class DocumentsIT {
   }
 
   @Test
+  void anUnknownSearchTypeIsRefusedByName() {
+    cluster.send("PUT", "/jobs/_doc/1", "{\"title\": \"nurse\"}").orThrow();
+
+    var refusal = cluster.send("GET", "/jobs/_search?search_type=query_and_fetch", "");
+
+    assertThat(refusal.status()).isEqualTo(400);
+    assertThat(refusal.text()).contains("search_type", "query_and_fetch");
+  }
+
+  @Test
   void aSecondIndexIsRefusedAndARecreatedOneIsEmpty() {
     cluster.send("PUT", "/jobs/_doc/1?refresh", "{}").orThrow();
     assertThat(cluster.send("PUT", "/other/_doc/1", "{}").reason()).contains("one index at a time");

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Errors;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.DocumentClient;
-import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
@@ -125,11 +124,12 @@ final class Writer {
       return;
     }
     List<String> ids = updates.stream().map(job -> job.action().id()).toList();
-    List<ReadResult> stored = documents.read(index.id(), ids, Reads.TIMEOUT).join();
+    // Joined inside each step, so that a refused read fails only the updates of a bulk.
+    var stored = documents.read(index.id(), ids, Reads.TIMEOUT);
     for (int i = 0; i < updates.size(); i++) {
       Job job = updates.get(i);
-      ReadResult listing = stored.get(i);
-      job.step(() -> job.baseOn(listing));
+      int at = i;
+      job.step(() -> job.baseOn(stored.join().get(at)));
     }
   }
 

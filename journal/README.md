@@ -1,0 +1,51 @@
+# Journal
+
+One page for each key decision: the problem, the options with their numbers, the choice, and the wrong
+guesses. Figures here are as measured at the time; the current ones are in [docs/](../README.md#documentation).
+
+## Placement and moves
+
+- [The load rule](load-rule.md)
+- [Who places a listing](who-places.md)
+- [How counts, means and the word list stay current](word-counts.md)
+- [When to move a listing](when-to-move.md)
+
+## Writes and failures
+
+- [Laying out the record store](record-store.md)
+- [When a write is acknowledged](acknowledging-writes.md)
+- [Leases, and evicting without storms](leases-and-eviction.md)
+- [Rejoining the coordinators with an old or empty disk](coordinator-rejoin.md)
+- [Getting the map to 2,000 servers](map-spread.md)
+- [The fault simulator](fault-simulator.md)
+- [Checking the promises from outside](verification.md)
+
+## Searches
+
+- [Plans that need nothing from the server](self-contained-plans.md)
+- [The search kernel](search-kernel.md)
+- [Two indexes, or one with a mask](serving-and-standby.md)
+- [Confirming hits cheaply](confirming-hits.md)
+- [Pacing frames](frame-pacing.md)
+- [Asking each server for few hits](few-hits-per-server.md)
+- [Hedging on and off](hedging.md)
+- [Shedding searches](overload.md)
+- [Relays or flat fan-out](relays.md)
+
+## Indexing
+
+- [Analysing a listing](analysing-listings.md)
+- [The cost of indexing and merging](indexing-cost.md)
+
+## Measuring
+
+- [The benchmark's corpus and method](benchmark-method.md)
+- [The first version](first-version.md)
+
+## Plumbing and tools
+
+- [One derived codec for every message](message-codec.md)
+- [The router's HTTP front end](http-front-end.md)
+- [JVM options](jvm-options.md)
+- [Starting and stopping nodes](starting-nodes.md)
+- [Loading files](loading-files.md)
