@@ -90,7 +90,7 @@ class PlanAnswersTest {
     }
     Partial answer = server.search(shares, plan);
     assertThat(answer.total()).as("%s", plan).isEqualTo(hits.size());
-    hits.removeIf(hit -> !plan.isPastCursor(hit.sort()));
+    hits.removeIf(hit -> !plan.after().isEmpty() && plan.compare(hit.sort(), plan.after()) <= 0);
     assertThat(answer.hits())
         .as("%s", plan)
         .isEqualTo(hits.stream().sorted(Hit.order(plan)).limit(plan.topN()).toList());

@@ -46,9 +46,4 @@ public record Plan(
     }
     return 0;
   }
-
-  /** Whether a listing with these sort values lies past the paging cursor. */
-  public boolean isPastCursor(List<SortValue> values) {
-    return after.isEmpty() || compare(values, after) > 0;
-  }
 }
