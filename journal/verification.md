@@ -46,13 +46,18 @@ of the extended lease, and on that overloaded machine writes stalled for 26 s.
 | A full disk ended the process when a Lucene merge met it first | `full-disk`, 1 of 4 traced and 1 more likely | A failed merge no longer does. |
 | Two live coordinators waited for a dead third for over 6 minutes, so no server could be evicted | Seed 300 | Still a limit. Health now names the coordinator that cannot vote, and `wait_for_status=green` waits for it. |
 | The worst word is above 1.3x on a green cluster after a server joins empty | Every run | Documented. The figure is reported, not judged, until the end of a run. |
-| A search that hits a listing with a write in flight at a failed leader waits for the next leader | 2 of 14 kills of a server or zone took 2.6 and 2.8 s | Documented. Answering sooner could show an older version. |
+| A search that hits a listing with a write in flight at a failed leader waits for the next leader | In 3 of 14 kills of a server or zone, a search took 2.6 to 3.1 s. The cause is inferred, not traced. | Documented. Answering sooner could show an older version. |
 
 In seed 300 all three coordinators restarted. One came 0.4 s too late for the election, and so dropped its
 store to rejoin. A partition delayed that, health turned green, and the leading coordinator's zone was
 killed 2 s later. In seed 202 a zone was killed 2 s after a coordinator's restart, and 237 of 886 answers
 were incomplete, probably for the same reason. `verify` waits for green between faults, so since the change
 to health it no longer strikes in that window, except in `storm`.
+
+On separate machines nothing broke a promise, but two mistakes cost evidence. The nodes' logs were on the
+disks that lost power, so the 7 s write stall after the first cut could not be traced. And the `bench` runs
+slipped against a fixed timetable of faults: both freezes began outside a measured window, and a zone was
+killed at 70% of the peak, just after another server's restart. That accident shed 60% of the searches.
 
 Two faults were the checker's own. A reader could ask for an empty list of ids, and the 400 counted as a
 violation. A reader could also start before any block existed, which ended two runs without a verdict.
