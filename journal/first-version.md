@@ -5,14 +5,13 @@ part of the design but the search kernel, and answers all searches from Lucene.
 
 | Measure | Figure | How |
 |---|---|---|
-| Searches/s with p99 under 100 ms | 19, or 1.6 a core | 12 servers of 200,000 listings on 12 cores, 240 writes/s, seed 41 |
-| Searches/s with 128 in flight | 40 to 121 | The same run's warm-up |
+| Searches/s with p99 under 100 ms | 122, or 10.2 a core | 12 servers of 200,000 listings on 12 cores, 240 writes/s, seed 41 |
+| CPU per search | 4,738 µs a server, 2,401 at the router | The same run; no wrong answer in 700 exact checks |
 | Bulk load, three copies | About 3,500 listings/s | 12 cores, seed 1, over the first 2.16M |
 | Worst of 5,000 words | 1.13x, and 1.31x by hashing | 12 servers of 20,000 listings |
 
-Read the search figures as a floor. It was one run, another cluster was using the machine's other half,
-the warm-up was under a minute, and the time ran out after a 7 s step had held at 19/s and before the
-longer one that confirms it. At 25/s and above p99 was 150 ms or more.
+That is one run, on a quiet machine. An earlier one held only 19 searches/s. Another cluster was using
+that machine's other half, the warm-up was under a minute, and it was cut off before its last step.
 
 **What we had wrong.** The design's figures for Lucene, 230 to 390 µs a search, are for one field of 155
 words with no radius. The full job cost it about 1,400 to 1,900 µs on one thread, and more inside twelve
