@@ -41,7 +41,22 @@ final class Attempt {
   }
 
   void start() {
-    assign(source.units());
+    if (firstChoiceWillDo()) {
+      send(new Call(callsMade++, source.firstChoice(), source.units()));
+    } else {
+      assign(source.units());
+    }
+  }
+
+  private boolean firstChoiceWillDo() {
+    ClusterMap map = peers.map();
+    int server = source.firstChoice();
+    for (int unit : source.units()) {
+      if (!source.expects(server, unit, map)) {
+        return false;
+      }
+    }
+    return failed.isEmpty() && !peers.isSilent(server);
   }
 
   /** A second attempt that leaves out the server that this one waits for. It is not started. */
@@ -53,10 +68,7 @@ final class Attempt {
 
   /** Whether this still waits for its first choice. A cover or a replacement is never hedged. */
   boolean isHedgeable() {
-    return callsMade == 1
-        && open.size() == 1
-        && open.getFirst().server
-            == source.candidates(source.units().getFirst(), peers.map()).getFirst();
+    return callsMade == 1 && open.size() == 1 && open.getFirst().server == source.firstChoice();
   }
 
   boolean isDone() {
@@ -87,14 +99,14 @@ final class Attempt {
   }
 
   private boolean wouldGoElsewhere(Call call) {
-    return call.units.stream().anyMatch(unit -> choose(unit, peers.map()) != call.server);
+    return call.units.stream().anyMatch(unit -> choose(unit, peers.map(), Set.of()) != call.server);
   }
 
   private void assign(List<Integer> units) {
     ClusterMap map = peers.map();
     Map<Integer, List<Integer>> byServer = new TreeMap<>();
     for (Integer unit : units) {
-      int server = choose(unit, map);
+      int server = choose(unit, map, byServer.keySet());
       if (server == NOBODY) {
         unanswered++;
       } else {
@@ -107,18 +119,22 @@ final class Attempt {
     }
   }
 
-  /** Prefers a server that should be able to answer, then one that is at least not silent. */
-  private int choose(int unit, ClusterMap map) {
+  /**
+   * Prefers a server that should be able to answer, then one that is at least not silent. Each
+   * cover runs every plan again, so of equals it takes one that is being asked anyway.
+   */
+  private int choose(int unit, ClusterMap map, Set<Integer> asked) {
     int best = NOBODY;
     int bestRank = Integer.MAX_VALUE;
     for (int server : source.candidates(unit, map)) {
-      if (peers.isLost(server) || (!failed.isEmpty() && failed.contains(new Try(server, unit)))) {
+      if (peers.isLost(server) || failed.contains(new Try(server, unit))) {
         continue;
       }
-      int rank = (peers.isSilent(server) ? 2 : 0) + (source.expects(server, unit, map) ? 0 : 1);
-      if (rank == 0) {
-        return server;
-      } else if (rank < bestRank) {
+      int rank =
+          (peers.isSilent(server) ? 4 : 0)
+              + (source.expects(server, unit, map) ? 0 : 2)
+              + (server == source.firstChoice() || asked.contains(server) ? 0 : 1);
+      if (rank < bestRank) {
         best = server;
         bestRank = rank;
       }

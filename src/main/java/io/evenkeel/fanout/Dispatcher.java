@@ -1,11 +1,13 @@
 package io.evenkeel.fanout;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Cuts a frame's owners into sources, sends it, and watches every frame that is out. */
@@ -16,14 +18,15 @@ final class Dispatcher {
   private final Peers peers;
   private final int directOwners;
   private final HedgeBudget budget;
-  private final Ownership ownership = new Ownership();
+  private final Ownership ownership;
   private final List<Gather> out = new ArrayList<>();
   private final int asker;
   private boolean ticking;
 
-  Dispatcher(Loop loop, Peers peers, Tuning tuning) {
+  Dispatcher(Loop loop, Peers peers, Ownership ownership, Tuning tuning) {
     this.loop = loop;
     this.peers = peers;
+    this.ownership = ownership;
     directOwners = tuning.directOwners();
     budget = new HedgeBudget(tuning.hedgeFraction());
     asker = loop.random().nextInt(1 << 16);
@@ -35,8 +38,7 @@ final class Dispatcher {
       boolean costly,
       List<Job> jobs,
       Consumer<List<Answer>> whenDone) {
-    var owners = ownership.in(asOf).subMap(scope.first(), true, scope.last(), true);
-    List<Source> sources = sources(owners);
+    List<Source> sources = sources(asOf, scope);
     sources.forEach(source -> budget.earn(source.owners().size()));
     var gather = new Gather(peers, Frame.of(asOf.version(), costly, jobs), jobs, sources, whenDone);
     out.add(gather);
@@ -47,20 +49,19 @@ final class Dispatcher {
     }
   }
 
-  /** With relays, as many ranges as owners in each, which makes both fan-outs the smallest. */
-  private List<Source> sources(NavigableMap<Integer, List<Integer>> owners) {
+  private List<Source> sources(ClusterMap asOf, Scope scope) {
+    var owners = ownership.in(asOf).subMap(scope.first(), true, scope.last(), true);
     List<Source> sources = new ArrayList<>();
-    List<Integer> ids = List.copyOf(owners.keySet());
-    if (ids.size() <= directOwners) {
+    if (owners.size() <= directOwners) {
       owners.forEach((owner, groups) -> sources.add(new Source.Owner(owner, groups)));
       return sources;
     }
-    int ranges = (int) Math.sqrt(ids.size());
-    for (int i = 0; i < ranges; i++) {
-      sources.add(
-          new Source.Range(
-              ids.subList(i * ids.size() / ranges, (i + 1) * ids.size() / ranges), asker));
+    Map<Integer, List<Integer>> byRange = new TreeMap<>();
+    Ranges ranges = Ranges.of(asOf);
+    for (int owner : owners.keySet()) {
+      byRange.computeIfAbsent(ranges.containing(owner), _ -> new ArrayList<>()).add(owner);
     }
+    byRange.values().forEach(range -> sources.add(new Source.Range(range, asker)));
     return sources;
   }
 

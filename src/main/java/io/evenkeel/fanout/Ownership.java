@@ -2,34 +2,47 @@ package io.evenkeel.fanout;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 
-/** Each owner's groups, remembered for the few map versions in use. Thread-safe. */
-public final class Ownership {
-  private static final int VERSIONS_KEPT = 4;
+/**
+ * Each owner's groups. Going from one version of the map to another costs only their difference.
+ */
+final class Ownership {
+  private final NavigableMap<Integer, List<Integer>> owners = new TreeMap<>();
+  private ClusterMap known = ClusterMap.EMPTY;
 
-  private final NavigableMap<Long, NavigableMap<Integer, List<Integer>>> byVersion =
-      new ConcurrentSkipListMap<>();
-
-  /** The groups in which each owner has a share, by owner. Not to be changed. */
-  public NavigableMap<Integer, List<Integer>> in(ClusterMap map) {
-    var owners = byVersion.get(map.version());
-    if (owners == null) {
-      owners = new TreeMap<>();
-      for (Group group : map.groups()) {
-        for (Integer owner : group.owners()) {
-          owners.computeIfAbsent(owner, _ -> new ArrayList<>()).add(group.id());
-        }
-      }
-      if (byVersion.size() >= VERSIONS_KEPT) {
-        byVersion.pollFirstEntry();
-      }
-      byVersion.put(map.version(), owners);
+  /**
+   * The groups in which each owner has a share. The lists never change, but the next call may
+   * change the map.
+   */
+  NavigableMap<Integer, List<Integer>> in(ClusterMap map) {
+    if (map.version() != known.version()) {
+      known.groupsChangedSince(map).forEach(this::remove);
+      map.groupsChangedSince(known).forEach(this::add);
+      known = map;
     }
-    return owners;
+    return Collections.unmodifiableNavigableMap(owners);
+  }
+
+  private void add(Group group) {
+    for (int owner : group.owners()) {
+      owners.merge(
+          owner,
+          List.of(group.id()),
+          (held, added) -> Stream.concat(held.stream(), added.stream()).sorted().toList());
+    }
+  }
+
+  private void remove(Group group) {
+    for (int owner : group.owners()) {
+      owners.computeIfPresent(
+          owner,
+          (_, held) ->
+              held.size() == 1 ? null : held.stream().filter(id -> id != group.id()).toList());
+    }
   }
 }

@@ -17,6 +17,9 @@ sealed interface Source {
 
   List<Integer> units();
 
+  /** Who answers every unit when all is well. */
+  int firstChoice();
+
   /** Who might answer the unit, best first. */
   List<Integer> candidates(int unit, ClusterMap current);
 
@@ -30,6 +33,11 @@ sealed interface Source {
     @Override
     public List<Integer> owners() {
       return List.of(owner);
+    }
+
+    @Override
+    public int firstChoice() {
+      return owner;
     }
 
     @Override
@@ -71,9 +79,14 @@ sealed interface Source {
     }
 
     @Override
+    public int firstChoice() {
+      return owners.get(asker % Math.min(RELAYS, owners.size()));
+    }
+
+    @Override
     public List<Integer> candidates(int unit, ClusterMap current) {
       var servers = new ArrayList<>(owners);
-      Collections.rotate(servers.subList(0, Math.min(RELAYS, servers.size())), asker);
+      Collections.rotate(servers.subList(0, Math.min(RELAYS, servers.size())), -asker);
       return servers;
     }
 

@@ -82,7 +82,7 @@ final class Search {
   }
 
   private Set<Integer> asked(ClusterMap asOf) {
-    return onlyServers == null ? parts.ownership().in(asOf).keySet() : onlyServers;
+    return onlyServers == null ? parts.fanOut().owners(asOf) : onlyServers;
   }
 
   private List<ServerInfo> named(Set<Integer> servers) {

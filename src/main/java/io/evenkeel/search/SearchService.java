@@ -3,7 +3,6 @@ package io.evenkeel.search;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.fanout.FanOut;
-import io.evenkeel.fanout.Ownership;
 import io.evenkeel.fanout.Tuning;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
@@ -28,12 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class SearchService {
   /** What every search uses. */
   record Parts(
-      Loop loop,
-      MapSource maps,
-      SettledMap settled,
-      Ownership ownership,
-      FanOut fanOut,
-      DocumentClient documents) {}
+      Loop loop, MapSource maps, SettledMap settled, FanOut fanOut, DocumentClient documents) {}
 
   /** Wrapped once, or every refusal would fill in a wrapper's stack trace. */
   @SuppressWarnings("StaticAssignmentOfThrowable") // Nobody reads its stack trace.
@@ -47,7 +41,7 @@ public final class SearchService {
   public SearchService(
       Loop loop, Calls calls, MapSource maps, Tree tree, DocumentClient documents) {
     var fanOut = new FanOut(loop, calls, maps, Tuning.fromSystemProperties());
-    parts = new Parts(loop, maps, new SettledMap(loop, maps), new Ownership(), fanOut, documents);
+    parts = new Parts(loop, maps, new SettledMap(loop, maps), fanOut, documents);
     statistics = new StatisticsClient(loop, calls, tree);
     admission = new Admission(loop.nowNanos());
   }

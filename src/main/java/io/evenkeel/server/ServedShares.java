@@ -1,6 +1,5 @@
 package io.evenkeel.server;
 
-import io.evenkeel.fanout.Ownership;
 import io.evenkeel.fanout.ShareIndex;
 import io.evenkeel.index.ServerIndex;
 import io.evenkeel.index.Share;
@@ -13,9 +12,7 @@ import java.util.List;
 
 /** A server's indexes as the fan-out sees them. */
 final class ServedShares implements ShareIndex {
-  private final int self;
   private final ServerIndex index;
-  private final Ownership ownership = new Ownership();
 
   private record Opened(View view) implements Snapshot {
     @Override
@@ -34,21 +31,13 @@ final class ServedShares implements ShareIndex {
     }
   }
 
-  ServedShares(int self, ServerIndex index) {
-    this.self = self;
+  ServedShares(ServerIndex index) {
     this.index = index;
   }
 
   @Override
   public Snapshot open(ClusterMap asOf, int owner, List<Integer> groups) {
-    return new Opened(index.open(asOf, shares(asOf, owner, groups)));
-  }
-
-  private Shares shares(ClusterMap asOf, int owner, List<Integer> groups) {
-    if (owner != self) {
-      return new Shares.Cover(groups.stream().map(group -> new Share(group, owner)).toList());
-    }
-    List<Integer> own = ownership.in(asOf).getOrDefault(self, List.of());
-    return new Shares.Own(own.stream().filter(group -> !groups.contains(group)).toList());
+    List<Share> shares = groups.stream().map(group -> new Share(group, owner)).toList();
+    return new Opened(index.open(asOf, new Shares.Cover(shares)));
   }
 }

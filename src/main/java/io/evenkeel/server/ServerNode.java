@@ -141,7 +141,7 @@ public final class ServerNode implements AutoCloseable {
                 placement,
                 pool("reads", 4),
                 Replication.Limits.DEFAULT));
-    serveSearches(self, tree, index, replication);
+    serveSearches(tree, index, replication);
     placement.moveWith(replication);
     replication.failure().thenAccept(failure::complete);
     replication.start();
@@ -150,14 +150,13 @@ public final class ServerNode implements AutoCloseable {
     joined.complete(maps.current().version());
   }
 
-  private void serveSearches(Replica self, Tree tree, ServerIndex index, Replication replication) {
+  private void serveSearches(Tree tree, ServerIndex index, Replication replication) {
     ThreadLoop relay = loop("relay");
     var threads =
         new ShareServer.Threads(
             pool("search", SEARCH_THREADS), pool("costly-search", SEARCH_THREADS));
     Relay.serve(relay, calls, maps, Tuning.fromSystemProperties());
-    ShareServer.serve(
-        relay, calls, maps, new ServedShares(self.server(), index), replication, threads);
+    ShareServer.serve(relay, calls, maps, new ServedShares(index), replication, threads);
     Publisher.start(
         loop("statistics"), calls, tree, maps, index::readServing, pool("term-counts", 1));
   }

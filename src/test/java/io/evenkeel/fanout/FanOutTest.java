@@ -50,8 +50,8 @@ class FanOutTest {
       rig.world.runFor(Duration.ofNanos(400_000));
     }
     assertThat((rig.router.messagesSent() - before) / 12)
-        .as("frames in 400 ms")
-        .isBetween(90L, 101L);
+        .as("frames in 400 ms, from 4 ms apart to 12")
+        .isBetween(40L, 50L);
   }
 
   @Test
@@ -81,6 +81,13 @@ class FanOutTest {
   void aDeadServerIsCoveredAtOnce() {
     rig.servers.get(3).crash(false);
     rig.assertComplete(rig.search(QUICKLY));
+  }
+
+  @Test
+  void aDeadServersSharesGoToFewNeighbours() {
+    rig.servers.get(3).crash(false);
+    rig.assertComplete(rig.search(QUICKLY));
+    assertThat(rig.covers).as("of 8 in the other zones").isLessThanOrEqualTo(5);
   }
 
   @Test
@@ -150,7 +157,7 @@ class FanOutTest {
   void aFrozenRelayIsReplacedWhole() {
     var relayed = new FanOutRig(1, 100, RELAYED);
     relayed.assertComplete(relayed.search(QUICKLY));
-    assertThat(relayed.router.messagesSent()).isEqualTo(10);
+    assertThat(relayed.router.messagesSent()).as("ranges of 12").isEqualTo(9);
     SimNode relay =
         relayed.servers.stream()
             .filter(server -> server.messagesSent() > 10)

@@ -1,0 +1,112 @@
+package io.evenkeel.fanout;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The cheap or the costly plans that wait for a frame. Only a few frames are out at a time. Equal
+ * plans that wait together are sent once; a plan never joins a frame that has left, whose answer
+ * could be too old.
+ */
+final class Lane {
+  private static final int FRESH_FRAMES = 2;
+  private static final int MAX_FRAMES = 16;
+  private static final int CHEAP_JOBS_PER_FRAME = 256;
+  private static final int COSTLY_JOBS_PER_FRAME = 16;
+
+  /** A frame this old stops holding the next one back. */
+  private static final Duration FRESH_FOR = Duration.ofMillis(10);
+
+  private record Batch(ClusterMap asOf, SequencedMap<Job, CompletableFuture<Answer>> jobs) {}
+
+  private final Loop loop;
+  private final Dispatcher dispatcher;
+  private final boolean isCostly;
+  private final Runnable whenRoom;
+  private final SequencedMap<Scope, Batch> waiting = new LinkedHashMap<>();
+  private final List<Object> fresh = new ArrayList<>();
+  private int framesOut;
+
+  Lane(Loop loop, Dispatcher dispatcher, boolean isCostly, Runnable whenRoom) {
+    this.loop = loop;
+    this.dispatcher = dispatcher;
+    this.isCostly = isCostly;
+    this.whenRoom = whenRoom;
+  }
+
+  CompletableFuture<Answer> add(Job job, ClusterMap asOf, Scope scope) {
+    Batch batch = waiting.computeIfAbsent(scope, _ -> new Batch(asOf, new LinkedHashMap<>()));
+    return batch.jobs.computeIfAbsent(job, _ -> new CompletableFuture<>());
+  }
+
+  boolean hasFramesOut() {
+    return framesOut > 0;
+  }
+
+  boolean canSend() {
+    return !waiting.isEmpty() && fresh.size() < FRESH_FRAMES && framesOut < MAX_FRAMES;
+  }
+
+  /** Sends what there is room for, and returns how many jobs that was. */
+  int send() {
+    int sent = 0;
+    while (canSend()) {
+      sent += sendFrame();
+    }
+    return sent;
+  }
+
+  private int sendFrame() {
+    Map.Entry<Scope, Batch> oldest = waiting.pollFirstEntry();
+    Batch batch = oldest.getValue();
+    List<Job> jobs = new ArrayList<>();
+    List<CompletableFuture<Answer>> futures = new ArrayList<>();
+    int most = isCostly ? COSTLY_JOBS_PER_FRAME : CHEAP_JOBS_PER_FRAME;
+    while (!batch.jobs.isEmpty() && jobs.size() < most) {
+      var next = batch.jobs.pollFirstEntry();
+      jobs.add(next.getKey());
+      futures.add(next.getValue());
+    }
+    if (!batch.jobs.isEmpty()) {
+      waiting.putFirst(oldest.getKey(), batch);
+    }
+    Runnable release = admit();
+    dispatcher.send(
+        batch.asOf,
+        oldest.getKey(),
+        isCostly,
+        jobs,
+        answers -> {
+          release.run();
+          for (int i = 0; i < answers.size(); i++) {
+            futures.get(i).complete(answers.get(i));
+          }
+        });
+    return jobs.size();
+  }
+
+  /** Counts a frame as out, and returns what to run when it is back. */
+  private Runnable admit() {
+    var ticket = new Object();
+    fresh.add(ticket);
+    framesOut++;
+    Runnable age =
+        () -> {
+          fresh.remove(ticket);
+          whenRoom.run();
+        };
+    Loop.Timer timer = loop.schedule(FRESH_FOR, age);
+    return () -> {
+      timer.cancel();
+      framesOut--;
+      age.run();
+    };
+  }
+}
