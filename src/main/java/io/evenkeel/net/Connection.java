@@ -13,6 +13,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class Connection extends ByteToMessageDecoder {
   static final int MAX_BYTES = 128 << 20;
 
   private static final int MAX_HELLO_BYTES = 1024;
+  private static final long CROSSING_NANOS = Duration.ofSeconds(2).toNanos();
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final Codec<Message> MESSAGES = Codec.of(Message.class);
 
@@ -34,6 +36,9 @@ final class Connection extends ByteToMessageDecoder {
   private final NettyNetwork network;
   private final List<ByteBuf> waiting = new ArrayList<>();
   private long waitingBytes;
+  private final long createdNanos = System.nanoTime();
+  private final boolean dialled;
+  private volatile boolean quiet;
   private @Nullable Lane lane;
   private volatile @Nullable Channel channel;
 
@@ -41,6 +46,12 @@ final class Connection extends ByteToMessageDecoder {
   Connection(NettyNetwork network, @Nullable Lane lane) {
     this.network = network;
     this.lane = lane;
+    dialled = lane != null;
+  }
+
+  /** Whether this node dialled it so lately that the peer may have dialled without knowing. */
+  boolean isFreshlyDialled() {
+    return dialled && System.nanoTime() - createdNanos < CROSSING_NANOS;
   }
 
   void send(Message message) {
@@ -52,6 +63,7 @@ final class Connection extends ByteToMessageDecoder {
       return;
     }
     ByteBuf frame = Unpooled.wrappedBuffer(out.view().putInt(0, out.size() - Integer.BYTES));
+    quiet = false;
     Channel open = channel;
     if (open == null) {
       sendWhenOpen(frame);
@@ -106,6 +118,7 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   private void receive(Address from, ByteReader frame) {
+    quiet = false;
     Message message;
     try {
       message = MESSAGES.read(frame);
@@ -117,18 +130,24 @@ final class Connection extends ByteToMessageDecoder {
     network.received(from, message);
   }
 
+  /**
+   * One idle period makes it quiet, and the second closes it. So whichever end closes first, the
+   * other finds it quiet, reports no failure, and fails no call on the other lane.
+   */
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent) {
-      // A lane that falls idle is not a failure, and must not fail calls on the other lane.
-      forget(false);
-      context.close();
+      if (quiet) {
+        forget(false);
+        context.close();
+      }
+      quiet = true;
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    forget(true);
+    forget(!quiet);
   }
 
   @Override

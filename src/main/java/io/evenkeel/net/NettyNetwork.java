@@ -18,6 +18,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -29,16 +30,18 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MILLIS = 2000;
   private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 5000;
   private static final int REDIAL_DELAY_MILLIS = 50;
-  private static final int IDLE_SECONDS = 300;
+  private static final Duration IDLE_PERIOD = Duration.ofSeconds(30);
 
   private final String clusterId;
   private final Address self;
+  private final Duration idlePeriod;
   private final @Nullable MutualTls tls;
   private final EventLoopGroup threads = Sockets.threads("network", 1);
   private final Map<Lane, Connection> connections = new ConcurrentHashMap<>();
   private final Map<Address, Long> failedAtNanos = new ConcurrentHashMap<>();
 
-  private NettyNetwork(String clusterId, NodeConfig node) throws IOException {
+  private NettyNetwork(String clusterId, NodeConfig node, Duration idlePeriod) throws IOException {
+    this.idlePeriod = idlePeriod;
     this.clusterId = clusterId;
     self = node.address();
     tls = node.tls() == null ? null : MutualTls.load(node.tls());
@@ -46,6 +49,11 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
 
   /** Starts listening. Beyond loopback that is refused without TLS. */
   public static NettyNetwork open(String clusterId, NodeConfig node) throws IOException {
+    return open(clusterId, node, IDLE_PERIOD);
+  }
+
+  static NettyNetwork open(String clusterId, NodeConfig node, Duration idlePeriod)
+      throws IOException {
     InetAddress host = InetAddress.getByName(node.bindHost());
     if (node.tls() == null && !host.isLoopbackAddress()) {
       throw new IOException(
@@ -54,7 +62,7 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
               + node.bindHost()
               + " without certificates; make them with init");
     }
-    var network = new NettyNetwork(clusterId, node);
+    var network = new NettyNetwork(clusterId, node, idlePeriod);
     network.bind(host);
     return network;
   }
@@ -118,7 +126,7 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
             });
   }
 
-  private static ChannelInitializer<SocketChannel> pipeline(
+  private ChannelInitializer<SocketChannel> pipeline(
       @Nullable SslContext tls, Supplier<Connection> connection) {
     return new ChannelInitializer<>() {
       @Override
@@ -138,7 +146,7 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
         channel
             .pipeline()
             .addLast(new FlushConsolidationHandler(64, true))
-            .addLast(new IdleStateHandler(0, 0, IDLE_SECONDS))
+            .addLast(new IdleStateHandler(0, 0, idlePeriod.toMillis(), TimeUnit.MILLISECONDS))
             .addLast(connection.get());
       }
     };
@@ -148,9 +156,19 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
     return clusterId;
   }
 
-  /** The newest connection wins: a peer that dials again has given up on the one before. */
+  /**
+   * The newest connection wins: a peer that dials again has given up on the one before. When two
+   * dials cross, both ends take that of the lower address, and the other falls idle.
+   */
   void accepted(Lane lane, Connection connection) {
-    connections.put(lane, connection);
+    boolean lower = self.toString().compareTo(lane.peer().toString()) < 0;
+    connections.merge(
+        lane, connection, (held, _) -> lower && held.isFreshlyDialled() ? held : connection);
+  }
+
+  /** How many connections are in use. */
+  int connections() {
+    return connections.size();
   }
 
   void received(Address from, Message message) {

@@ -4,7 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenkeel.certs.Authority;
 import io.evenkeel.config.NodeConfig;
+import io.evenkeel.config.TlsFiles;
+import io.evenkeel.local.Wait;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
@@ -14,13 +17,16 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class NettyNetworkTest {
   private static final Duration PATIENT = Duration.ofSeconds(60);
@@ -70,12 +76,45 @@ class NettyNetworkTest {
   }
 
   @Test
+  void idleConnectionsCloseWithoutEitherEndReportingAFailure() throws Exception {
+    var idle = Duration.ofMillis(300);
+    var asking = NettyNetwork.open("c", config(freeAddress(), "127.0.0.1"), idle);
+    var asked = NettyNetwork.open("c", config(freeAddress(), "127.0.0.1"), idle);
+    List<Address> reported = new CopyOnWriteArrayList<>();
+    asking.onUnreachable(Runnable::run, reported::add);
+    asked.onUnreachable(Runnable::run, reported::add);
+    serve(asked);
+    serve(asking).call(asked.self(), new Echo(new byte[1], false), PATIENT).join();
+
+    assertThat(Wait.until(PATIENT, () -> asking.connections() + asked.connections() == 0)).isTrue();
+    assertThat(reported).isEmpty();
+  }
+
+  @Test
   void aNodeOfAnotherClusterIsTurnedAway() throws IOException {
     Address other = freeAddress();
     start("theirs", other);
     assertThatThrownBy(
             start("ours", freeAddress()).call(other, new Echo(new byte[1], false), PATIENT)::join)
         .hasMessageContaining("cannot be reached");
+  }
+
+  @Test
+  void onlyANodeCertificateOfTheClustersAuthorityGetsAnAnswer(@TempDir Path dir) throws Exception {
+    Authority ours = Authority.create("c");
+    NettyNetwork answering = secure(dir, ours, ours.issueForNodes());
+    serve(answering);
+    Address asked = answering.self();
+    var echo = new Echo(new byte[100_000], true);
+
+    assertThat(
+            serve(secure(dir, ours, ours.issueForNodes())).call(asked, echo, PATIENT).join().bytes)
+        .isEqualTo(echo.bytes);
+    for (Authority.Identity other :
+        List.of(Authority.create("c").issueForNodes(), ours.issueForHttps(List.of("127.0.0.1")))) {
+      assertThatThrownBy(serve(secure(dir, ours, other)).call(asked, echo, PATIENT)::join)
+          .hasMessageContaining("cannot be reached");
+    }
   }
 
   @Test
@@ -97,7 +136,10 @@ class NettyNetworkTest {
   }
 
   private Calls start(String cluster, Address address) throws IOException {
-    NettyNetwork network = NettyNetwork.open(cluster, config(address, address.host()));
+    return serve(NettyNetwork.open(cluster, config(address, address.host())));
+  }
+
+  private Calls serve(NettyNetwork network) {
     networks.add(network);
     var calls = new Calls(network, loop);
     calls.serve(
@@ -110,6 +152,17 @@ class NettyNetworkTest {
           return completedFuture(echo);
         });
     return calls;
+  }
+
+  private static NettyNetwork secure(Path parent, Authority trusted, Authority.Identity own)
+      throws IOException {
+    Path dir = Files.createTempDirectory(parent, "node");
+    var tls = new TlsFiles(dir.resolve("ca.pem"), dir.resolve("node.pem"), dir.resolve("node.key"));
+    trusted.identity().write(tls.authority(), dir.resolve("ca.key"));
+    own.write(tls.certificate(), tls.key());
+    Address address = freeAddress();
+    return NettyNetwork.open(
+        "c", new NodeConfig("node", dir, address, address.host(), "machine", "zone", tls));
   }
 
   private static NodeConfig config(Address address, String bindHost) {
