@@ -57,7 +57,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /**
    * The same, with nodes that call each other by a host name. They still listen on 127.0.0.1, and
-   * each one's {@link NodeFolder#hosts} can send its traffic there through a proxy.
+   * each one's {@link NodeFolder#jvmOptions} can send its traffic there through a proxy.
    */
   public static LocalCluster create(
       Path dir,

@@ -74,9 +74,9 @@ public record NodeFolder(Path dir) {
     return dir.resolve("log");
   }
 
-  /** If this file exists, the node looks up host names in it and nowhere else. */
-  public Path hosts() {
-    return dir.resolve("hosts");
+  /** If this file exists, it holds JVM options for this node alone, which runs in this folder. */
+  public Path jvmOptions() {
+    return dir.resolve("jvm.options");
   }
 
   public Path pidFile() {

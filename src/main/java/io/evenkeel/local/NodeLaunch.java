@@ -70,8 +70,8 @@ public record NodeLaunch(
               .redirectOutput(Redirect.appendTo(logFile))
               .redirectErrorStream(true);
       builder.environment().put("EVENKEEL_NO_BUILD", "1");
-      if (Files.exists(folder.hosts())) {
-        String option = " -Djdk.net.hosts.file=" + folder.hosts().getFileName();
+      if (Files.exists(folder.jvmOptions())) {
+        String option = " @" + folder.jvmOptions().getFileName();
         builder.environment().merge("EVENKEEL_JAVA_OPTS", option, String::concat);
       }
       lifetime.applyTo(builder);

@@ -86,6 +86,12 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "A new folder for the history and the nodes. Default: a temporary one.")
   private @Nullable Path dir;
 
+  @Option(
+      names = "--guest",
+      paramLabel = "INDEX",
+      description = "With --url: work lightly in this existing index, which gains three fields.")
+  private String index = Listings.OWN_INDEX;
+
   @Mixin private ClientOptions remote = new ClientOptions();
 
   @SuppressWarnings("NullAway.Init") // Set by picocli.
@@ -101,13 +107,17 @@ public final class VerifyCommand implements Callable<Integer> {
       throw new CommandException(
           "--servers must be from %d to %d.".formatted(FEWEST_SERVERS, PortBlock.MAX_SERVERS));
     }
+    boolean local = !spec.commandLine().getParseResult().hasMatchedOption("--url");
+    if (local && !index.equals(Listings.OWN_INDEX)) {
+      throw new CommandException("--guest needs --url.");
+    }
     Path folder = dir == null ? Files.createTempDirectory("evenkeel-verify") : dir;
     Path history = Files.createDirectories(folder).resolve("history.jsonl.gz");
     if (Files.exists(history) || LocalCluster.existsIn(folder)) {
       throw new CommandException(folder + " holds an earlier run or a cluster; give a new --dir.");
     }
     out().printf("Seed %d. The history goes to %s.%n", seed, history);
-    if (spec.commandLine().getParseResult().hasMatchedOption("--url")) {
+    if (!local) {
       record(
           remote.endpoint(),
           history,
@@ -131,6 +141,8 @@ public final class VerifyCommand implements Callable<Integer> {
           LocalCluster.create(folder, layout, Placement.TWO_CHOICE, false, Lifetime.BRIEF, host);
       try (var network = new Switchboard(cluster)) {
         network.connectAll();
+        // A cluster this small would never use relays.
+        Stage.addJvmOption(cluster.node("router-" + (ROUTERS - 1)), "-Devenkeel.directOwners=1");
         cluster.up();
         record(
             cluster.endpoint(),
@@ -148,7 +160,7 @@ public final class VerifyCommand implements Callable<Integer> {
     String run = "r" + Long.toString(ThreadLocalRandom.current().nextLong(1L << 40), 36);
     try (var recorder = new Recorder(history, run);
         var routers = new Routers(endpoint, recorder)) {
-      var session = new Session(routers, recorder, new Listings(run, listings / 2));
+      var session = new Session(routers, recorder, new Listings(index, run, listings / 2));
       try (Workload workload = Workload.start(session, clients, seed)) {
         out().println("The listings are loaded, and the clients are running.");
         meanwhile.run(session, workload);

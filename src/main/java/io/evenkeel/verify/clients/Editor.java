@@ -2,6 +2,7 @@ package io.evenkeel.verify.clients;
 
 import io.evenkeel.verify.history.Change;
 import io.evenkeel.verify.history.Change.Condition;
+import io.evenkeel.verify.history.Change.Verb;
 import io.evenkeel.verify.history.Event;
 import io.evenkeel.verify.history.Event.Write;
 import java.util.ArrayList;
@@ -91,7 +92,7 @@ final class Editor {
   }
 
   private Change next(Slot slot) {
-    boolean delete = random.nextInt(4) == 0;
+    Verb verb = random.nextInt(4) == 0 ? Verb.DELETE : Verb.PUT;
     int draw = random.nextInt(10);
     if (slot.external) {
       if (slot.undecided != null && draw < 7) {
@@ -99,18 +100,21 @@ final class Editor {
       }
       return draw == 0 && !slot.acknowledged.isEmpty()
           ? anyOf(slot.acknowledged)
-          : new Change(slot.id, ++slot.revision, delete, Condition.EXTERNAL, 0);
+          : new Change(slot.id, ++slot.revision, verb, Condition.EXTERNAL, 0);
     }
     if (draw == 0) {
       return Change.put(slot.id, ++slot.revision, Condition.CREATE);
     }
+    if (verb == Verb.PUT && random.nextInt(3) == 0) {
+      verb = draw < 7 ? Verb.UPDATE : Verb.UPSERT;
+    }
     if (draw < 4 && !slot.acknowledged.isEmpty()) {
       Change basis = draw == 1 ? anyOf(slot.acknowledged) : slot.acknowledged.getLast();
-      if (!basis.delete()) {
-        return new Change(slot.id, ++slot.revision, delete, Condition.IF_SEQ_NO, basis.revision());
+      if (!basis.deletes()) {
+        return new Change(slot.id, ++slot.revision, verb, Condition.IF_SEQ_NO, basis.revision());
       }
     }
-    return new Change(slot.id, ++slot.revision, delete, Condition.NONE, 0);
+    return new Change(slot.id, ++slot.revision, verb, Condition.NONE, 0);
   }
 
   /** Two writes on one condition, through any routers at once. */
@@ -119,12 +123,11 @@ final class Editor {
     if (slot.external) {
       Change change = Change.put(slot.id, ++slot.revision, Condition.EXTERNAL);
       rivals = Stream.of(change, change);
-    } else if (!slot.acknowledged.isEmpty() && !slot.acknowledged.getLast().delete()) {
+    } else if (!slot.acknowledged.isEmpty() && !slot.acknowledged.getLast().deletes()) {
       long basis = slot.acknowledged.getLast().revision();
       rivals =
-          Stream.generate(
-                  () -> new Change(slot.id, ++slot.revision, false, Condition.IF_SEQ_NO, basis))
-              .limit(2);
+          Stream.of(Verb.PUT, random.nextBoolean() ? Verb.PUT : Verb.UPDATE)
+              .map(verb -> new Change(slot.id, ++slot.revision, verb, Condition.IF_SEQ_NO, basis));
     } else {
       return;
     }

@@ -1,17 +1,25 @@
 package io.evenkeel.verify.clients;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.client.Json;
+import io.evenkeel.client.Request;
 import io.evenkeel.verify.history.Change;
 import io.evenkeel.verify.history.Question;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 
-/** The JSON of a run's listings and searches. All kinds share common words, so all get moved. */
-public record Listings(String run, int anchors) {
-  static final String MAPPINGS =
+/**
+ * The JSON of a run's listings and searches. All kinds share common words, so all get moved.
+ *
+ * @param index the name of the index that holds them
+ */
+public record Listings(String index, String run, int anchors) {
+  public static final String OWN_INDEX = "verify";
+
+  static final String FIELDS =
       """
-      {"mappings": {"dynamic": "strict", "properties": {
-        "text": {"type": "text"}, "key": {"type": "keyword"}, "number": {"type": "long"}}}}""";
+      "properties": {
+        "text": {"type": "text"}, "key": {"type": "keyword"}, "number": {"type": "long"}}""";
 
   private static final int VOCABULARY = 200;
   private static final int COMMON_WORDS = 30;
@@ -19,10 +27,23 @@ public record Listings(String run, int anchors) {
   /** More than a block ever holds, and few enough for the path of cheap searches. */
   static final int BLOCK_LIMIT = 100;
 
-  String changing(Change change) {
+  /** Whether the index belongs to others, and may be far too large to export or count. */
+  boolean isGuest() {
+    return !index.equals(OWN_INDEX);
+  }
+
+  String path(String endpoint) {
+    return "/" + Request.escape(index) + endpoint;
+  }
+
+  ObjectNode changing(Change change) {
     String id = change.id();
-    String words = Change.blockOf(id) + " shade" + Change.shadeOf(change.revision());
-    return listing(id, words, id, change.revision());
+    return listing(
+        id, shaded(Change.blockOf(id), Change.shadeOf(change.revision())), id, change.revision());
+  }
+
+  static String shaded(String block, int shade) {
+    return shade == Change.ANY_SHADE ? block : block + " shade" + shade;
   }
 
   String anchorId(int number) {
@@ -32,21 +53,18 @@ public record Listings(String run, int anchors) {
   String anchor(int number) {
     int slice = Question.sliceOf(number);
     String words = "%sanchor slice%d".formatted(run, slice);
-    return listing(anchorId(number), words, Integer.toString(slice), number);
+    return listing(anchorId(number), words, Integer.toString(slice), number).toString();
   }
 
   String ballast(String id) {
-    return listing(id, run + "ballast", "ballast", 0);
+    return listing(id, run + "ballast", "ballast", 0).toString();
   }
 
   String search(String block, int shade) {
     return """
     {"query": %s, "size": %d, "version": true, "track_total_hits": true, "_source": ["number"],
      "aggs": {"keys": {"terms": {"field": "key", "size": %d}}}}"""
-        .formatted(
-            allOf(shade == Change.ANY_SHADE ? block : block + " shade" + shade),
-            BLOCK_LIMIT,
-            BLOCK_LIMIT);
+        .formatted(allOf(shaded(block, shade)), BLOCK_LIMIT, BLOCK_LIMIT);
   }
 
   /** For {@code _count} if the question wants neither hits nor facets, else for {@code _search}. */
@@ -71,16 +89,12 @@ public record Listings(String run, int anchors) {
     return "{\"match\": {\"text\": {\"query\": \"%s\", \"operator\": \"and\"}}}".formatted(words);
   }
 
-  private static String listing(String id, String words, String key, long number) {
+  private static ObjectNode listing(String id, String words, String key, long number) {
     String common =
         new SplittableRandom(id.hashCode())
             .doubles(COMMON_WORDS)
             .mapToObj(draw -> " word" + (int) (draw * draw * VOCABULARY))
             .collect(Collectors.joining());
-    return Json.object()
-        .put("text", words + common)
-        .put("key", key)
-        .put("number", number)
-        .toString();
+    return Json.object().put("text", words + common).put("key", key).put("number", number);
   }
 }

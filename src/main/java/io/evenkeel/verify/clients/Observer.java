@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** Watches health and balance, and at the end waits for what a healthy cluster promises. */
@@ -20,11 +21,15 @@ public final class Observer {
   public static final Duration RECOVERY_LIMIT = Duration.ofMinutes(3);
 
   private static final Duration BALANCE_LIMIT = Duration.ofMinutes(1);
-  private static final double PROMISED_RATIO = 1.3;
+  private static final int EXPORT_PAGE = 5_000;
+  private static final int LEAST_MEAN = 32;
+  private static final int LOOKS_PER_COUNT = 10;
+  private static final int COUNTS_AT_ONCE = 16;
 
   private final Session session;
   private final Routers routers;
   private String lastSeen = "";
+  private int greenLooks;
 
   public Observer(Session session) {
     this.session = session;
@@ -41,22 +46,37 @@ public final class Observer {
         .toList();
   }
 
+  /**
+   * Records the worst word. Now and then it also counts that word on each server, once the cluster
+   * has been green for longer than the indexes may trail.
+   */
   void look() {
-    String status = health(routers.any()).path("status").asText();
-    JsonNode balance = balance();
+    int router = routers.any();
+    boolean green = isGreen(router);
+    JsonNode balance = balance(router);
+    String word = balance.at("/worst/word").asText();
+    greenLooks = green ? greenLooks + 1 : 0;
+    boolean counts = green && greenLooks % LOOKS_PER_COUNT == 0 && !word.isEmpty();
+    double counted = counts && !session.listings().isGuest() ? countedRatio(word) : 0;
+    green &= isGreen(router);
     double ratio = balance.at("/worst/ratio").asDouble();
+    long moved = balance.path("moved").asLong();
     session
         .recorder()
-        .add(new Health(session.recorder().now(), status, ratio, balance.path("moved").asLong()));
+        .add(new Health(session.recorder().now(), green, word, ratio, counted, moved));
   }
 
   /** Run once writes have stopped. The reads that it makes are checked like any others. */
   public void settle() {
-    if (await(Promise.RECOVERS, "green on every router", RECOVERY_LIMIT, this::isGreen)) {
+    if (await(Promise.RECOVERS, "green on every router", RECOVERY_LIMIT, this::allGreen)) {
       await(Promise.RECOVERS, "every coordinator to vote", RECOVERY_LIMIT, this::allVote);
       Wait.sleep(Duration.ofSeconds(2));
       await(Promise.RECOVERS, "every listing read in full", RECOVERY_LIMIT, this::readAll);
-      await(Promise.BALANCED, "balance in the real indexes", BALANCE_LIMIT, this::isBalanced);
+      if (!session.listings().isGuest()) {
+        var exporter = new Exporter(session);
+        await(Promise.RECOVERS, "a whole export", RECOVERY_LIMIT, () -> exporter.step(EXPORT_PAGE));
+        await(Promise.BALANCED, "balance in the real indexes", BALANCE_LIMIT, this::isBalanced);
+      }
     }
   }
 
@@ -68,14 +88,14 @@ public final class Observer {
     return came;
   }
 
-  private boolean isGreen() {
-    return IntStream.range(0, routers.count())
-        .mapToObj(this::health)
-        .allMatch(
-            health -> {
-              lastSeen = health.path("problems").toString();
-              return health.path("status").asText().equals("green");
-            });
+  private boolean allGreen() {
+    return IntStream.range(0, routers.count()).allMatch(this::isGreen);
+  }
+
+  private boolean isGreen(int router) {
+    JsonNode health = routers.send(router, Request.get("/_cluster/health")).body();
+    lastSeen = health.path("problems").toString();
+    return health.path("status").asText().equals("green");
   }
 
   private boolean allVote() {
@@ -90,7 +110,7 @@ public final class Observer {
     return IntStream.range(0, routers.count())
         .allMatch(
             router ->
-                session.census(router, everything).complete()
+                session.census(router, everything, true).complete()
                     && session.blocks().stream()
                         .allMatch(
                             block ->
@@ -100,20 +120,23 @@ public final class Observer {
 
   /** The cluster's own figure must hold, and so must a count of its worst word on each server. */
   private boolean isBalanced() {
-    JsonNode balance = balance();
-    JsonNode worst = balance.path("worst");
-    lastSeen = "Tracked: %s, worst: %s.".formatted(balance.path("tracked"), worst);
-    if (!worst.has("word") || worst.path("ratio").asDouble() > PROMISED_RATIO) {
-      return false;
-    }
+    JsonNode worst = balance(routers.any()).path("worst");
+    double counted = worst.has("word") ? countedRatio(worst.path("word").asText()) : 0;
+    lastSeen = "Worst: %s, counted as %.2fx.".formatted(worst, counted);
+    return counted > 0
+        && Math.max(counted, worst.path("ratio").asDouble()) <= Health.PROMISED_RATIO;
+  }
+
+  /** Returns 0 if some server could not be counted, or the word is too rare for the promise. */
+  private double countedRatio(String word) {
     LongSummaryStatistics counts =
         servers(routers).stream()
-            .mapToLong(server -> count(server, worst.path("word").asText()))
+            .gather(Gatherers.mapConcurrent(COUNTS_AT_ONCE, server -> count(server, word)))
+            .mapToLong(count -> count)
             .summaryStatistics();
-    lastSeen += " Counted: " + counts;
-    return counts.getMin() >= 0
-        && counts.getMax() > 0
-        && counts.getMax() <= PROMISED_RATIO * counts.getAverage();
+    return counts.getMin() < 0 || counts.getAverage() < LEAST_MEAN
+        ? 0
+        : counts.getMax() / counts.getAverage();
   }
 
   /** Returns -1 if the server's listings could not all be counted. */
@@ -121,8 +144,8 @@ public final class Observer {
     String[] parts = word.split("=", 2);
     var term = parts.length == 2 ? Map.of(parts[0], parts[1]) : Map.of("text", word);
     String path =
-        Session.INDEX
-            + "/_count?allow_partial_search_results=false&preference=_only_nodes:"
+        session.listings().path("/_count")
+            + "?allow_partial_search_results=false&preference=_only_nodes:"
             + Request.escape(server);
     var request = Request.post(path, Map.of("query", Map.of("term", term)));
     return routers.send(request).body().path("count").asLong(-1);
@@ -132,11 +155,7 @@ public final class Observer {
     return routers.send(Request.get("/_evenkeel/status")).body();
   }
 
-  private JsonNode health(int router) {
-    return routers.send(router, Request.get("/_cluster/health")).body();
-  }
-
-  private JsonNode balance() {
-    return routers.send(Request.get("/_evenkeel/balance?size=1")).body();
+  private JsonNode balance(int router) {
+    return routers.send(router, Request.get("/_evenkeel/balance?size=1")).body();
   }
 }

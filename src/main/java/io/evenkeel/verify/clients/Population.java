@@ -29,17 +29,29 @@ final class Population {
     listings = session.listings();
   }
 
-  void load() {
-    var create = Request.put(Session.INDEX, Listings.MAPPINGS);
-    Reply created = routers.send(create);
-    if (!created.ok() && !routers.send(Request.get(Session.INDEX)).ok()) {
-      throw new CommandException(
-          "Cannot create the index 'verify': "
-              + created
-                  .body()
-                  .at("/error/reason")
-                  .asText("no router answers; check --url and --ca."));
+  /** Creates the index, or adds the fields to the one that is there. */
+  void prepareIndex() {
+    Reply reply = listings.isGuest() ? addFields() : create();
+    if (!reply.ok()) {
+      String reason =
+          reply.body().at("/error/reason").asText("no router answers; check --url and --ca.");
+      throw new CommandException("Cannot use the index '" + listings.index() + "': " + reason);
     }
+  }
+
+  /** Another run may have been first. */
+  private Reply create() {
+    String body = "{\"mappings\": {\"dynamic\": \"strict\", " + Listings.FIELDS + "}}";
+    Reply created = routers.send(Request.put(listings.path(""), body));
+    Reply found = routers.send(Request.get(listings.path("")));
+    return created.ok() || !found.ok() ? created : found;
+  }
+
+  private Reply addFields() {
+    return routers.send(Request.put(listings.path("/_mapping"), "{" + Listings.FIELDS + "}"));
+  }
+
+  void load() {
     IntStream.range(0, listings.anchors())
         .mapToObj(n -> anchor(n) + ballast(listings.run() + "ballast-" + n))
         .gather(Gatherers.windowFixed(BULK))
@@ -82,7 +94,7 @@ final class Population {
     String search =
         "{\"query\": %s, \"size\": %d, \"_source\": false}"
             .formatted(Listings.allOf(listings.run() + "ballast"), Math.min(size, 10_000));
-    String path = Session.INDEX + "/_search?preference=_only_nodes:" + Request.escape(server);
+    String path = listings.path("/_search?preference=_only_nodes:" + Request.escape(server));
     JsonNode hits = routers.send(Request.post(path, search)).body().at("/hits/hits");
     return hits.valueStream().map(hit -> hit.path("_id").asText());
   }
@@ -101,7 +113,7 @@ final class Population {
 
   private boolean send(Stream<String> lines) {
     Reply reply =
-        routers.send(Request.ndjson(Session.INDEX + "/_bulk", String.join("", lines.toList())));
+        routers.send(Request.ndjson(listings.path("/_bulk"), String.join("", lines.toList())));
     return reply.ok() && !reply.body().path("errors").asBoolean();
   }
 }

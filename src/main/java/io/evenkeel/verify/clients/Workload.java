@@ -9,12 +9,21 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
-/** Editors, readers and census takers, each on its own thread, until it is closed. */
+/** All the clients, each on its own thread, until it is closed. */
 public final class Workload implements AutoCloseable {
   private static final Duration WRITE_PAUSE = Duration.ofMillis(100);
   private static final Duration READ_PAUSE = Duration.ofMillis(25);
   private static final Duration BALLAST_PAUSE = Duration.ofSeconds(6);
+  private static final Duration REPLAY_PAUSE = Duration.ofSeconds(10);
+  private static final Duration LOOK_PAUSE = Duration.ofMillis(500);
+  private static final Duration PAGE_PAUSE = Duration.ofMillis(250);
+
+  /** More frequent refreshes would hide an index that lags by over 2 s. */
+  private static final Duration SWEEP_PAUSE = Duration.ofSeconds(2);
+
+  private static final int LARGEST_EXPORT_PAGE = 1_500;
   private static final List<Integer> PAGE_SIZES = List.of(0, 10, 10, 150);
 
   private final Session session;
@@ -31,22 +40,37 @@ public final class Workload implements AutoCloseable {
   /** Loads the first listings and starts so many clients of each kind. */
   public static Workload start(Session session, int clients, long seed) {
     var population = new Population(session);
-    population.load();
+    population.prepareIndex();
     var workload = new Workload(session, seed);
-    for (int i = 0; i < clients; i++) {
-      var editor = new Editor(session, i, workload.seeds.split());
-      int router = i % session.routers().count();
-      int other = (i + 1) % session.routers().count();
-      String hotBlock = editor.begin();
-      workload.keepWriting(WRITE_PAUSE, _ -> editor.step());
-      workload.keep(READ_PAUSE, random -> workload.read(other, hotBlock, random));
-      workload.keep(READ_PAUSE, random -> workload.takeCensus(router, random));
-    }
-    workload.keepWriting(WRITE_PAUSE, population::touchAnchors);
-    workload.keepWriting(BALLAST_PAUSE, population::shiftBallast);
     var observer = new Observer(session);
-    workload.keep(Duration.ofSeconds(1), _ -> observer.look());
+    workload.keep(LOOK_PAUSE, _ -> observer.look());
+    population.load();
+    IntStream.range(0, clients).forEach(workload::startEditorAndReaders);
+    workload.startTheRest(population);
     return workload;
+  }
+
+  private void startEditorAndReaders(int number) {
+    var editor = new Editor(session, number, seeds.split());
+    int router = number % session.routers().count();
+    int other = (number + 1) % session.routers().count();
+    String hotBlock = editor.begin();
+    keepWriting(WRITE_PAUSE, _ -> editor.step());
+    keep(READ_PAUSE, random -> read(other, hotBlock, random));
+    keep(READ_PAUSE, random -> takeCensus(router, random));
+  }
+
+  private void startTheRest(Population population) {
+    var graveyard = new Graveyard(session);
+    graveyard.dig();
+    keepWriting(REPLAY_PAUSE, _ -> graveyard.replay());
+    keepWriting(SWEEP_PAUSE, new Sweeper(session)::step);
+    keepWriting(WRITE_PAUSE, population::touchAnchors);
+    if (!session.listings().isGuest()) {
+      keepWriting(BALLAST_PAUSE, population::shiftBallast);
+      var exporter = new Exporter(session);
+      keep(PAGE_PAUSE, random -> exporter.step(random.nextInt(1, LARGEST_EXPORT_PAGE)));
+    }
   }
 
   /** Stops or resumes the writers, so that a scripted write can be the very last. */
@@ -73,8 +97,8 @@ public final class Workload implements AutoCloseable {
   private void takeCensus(int router, SplittableRandom random) {
     int slice = random.nextInt(3) == 0 ? random.nextInt(Question.SLICES) : Question.ALL;
     int size = PAGE_SIZES.get(random.nextInt(PAGE_SIZES.size()));
-    session.census(
-        router, new Question(session.listings().anchors(), slice, size, random.nextBoolean()));
+    var question = new Question(session.listings().anchors(), slice, size, random.nextBoolean());
+    session.census(router, question, random.nextInt(10) == 0);
   }
 
   private void keepWriting(Duration pause, Consumer<SplittableRandom> step) {

@@ -61,7 +61,7 @@ final class Scenarios {
   /** A replica restarts just after a bulk, and its leader is killed before it has caught up. */
   static void restartThenLeader(Stage stage) {
     var script = new Script(stage);
-    List<NodeFolder> servers = stage.pick(2, "server");
+    List<NodeFolder> servers = stage.pickNeighbours();
     script.insist(0, script.puts(1));
     servers.getFirst().kill();
     stage.cluster.startAll();
@@ -101,15 +101,18 @@ final class Scenarios {
   /** A router freezes with a bulk in hand, and wakes after it was resent and then deleted. */
   static void resentBulk(Stage stage) {
     var script = new Script(stage);
-    CompletableFuture<?> first = script.send(0, script.puts(1));
+    var originals = new ArrayList<CompletableFuture<?>>();
+    originals.add(script.send(0, script.puts(1)));
     Stage.freeze(
         List.of(stage.cluster.node("router-0")),
         () -> {
+          // The first may have got through before the freeze. This one cannot.
+          originals.add(script.send(0, script.puts(1)));
           script.insist(1, script.puts(1));
           script.insist(1, script.deletes(2));
           stage.linger();
         });
-    first.join();
+    originals.forEach(CompletableFuture::join);
     script.read();
   }
 }

@@ -6,6 +6,7 @@ import io.evenkeel.verify.clients.Observer;
 import io.evenkeel.verify.clients.Session;
 import io.evenkeel.verify.history.Change;
 import io.evenkeel.verify.history.Change.Condition;
+import io.evenkeel.verify.history.Change.Verb;
 import io.evenkeel.verify.history.Event.Write;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,11 +28,11 @@ final class Script {
   }
 
   List<Change> puts(long revision) {
-    return changes(revision, false);
+    return changes(revision, Verb.PUT);
   }
 
   List<Change> deletes(long revision) {
-    return changes(revision, true);
+    return changes(revision, Verb.DELETE);
   }
 
   /** Sends changes until each is acknowledged or in conflict. */
@@ -72,9 +73,9 @@ final class Script {
     return writes.stream().allMatch(write -> write.acknowledged() || write.conflicted());
   }
 
-  private List<Change> changes(long revision, boolean delete) {
+  private List<Change> changes(long revision, Verb verb) {
     return IntStream.range(0, SIZE)
-        .mapToObj(n -> new Change(Change.id(block, n), revision, delete, Condition.EXTERNAL, 0))
+        .mapToObj(n -> new Change(Change.id(block, n), revision, verb, Condition.EXTERNAL, 0))
         .toList();
   }
 }

@@ -1,11 +1,16 @@
 package io.evenkeel.verify.faults;
 
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
 import io.evenkeel.local.LocalCluster;
 import io.evenkeel.local.NodeFolder;
 import io.evenkeel.local.Wait;
 import io.evenkeel.verify.clients.Observer;
 import io.evenkeel.verify.clients.Session;
 import io.evenkeel.verify.clients.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -60,6 +65,15 @@ public final class Stage {
     return noted(nodes);
   }
 
+  /** Two servers in different zones, since only those share groups. */
+  List<NodeFolder> pickNeighbours() {
+    int servers = cluster.layout().servers();
+    int first = random.nextInt(servers);
+    int second =
+        random.ints(0, servers).filter(i -> i % ZONES != first % ZONES).findFirst().orElseThrow();
+    return noted(List.of(cluster.node("server-" + first), cluster.node("server-" + second)));
+  }
+
   List<NodeFolder> anyZone() {
     return zone(random.nextInt(ZONES));
   }
@@ -69,6 +83,12 @@ public final class Stage {
     String names = String.join(" ", victims);
     victims.clear();
     return names;
+  }
+
+  /** For every later start of the node. */
+  public static void addJvmOption(NodeFolder node, String option) throws IOException {
+    Files.createDirectories(node.dir());
+    Files.writeString(node.jvmOptions(), option + "\n", CREATE, APPEND);
   }
 
   static void kill(List<NodeFolder> nodes) {

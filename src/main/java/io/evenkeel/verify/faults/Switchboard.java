@@ -77,9 +77,10 @@ public final class Switchboard implements Closeable {
     if (address == null) {
       address = InetAddress.getByAddress(new byte[] {127, 0, (byte) (addresses.size() + 1), 1});
       addresses.put(node.name(), address);
-      Files.createDirectories(node.dir());
+      Stage.addJvmOption(node, "-Djdk.net.hosts.file=hosts");
       Files.writeString(
-          node.hosts(), "%s %s%n127.0.0.1 localhost%n".formatted(address.getHostAddress(), HOST));
+          node.dir().resolve("hosts"),
+          "%s %s%n127.0.0.1 localhost%n".formatted(address.getHostAddress(), HOST));
     }
     return address;
   }

@@ -41,7 +41,8 @@ public final class Availability {
   private long refused;
   private long unknown;
   private long greenLooks;
-  private long unbalancedLooks;
+  private long looks;
+  private double worstRatio;
   private double worstGreenRatio;
   private long moved;
 
@@ -73,8 +74,8 @@ public final class Availability {
         "Writes: %d acknowledged, %d refused, %d of unknown outcome. Listings moved: %d."
             .formatted(acknowledged, refused, unknown, moved));
     lines.add(
-        "While green, the worst word peaked at %.2fx, and was above 1.3x in %d of %d looks."
-            .formatted(worstGreenRatio, unbalancedLooks, greenLooks));
+        "The worst word peaked at %.2fx in %d looks, and at %.2fx in the %d that were green."
+            .formatted(worstRatio, looks, worstGreenRatio, greenLooks));
     return lines;
   }
 
@@ -97,7 +98,7 @@ public final class Availability {
     if (write.acknowledged() || write.conflicted()) {
       stalledSince.remove(write.change().id());
       acknowledged += write.acknowledged() ? 1 : 0;
-    } else if (write.refused()) {
+    } else if (write.call().refused()) {
       refused++;
     } else {
       unknown++;
@@ -106,10 +107,11 @@ public final class Availability {
 
   private void add(Health health) {
     moved = Math.max(moved, health.moved());
-    if (health.status().equals("green")) {
+    looks++;
+    worstRatio = Math.max(worstRatio, health.ratio());
+    if (health.green()) {
       greenLooks++;
-      unbalancedLooks += health.ratio() > 1.3 ? 1 : 0;
-      worstGreenRatio = Math.max(worstGreenRatio, health.ratio());
+      worstGreenRatio = Math.max(worstGreenRatio, Math.max(health.ratio(), health.counted()));
     }
   }
 

@@ -5,9 +5,21 @@ package io.evenkeel.verify.history;
  *
  * @param basis for {@link Condition#IF_SEQ_NO}, the revision whose sequence number is quoted
  */
-public record Change(String id, long revision, boolean delete, Condition condition, long basis) {
+public record Change(String id, long revision, Verb verb, Condition condition, long basis) {
   public static final int SHADES = 3;
   public static final int ANY_SHADE = -1;
+
+  /** How the change is sent. */
+  public enum Verb {
+    PUT,
+    DELETE,
+    /** An {@code _update} of some fields of a listing that must exist. */
+    UPDATE,
+    /** An {@code _update} with {@code doc_as_upsert}. */
+    UPSERT,
+    /** One listing's part in a {@link Event.Sweep}, whose reply gives no version. */
+    SWEEP
+  }
 
   /** An external version is the revision itself. */
   public enum Condition {
@@ -18,11 +30,11 @@ public record Change(String id, long revision, boolean delete, Condition conditi
   }
 
   public static Change put(String id, long revision, Condition condition) {
-    return new Change(id, revision, false, condition, 0);
+    return new Change(id, revision, Verb.PUT, condition, 0);
   }
 
   public static Change delete(String id, long revision, Condition condition) {
-    return new Change(id, revision, true, condition, 0);
+    return new Change(id, revision, Verb.DELETE, condition, 0);
   }
 
   /** The id of a block's listing. */
@@ -38,16 +50,24 @@ public record Change(String id, long revision, boolean delete, Condition conditi
     return (int) (revision % SHADES);
   }
 
+  public boolean deletes() {
+    return verb == Verb.DELETE || verb == Verb.SWEEP;
+  }
+
+  public boolean updates() {
+    return verb == Verb.UPDATE || verb == Verb.UPSERT;
+  }
+
   /** Whether the listing that this change leaves matches a search for a shade. */
   boolean matches(int shade) {
-    return !delete && (shade == ANY_SHADE || shade == shadeOf(revision));
+    return !deletes() && (shade == ANY_SHADE || shade == shadeOf(revision));
   }
 
   /** Whether this change may be applied to the listing that another left. */
   boolean mayFollow(Change current) {
     return switch (condition) {
-      case NONE -> true;
-      case CREATE -> current.delete;
+      case NONE -> verb != Verb.UPDATE || !current.deletes();
+      case CREATE -> current.deletes();
       case IF_SEQ_NO -> current.revision == basis;
       case EXTERNAL -> current.revision < revision;
     };

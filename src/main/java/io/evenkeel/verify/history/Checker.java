@@ -5,12 +5,15 @@ import io.evenkeel.verify.history.Event.Call;
 import io.evenkeel.verify.history.Event.Census;
 import io.evenkeel.verify.history.Event.Coverage;
 import io.evenkeel.verify.history.Event.End;
+import io.evenkeel.verify.history.Event.Export;
 import io.evenkeel.verify.history.Event.Fault;
 import io.evenkeel.verify.history.Event.Get;
 import io.evenkeel.verify.history.Event.Header;
 import io.evenkeel.verify.history.Event.Health;
 import io.evenkeel.verify.history.Event.Query;
+import io.evenkeel.verify.history.Event.Refresh;
 import io.evenkeel.verify.history.Event.Search;
+import io.evenkeel.verify.history.Event.Sweep;
 import io.evenkeel.verify.history.Event.Write;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -39,6 +42,10 @@ public final class Checker {
     for (Event event : history) {
       if (event instanceof Write write) {
         checker.reads.life(write.change().id()).add(write);
+      } else if (event instanceof Refresh refresh) {
+        checker.reads.add(refresh);
+      } else if (event instanceof Sweep sweep) {
+        SweepCheck.check(sweep, checker.reads, findings);
       }
     }
     history.stream().sorted(Comparator.comparingLong(Checker::end)).forEach(checker::check);
@@ -49,7 +56,8 @@ public final class Checker {
     return switch (event) {
       case Get get -> get.call().end();
       case Query query -> query.call().end();
-      case Write _, Awaited _, Header _, Health _, Fault _, End _ -> 0;
+      case Write _, Sweep _, Refresh _, Export _, Awaited _, Header _, Health _, Fault _, End _ ->
+          0;
     };
   }
 
@@ -61,11 +69,20 @@ public final class Checker {
         }
       }
       case Get get -> {
-        if (get.call().status() != 200) {
-          checkFailure(get.call(), get);
-        }
+        checkStatus(get.call(), get);
         reads.check(get);
       }
+      case Sweep sweep -> {
+        if (sweep.call().status() != 409) {
+          checkStatus(sweep.call(), sweep);
+        }
+      }
+      case Refresh refresh -> checkStatus(refresh.call(), refresh);
+      case Export export -> {
+        boolean whole = export.missing().isEmpty() && export.repeated().isEmpty();
+        findings.check(Promise.EXPORTED, whole, export.call().end(), export::toString);
+      }
+      case Health health -> checkBalance(health);
       case Query query when query.call().status() != 200 -> checkFailure(query.call(), query);
       case Search search -> {
         checkCoverage(search);
@@ -77,7 +94,20 @@ public final class Checker {
       }
       case Awaited(long time, Promise promise, boolean came, String what) ->
           findings.check(promise, came, time, () -> what);
-      case Header _, Health _, Fault _, End _ -> {}
+      case Header _, Fault _, End _ -> {}
+    }
+  }
+
+  private void checkBalance(Health health) {
+    if (health.green()) {
+      boolean level = Math.max(health.ratio(), health.counted()) <= Health.PROMISED_RATIO;
+      findings.check(Promise.BALANCED, level, health.time(), health::toString);
+    }
+  }
+
+  private void checkStatus(Call call, Event event) {
+    if (call.status() != 200) {
+      checkFailure(call, event);
     }
   }
 
@@ -99,7 +129,9 @@ public final class Checker {
     var given = new Answer(census.coverage().total(), census.hits(), census.facet());
     findings.check(
         Promise.EXACTLY_ONCE,
-        census.complete() ? given.equals(right) : isPartOf(given, right, census.question()),
+        census.complete()
+            ? given.equals(right)
+            : !census.strict() && isPartOf(given, right, census.question()),
         census.call().end(),
         () -> "the total should be %d in %s".formatted(right.total(), census));
   }

@@ -14,7 +14,11 @@ public sealed interface Event {
   int NOT_SENT = -1;
 
   /** When and where a request went, and the HTTP status of its reply or of its bulk item. */
-  record Call(int router, long start, long end, int status) {}
+  record Call(int router, long start, long end, int status) {
+    public boolean refused() {
+      return status == 429 || status == 503 || status == NOT_SENT;
+    }
+  }
 
   /**
    * What a search or a count said of its own completeness.
@@ -41,24 +45,57 @@ public sealed interface Event {
   /** The first line. */
   record Header(int format, String run) implements Event {}
 
-  /** A write and its reply. The numbers are 0 unless it was acknowledged. */
-  record Write(Call call, Change change, long version, long seqNo, long term) implements Event {
+  /**
+   * What the reply to an acknowledged write said.
+   *
+   * @param refreshed whether a refresh was asked for, and every server confirmed it
+   */
+  record Receipt(long version, long seqNo, long term, int copies, boolean refreshed) {
+    public static final Receipt NONE = new Receipt(0, 0, 0, 0, false);
+  }
+
+  /** A write and its reply. */
+  record Write(Call call, Change change, Receipt receipt) implements Event {
+    public long version() {
+      return receipt.version();
+    }
+
     public boolean acknowledged() {
-      return call.status() / 100 == 2 || (call.status() == 404 && version > 0);
+      return call.status() / 100 == 2 || (call.status() == 404 && version() > 0);
     }
 
+    /** Whether the listing's state forbade it. */
     public boolean conflicted() {
-      return call.status() == 409;
-    }
-
-    public boolean refused() {
-      return call.status() == 429 || call.status() == 503 || call.status() == NOT_SENT;
+      return call.status() == 409 || (call.status() == 404 && change.verb() == Change.Verb.UPDATE);
     }
 
     public boolean mayHaveApplied() {
-      return !conflicted() && !refused();
+      return !conflicted() && !call.refused();
     }
   }
+
+  /**
+   * A {@code _delete_by_query} of the listings of a block that have a shade.
+   *
+   * @param revision what the listings that it deletes then have
+   * @param deleted the count in the reply, or {@link #NO_COUNT}
+   * @param refreshed whether it was asked to refresh
+   */
+  record Sweep(Call call, String block, int shade, long revision, long deleted, boolean refreshed)
+      implements Event {
+    public static final long NO_COUNT = -1;
+  }
+
+  /** A {@code _refresh}, and whether every server confirmed it. */
+  record Refresh(Call call, boolean confirmed) implements Event {}
+
+  /**
+   * A whole {@code _export}. Its pages are recorded as gets.
+   *
+   * @param missing the anchors that were on no page
+   * @param repeated the ids that came twice
+   */
+  record Export(Call call, List<String> missing, List<String> repeated) implements Event {}
 
   /** A get of several ids. Those that could not be read are in neither list. */
   record Get(Call call, List<Shown> found, List<String> absent) implements Event {}
@@ -77,13 +114,31 @@ public sealed interface Event {
       Map<String, Long> facet)
       implements Query {}
 
-  /** A search or count of anchors. Hits are their numbers, and the facet is by slice. */
+  /**
+   * A search or count of anchors. Hits are their numbers, and the facet is by slice.
+   *
+   * @param strict whether it forbade a partial answer
+   */
   record Census(
-      Call call, Question question, Coverage coverage, List<Integer> hits, Map<String, Long> facet)
+      Call call,
+      Question question,
+      boolean strict,
+      Coverage coverage,
+      List<Integer> hits,
+      Map<String, Long> facet)
       implements Query {}
 
-  /** A look at the cluster: its health, its worst word's ratio and the listings moved so far. */
-  record Health(long time, String status, double ratio, long moved) implements Event {}
+  /**
+   * A look at the cluster's worst word, and the listings moved so far.
+   *
+   * @param green whether health was green both before and after
+   * @param ratio as reported
+   * @param counted the same word's ratio in the servers' real indexes, or 0 if it was not counted
+   */
+  record Health(long time, boolean green, String word, double ratio, double counted, long moved)
+      implements Event {
+    public static final double PROMISED_RATIO = 1.3;
+  }
 
   /** A fault, from its start until the cluster was whole again or the next one began. */
   record Fault(long start, long end, String kind, String detail) implements Event {}

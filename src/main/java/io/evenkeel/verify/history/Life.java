@@ -2,6 +2,7 @@ package io.evenkeel.verify.history;
 
 import io.evenkeel.verify.history.Change.Condition;
 import io.evenkeel.verify.history.Event.Call;
+import io.evenkeel.verify.history.Event.Receipt;
 import io.evenkeel.verify.history.Event.Write;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,10 +18,11 @@ final class Life {
 
   private final Staircase sent = new Staircase();
   private final Staircase acknowledged = new Staircase();
+  private final Staircase refreshed = new Staircase();
   private final Staircase known = new Staircase();
 
   Life(String id) {
-    add(new Write(new Call(0, 0, 0, 200), Change.delete(id, 0, Condition.NONE), 0, 0, 0));
+    add(new Write(new Call(0, 0, 0, 200), Change.delete(id, 0, Condition.NONE), Receipt.NONE));
   }
 
   void add(Write write) {
@@ -30,6 +32,9 @@ final class Life {
     if (write.acknowledged()) {
       acknowledged.raise(write.call().end(), revision);
       known.raise(write.call().end(), revision);
+    }
+    if (write.receipt().refreshed()) {
+      refreshed.raise(write.call().end(), revision);
     }
   }
 
@@ -60,6 +65,12 @@ final class Life {
   /** The same for the indexes, which may trail. */
   Stream<Write> indexedDuring(Call call) {
     return between(acknowledged.before(call.start() - SEARCH_LAG_MICROS), call);
+  }
+
+  /** The same, given that a refresh made all that was acknowledged by some time searchable. */
+  Stream<Write> indexedDuring(Call call, long refreshedUpTo) {
+    long due = acknowledged.before(Math.max(refreshedUpTo, call.start() - SEARCH_LAG_MICROS));
+    return between(Math.max(due, refreshed.before(call.start())), call);
   }
 
   private Stream<Write> between(long oldest, Call call) {

@@ -2,13 +2,16 @@ package io.evenkeel.verify.history;
 
 /** What a history is checked for. */
 public enum Promise {
-  DURABLE("An acknowledged write is never lost"),
+  DURABLE("An acknowledged write has two copies, and is never lost"),
   SEARCHABLE("Searches, totals and facets reflect a write within 2 s"),
+  REFRESHED("After a refresh, they reflect it at once"),
   STAYS_DELETED("An acknowledged delete never reappears"),
   NEVER_OLDER("No older version follows a newer one"),
   REFUSED("A refused write never takes effect"),
   VERSIONS("Conditions and versions hold, and no write applies twice"),
   EXACTLY_ONCE("Each match appears once, or a server is named as missing"),
+  SWEPT("A delete by query counts what it deleted"),
+  EXPORTED("An export has each lasting listing once"),
   CLEAR_ERRORS("A failure is a 429, 503 or 504"),
   RECOVERS("The cluster recovers by itself"),
   BALANCED("A healthy cluster's worst word is within 1.3x");

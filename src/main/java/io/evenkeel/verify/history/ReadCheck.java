@@ -2,6 +2,7 @@ package io.evenkeel.verify.history;
 
 import io.evenkeel.verify.history.Event.Call;
 import io.evenkeel.verify.history.Event.Get;
+import io.evenkeel.verify.history.Event.Refresh;
 import io.evenkeel.verify.history.Event.Search;
 import io.evenkeel.verify.history.Event.Shown;
 import io.evenkeel.verify.history.Event.Write;
@@ -18,6 +19,9 @@ final class ReadCheck {
   private final Map<String, Map<String, Life>> blocks = new TreeMap<>();
   private final Findings findings;
 
+  /** The start of the latest confirmed refresh that had ended by each moment. */
+  private final Staircase refreshes = new Staircase();
+
   ReadCheck(Findings findings) {
     this.findings = findings;
   }
@@ -28,6 +32,17 @@ final class ReadCheck {
 
   List<Life> lives() {
     return blocks.values().stream().flatMap(block -> block.values().stream()).toList();
+  }
+
+  void add(Refresh refresh) {
+    if (refresh.confirmed()) {
+      refreshes.raise(refresh.call().end(), refresh.call().start());
+    }
+  }
+
+  /** The writes whose result a call may have met in the indexes, after all refreshes. */
+  List<Write> indexedDuring(Life life, Call call) {
+    return life.indexedDuring(call, refreshes.before(call.start())).toList();
   }
 
   void check(Get get) {
@@ -58,6 +73,14 @@ final class ReadCheck {
 
   private void checkIndexed(Search search, String id, Life life, boolean hit) {
     List<Write> states = life.indexedDuring(search.call()).toList();
+    List<Write> refreshed = indexedDuring(life, search.call());
+    if (checkIndexed(Promise.SEARCHABLE, search, id, states, hit) && !refreshed.equals(states)) {
+      checkIndexed(Promise.REFRESHED, search, id, refreshed, hit);
+    }
+  }
+
+  private boolean checkIndexed(
+      Promise promise, Search search, String id, List<Write> states, boolean hit) {
     long matching = states.stream().filter(state -> state.change().matches(search.shade())).count();
     boolean counted = search.facet().containsKey(id);
     Supplier<String> evidence =
@@ -65,10 +88,10 @@ final class ReadCheck {
             "%s, shade %d: %s has hit=%b and counted=%b after %s"
                 .formatted(search.call(), search.shade(), id, hit, counted, states);
     if (matching == 0) {
-      findings.check(Promise.SEARCHABLE, !counted, search.call().end(), evidence);
-    } else if (matching == states.size() && search.complete()) {
-      findings.check(Promise.SEARCHABLE, hit && counted, search.call().end(), evidence);
+      return findings.check(promise, !counted, search.call().end(), evidence);
     }
+    boolean due = matching == states.size() && search.complete();
+    return !due || findings.check(promise, hit && counted, search.call().end(), evidence);
   }
 
   private void checkShown(String how, Call call, Shown shown) {
@@ -84,13 +107,13 @@ final class ReadCheck {
             .anyMatch(
                 source ->
                     source.mayHaveApplied()
-                        && !source.change().delete()
+                        && !source.change().deletes()
                         && source.call().start() <= call.end());
     if (!findings.check(Promise.REFUSED, written, call.end(), evidence)) {
       return;
     }
     Promise promise =
-        newest.getFirst().change().delete() ? Promise.STAYS_DELETED : Promise.NEVER_OLDER;
+        newest.getFirst().change().deletes() ? Promise.STAYS_DELETED : Promise.NEVER_OLDER;
     findings.check(promise, shown.revision() >= life.floor(call), call.end(), evidence);
     boolean sameVersion =
         sources.stream()
@@ -105,7 +128,7 @@ final class ReadCheck {
   private void checkAbsent(Call call, String id) {
     Life life = life(id);
     Optional<Write> delete =
-        life.storedDuring(call).filter(write -> write.change().delete()).findFirst();
+        life.storedDuring(call).filter(write -> write.change().deletes()).findFirst();
     Supplier<String> evidence =
         () ->
             "get %s did not find %s after %s".formatted(call, id, life.writesOf(life.floor(call)));
@@ -115,7 +138,7 @@ final class ReadCheck {
     }
   }
 
-  private Map<String, Life> block(String name) {
+  Map<String, Life> block(String name) {
     return blocks.computeIfAbsent(name, _ -> new TreeMap<>());
   }
 }

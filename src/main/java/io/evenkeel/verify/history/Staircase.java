@@ -3,7 +3,7 @@ package io.evenkeel.verify.history;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The highest revision reached by each moment. */
+/** The highest revision, or other rising number, reached by each moment. */
 final class Staircase {
   private final TreeMap<Long, Long> steps = new TreeMap<>();
 

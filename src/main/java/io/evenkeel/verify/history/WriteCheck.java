@@ -13,12 +13,20 @@ final class WriteCheck {
   static void check(Life life, Findings findings) {
     List<Write> writes = life.writes();
     for (Write write : writes) {
-      if (write.acknowledged() || write.conflicted()) {
+      if (write.conflicted() || hasReceipt(write)) {
         checkCondition(life, write, findings);
+      }
+      if (hasReceipt(write)) {
+        findings.check(
+            Promise.DURABLE, write.receipt().copies() >= 2, write.call().end(), write::toString);
       }
     }
     checkOneWinner(writes, findings);
     checkVersions(writes, findings);
+  }
+
+  private static boolean hasReceipt(Write write) {
+    return write.acknowledged() && write.change().verb() != Change.Verb.SWEEP;
   }
 
   /** Some state that the write may have met must explain its reply. */
@@ -27,7 +35,14 @@ final class WriteCheck {
     boolean explained =
         states.stream()
             .anyMatch(state -> write.change().mayFollow(state.change()) == write.acknowledged());
-    findings.check(Promise.VERSIONS, explained, write.call().end(), () -> write + " met " + states);
+    // An update reads and then writes, and conflicts if the state changes in between.
+    boolean overtaken =
+        write.change().updates() && write.call().status() == 409 && states.size() > 1;
+    findings.check(
+        Promise.VERSIONS,
+        explained || overtaken,
+        write.call().end(),
+        () -> write + " met " + states);
   }
 
   /** Of writes that race on one sequence number or one external version, at most one wins. */
@@ -53,7 +68,7 @@ final class WriteCheck {
         lowest = write.change().revision();
         highest = lowest;
       }
-      if (write.acknowledged()) {
+      if (hasReceipt(write)) {
         long from = lowest;
         long to = highest;
         findings.check(
@@ -66,7 +81,7 @@ final class WriteCheck {
       }
       if (write.mayHaveApplied()) {
         highest++;
-        lowest = write.change().delete() ? 1 : lowest;
+        lowest = write.change().deletes() ? 1 : lowest;
       }
     }
   }

@@ -6,12 +6,18 @@ import static io.evenkeel.verify.history.Change.Condition.IF_SEQ_NO;
 import static io.evenkeel.verify.history.Change.Condition.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.verify.history.Change.Verb;
 import io.evenkeel.verify.history.Event.Call;
 import io.evenkeel.verify.history.Event.Census;
 import io.evenkeel.verify.history.Event.Coverage;
+import io.evenkeel.verify.history.Event.Export;
 import io.evenkeel.verify.history.Event.Get;
+import io.evenkeel.verify.history.Event.Health;
+import io.evenkeel.verify.history.Event.Receipt;
+import io.evenkeel.verify.history.Event.Refresh;
 import io.evenkeel.verify.history.Event.Search;
 import io.evenkeel.verify.history.Event.Shown;
+import io.evenkeel.verify.history.Event.Sweep;
 import io.evenkeel.verify.history.Event.Write;
 import java.util.List;
 import java.util.Map;
@@ -99,8 +105,8 @@ class CheckerTest {
 
   @Test
   void exactlyOneOfTwoRacingWritesWins() {
-    Write winner = write(200, new Change(ID, 2, false, IF_SEQ_NO, 1), 200, 2);
-    var rival = new Change(ID, 3, false, IF_SEQ_NO, 1);
+    Write winner = write(200, new Change(ID, 2, Verb.PUT, IF_SEQ_NO, 1), 200, 2);
+    var rival = new Change(ID, 3, Verb.PUT, IF_SEQ_NO, 1);
 
     assertThat(broken(FIRST, winner, write(202, rival, 409, 0))).isEmpty();
     assertThat(broken(FIRST, winner, write(202, rival, 200, 3))).containsExactly(Promise.VERSIONS);
@@ -133,6 +139,78 @@ class CheckerTest {
     assertThat(broken(put(100, 1, 500))).containsExactly(Promise.CLEAR_ERRORS);
   }
 
+  @Test
+  void aWriteWithOneCopyIsCaught() {
+    var lone = new Write(FIRST.call(), FIRST.change(), new Receipt(1, 0, 0, 1, false));
+
+    assertThat(broken(lone)).containsExactly(Promise.DURABLE);
+  }
+
+  @Test
+  void anUpdateNeedsAListingAndConflictsOnlyWithAnotherWrite() {
+    var update = new Change(ID, 3, Verb.UPDATE, NONE, 0);
+
+    assertThat(broken(FIRST, write(300, update, 200, 2))).isEmpty();
+    assertThat(broken(FIRST, DELETED, write(300, update, 404, 0))).isEmpty();
+    assertThat(broken(FIRST, put(200, 2, 504), write(300, update, 409, 0))).isEmpty();
+    assertThat(broken(FIRST, DELETED, write(300, update, 200, 3)))
+        .containsExactly(Promise.VERSIONS);
+    assertThat(broken(FIRST, write(300, update, 404, 0))).containsExactly(Promise.VERSIONS);
+    assertThat(broken(FIRST, write(300, update, 409, 0))).containsExactly(Promise.VERSIONS);
+  }
+
+  @Test
+  void aConfirmedRefreshLeavesNoLag() {
+    var refreshed = new Write(FIRST.call(), FIRST.change(), new Receipt(1, 0, 0, 3, true));
+
+    assertThat(broken(refreshed, search(200, 0))).containsExactly(Promise.REFRESHED);
+    assertThat(broken(FIRST, new Refresh(call(150, 200), true), search(200, 0)))
+        .containsExactly(Promise.REFRESHED);
+    assertThat(broken(FIRST, new Refresh(call(150, 200), false), search(200, 0))).isEmpty();
+    assertThat(broken(FIRST, new Refresh(call(105, 200), true), search(200, 0))).isEmpty();
+  }
+
+  @Test
+  void aDeleteByQueryTakesEverySearchableMatch() {
+    assertThat(broken(FIRST, sweep(3000, 1, 200, 1), get(3100))).isEmpty();
+    assertThat(broken(FIRST, sweep(3000, 1, 200, 1), get(3100, 1)))
+        .containsExactly(Promise.STAYS_DELETED);
+    assertThat(broken(FIRST, sweep(3000, 1, 200, 0))).containsExactly(Promise.SWEPT);
+    assertThat(broken(FIRST, sweep(3000, 1, 503, 0), get(3100, 1))).isEmpty();
+    assertThat(broken(FIRST, sweep(200, 1, 200, 0), get(300, 1))).isEmpty();
+  }
+
+  @Test
+  void aDeleteByQueryTakesNothingElse() {
+    Write editedAway = put(2900, 2, 200);
+
+    assertThat(broken(FIRST, editedAway, sweep(3000, 1, 200, 0), get(3100)))
+        .containsExactly(Promise.DURABLE);
+    assertThat(broken(FIRST, editedAway, sweep(3000, 1, 200, 1))).containsExactly(Promise.SWEPT);
+    assertThat(broken(FIRST, sweep(3000, 1, 503, Sweep.NO_COUNT), get(3100)))
+        .containsExactly(Promise.DURABLE);
+  }
+
+  @Test
+  void anExportThatDropsOrRepeatsAListingIsCaught() {
+    assertThat(broken(new Export(call(100, 200), List.of(ID), List.of())))
+        .containsExactly(Promise.EXPORTED);
+    assertThat(broken(new Export(call(100, 200), List.of(), List.of(ID))))
+        .containsExactly(Promise.EXPORTED);
+  }
+
+  @Test
+  void balanceIsJudgedWheneverTheClusterIsGreen() {
+    assertThat(broken(new Health(0, true, "a", 1.3, 1.3, 0), new Health(1, false, "a", 2, 0, 0)))
+        .isEmpty();
+    assertThat(broken(new Health(0, true, "a", 1.31, 0, 0))).containsExactly(Promise.BALANCED);
+    assertThat(broken(new Health(0, true, "a", 1.1, 1.31, 0))).containsExactly(Promise.BALANCED);
+  }
+
+  private static Sweep sweep(long millis, int shade, int status, long deleted) {
+    return new Sweep(call(millis, status), "b", shade, 9, deleted, false);
+  }
+
   private static List<Promise> broken(Event... history) {
     var findings = new Findings();
     Checker.check(List.of(history), findings);
@@ -144,7 +222,7 @@ class CheckerTest {
   }
 
   private static Write write(long millis, Change change, int status, long version) {
-    return new Write(call(millis, status), change, version, 0, 0);
+    return new Write(call(millis, status), change, new Receipt(version, 0, 0, 3, false));
   }
 
   private static Write put(long millis, long revision, int status) {
@@ -169,6 +247,6 @@ class CheckerTest {
   private static Census census(long total, boolean exact, List<String> missing, Integer... hits) {
     var question = new Question(100, Question.ALL, 2, false);
     var coverage = new Coverage(total, exact, missing);
-    return new Census(call(100, 200), question, coverage, List.of(hits), Map.of());
+    return new Census(call(100, 200), question, false, coverage, List.of(hits), Map.of());
   }
 }

@@ -1,0 +1,53 @@
+package io.evenkeel.verify.history;
+
+import io.evenkeel.verify.history.Change.Condition;
+import io.evenkeel.verify.history.Change.Verb;
+import io.evenkeel.verify.history.Event.Call;
+import io.evenkeel.verify.history.Event.Receipt;
+import io.evenkeel.verify.history.Event.Sweep;
+import io.evenkeel.verify.history.Event.Write;
+import java.util.Map;
+
+/**
+ * Turns a delete by query into a write to each listing that it must or may have deleted. Later
+ * reads then catch it if it spared one that it must not, or deleted any other.
+ */
+final class SweepCheck {
+  private SweepCheck() {}
+
+  /** Call it once the block's earlier writes have been added. */
+  static void check(Sweep sweep, ReadCheck reads, Findings findings) {
+    Call call = sweep.call();
+    boolean counted = sweep.deleted() != Sweep.NO_COUNT;
+    if (!counted && call.refused()) {
+      return;
+    }
+    int must = 0;
+    int may = 0;
+    for (Map.Entry<String, Life> listing : reads.block(sweep.block()).entrySet()) {
+      Life life = listing.getValue();
+      if (life.storedDuring(call).anyMatch(state -> state.change().matches(sweep.shade()))) {
+        boolean sure =
+            call.status() == 200
+                && reads.indexedDuring(life, call).stream()
+                    .allMatch(state -> state.change().matches(sweep.shade()));
+        life.add(delete(sweep, listing.getKey(), sure));
+        must += sure ? 1 : 0;
+        may++;
+      }
+    }
+    if (counted || call.status() == 200) {
+      String evidence = "%s should have deleted %d to %d".formatted(sweep, must, may);
+      boolean held = must <= sweep.deleted() && sweep.deleted() <= may;
+      findings.check(Promise.SWEPT, held, call.end(), () -> evidence);
+    }
+  }
+
+  private static Write delete(Sweep sweep, String id, boolean sure) {
+    Call call = sweep.call();
+    return new Write(
+        new Call(call.router(), call.start(), call.end(), sure ? 200 : 504),
+        new Change(id, sweep.revision(), Verb.SWEEP, Condition.NONE, 0),
+        new Receipt(0, 0, 0, 0, sure && sweep.refreshed()));
+  }
+}
