@@ -96,6 +96,9 @@ function stateOf(server, silent) {
   if (silent.has(server.name)) {
     return "silent";
   }
+  if (server.filling) {
+    return "filling";
+  }
   return server.in_sync_groups < server.groups ? "catching-up" : "up";
 }
 

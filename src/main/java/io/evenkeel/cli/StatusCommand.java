@@ -92,7 +92,7 @@ final class StatusCommand implements Runnable {
     for (JsonNode server : shown) {
       table.add(
           server.path("name").asText(),
-          server.path("state").asText().toLowerCase(Locale.ROOT),
+          stateOf(server),
           server.path("machine").asText(),
           server.path("zone").asText(),
           server.path("address").asText(),
@@ -106,8 +106,14 @@ final class StatusCommand implements Runnable {
     }
   }
 
+  private static String stateOf(JsonNode server) {
+    return server.path("filling").asBoolean()
+        ? "filling"
+        : server.path("state").asText().toLowerCase(Locale.ROOT);
+  }
+
   private static boolean isHealthy(JsonNode server) {
-    return server.path("state").asText().equalsIgnoreCase("up")
+    return stateOf(server).equals("up")
         && server.path("in_sync_groups").asInt() >= server.path("groups").asInt();
   }
 

@@ -53,6 +53,9 @@ public sealed interface Command {
   /** Gives up on the disk of the server with that id: no group waits for it any more. */
   record DeclareLost(int server) implements Command {}
 
+  /** Ends the filling of that run of a server. */
+  record Filled(Replica replica) implements Command {}
+
   /** Adds words to the pinned ones, and removes others. */
   record PinWords(List<String> pin, List<String> unpin) implements Command {}
 

@@ -30,7 +30,7 @@ public record Health(
   public enum Status {
     /** Some share cannot be answered. */
     RED,
-    /** Every share can be answered, but some group lacks a member. */
+    /** Every share can be answered, but some group lacks a member or some server is filling. */
     YELLOW,
     /** Every group has all its members in sync. */
     GREEN;
@@ -75,6 +75,21 @@ public record Health(
         whole.size(),
         unwritable.size(),
         unreadable.size());
+  }
+
+  /** This health, but no better than yellow while a server of the map is filling. */
+  public Health withFilling(ClusterMap map) {
+    List<Integer> filling =
+        map.servers().stream().filter(ServerInfo::fillsNow).map(ServerInfo::id).toList();
+    if (filling.isEmpty()) {
+      return this;
+    }
+    var all = new ArrayList<>(problems);
+    all.add(
+        "Filling: %s. Words may be uneven until listings have moved there."
+            .formatted(names(map, filling)));
+    Status capped = status == Status.GREEN ? Status.YELLOW : status;
+    return new Health(capped, all, groups, wholeGroups, unwritableGroups, unreadableGroups);
   }
 
   private static String notLaidOut(ClusterMap map, int initialServers) {

@@ -97,6 +97,7 @@ public final class MapState {
       switch (command) {
         case Command.RegisterServer register -> servers.register(register);
         case Command.MarkServer mark -> servers.mark(mark);
+        case Command.Filled filled -> servers.filled(filled);
         case Command.Drain drain -> servers.drain(drain);
         case Command.DeclareLost lost -> servers.declareLost(lost);
         case Command.LayOut layOut -> groups.layOut(layOut);

@@ -7,9 +7,18 @@ import io.evenkeel.runtime.Address;
  *
  * @param id its position in the map, never given to another server
  * @param bootId the run that registered last
+ * @param filling it joined a cluster that was laid out, or has been down, and has yet to be given
+ *     its share of the listings
  */
 public record ServerInfo(
-    int id, String name, Address address, String machine, String zone, long bootId, State state) {
+    int id,
+    String name,
+    Address address,
+    String machine,
+    String zone,
+    long bootId,
+    State state,
+    boolean filling) {
 
   /** What the coordinators believe of a server. No promise rests on UP or DOWN being right. */
   public enum State {
@@ -33,6 +42,15 @@ public record ServerInfo(
   }
 
   public ServerInfo withState(State newState) {
-    return new ServerInfo(id, name, address, machine, zone, bootId, newState);
+    return new ServerInfo(id, name, address, machine, zone, bootId, newState, filling);
+  }
+
+  public ServerInfo withFilling(boolean nowFilling) {
+    return new ServerInfo(id, name, address, machine, zone, bootId, state, nowFilling);
+  }
+
+  /** Whether it is up and filling. It then lowers every word's mean, and the others look full. */
+  public boolean fillsNow() {
+    return filling && state == State.UP;
   }
 }

@@ -26,10 +26,12 @@ final class ServerRules {
   void register(Command.RegisterServer command) {
     ServerInfo known = newestNamed(command.name());
     int id = draft.serverCount();
+    boolean filling = draft.groupCount() > 0;
     if (known != null && known.state() == State.GONE) {
       unless(known.bootId() != command.bootId(), INVALID, "it was drained or declared lost");
     } else if (known != null) {
       id = known.id();
+      filling = known.filling();
       if (!known.machine().equals(command.machine())) {
         checkNewMachine(known, command.machine());
       }
@@ -42,7 +44,8 @@ final class ServerRules {
             command.machine(),
             command.zone(),
             command.bootId(),
-            liveState(id)));
+            liveState(id),
+            filling));
   }
 
   private @Nullable ServerInfo newestNamed(String name) {
@@ -67,12 +70,26 @@ final class ServerRules {
   }
 
   void mark(Command.MarkServer command) {
-    ServerInfo server = draft.server(command.replica().server());
+    ServerInfo server = running(command.replica());
+    draft.put(
+        command.answers()
+            ? server.withState(liveState(server.id()))
+            : server.withState(State.DOWN).withFilling(draft.groupCount() > 0));
+  }
+
+  void filled(Command.Filled command) {
+    ServerInfo server = running(command.replica());
+    unless(server.live(), CONFLICT, "the server is down");
+    draft.put(server.withFilling(false));
+  }
+
+  private ServerInfo running(Replica replica) {
+    ServerInfo server = draft.server(replica.server());
     unless(
-        server.replica().equals(command.replica()) && server.state() != State.GONE,
+        server.replica().equals(replica) && server.state() != State.GONE,
         CONFLICT,
         "that run of the server is over");
-    draft.put(server.withState(command.answers() ? liveState(server.id()) : State.DOWN));
+    return server;
   }
 
   void drain(Command.Drain command) {

@@ -76,12 +76,8 @@ final class Answers {
         CountEach.class,
         loop,
         count -> counter.exact().thenApply(_ -> countHere(count.words())),
-        (a, b) -> new ServerCounts(putAll(a.byServer(), b.byServer())));
-    tree.register(
-        Name.class,
-        loop,
-        name -> completedFuture(names(name.words())),
-        (a, b) -> new Names(putAll(a.byHash(), b.byHash())));
+        ServerCounts::merge);
+    tree.register(Name.class, loop, name -> completedFuture(names(name.words())), Names::merge);
   }
 
   private CompletableFuture<CensusAnswer> census(Census census) {
@@ -117,7 +113,11 @@ final class Answers {
     ClusterMap map = maps.current();
     boolean up = self < map.servers().size() && map.server(self).state() == ServerInfo.State.UP;
     Tally tally = up ? Tally.of(self, counter.counts().counts(words)) : Tally.NONE;
-    return new Counted(tally, moved.getAsLong());
+    int listings = counter.counts().count(SteeredWords.EVERY_LISTING);
+    return new Counted(
+        tally,
+        moved.getAsLong(),
+        up && map.server(self).filling() ? Map.of(self, listings) : Map.of());
   }
 
   private ServerCounts countHere(long[] words) {
@@ -133,11 +133,5 @@ final class Answers {
       }
     }
     return new Names(names);
-  }
-
-  private static <K, V> Map<K, V> putAll(Map<K, V> first, Map<K, V> second) {
-    var both = new HashMap<>(first);
-    both.putAll(second);
-    return both;
   }
 }

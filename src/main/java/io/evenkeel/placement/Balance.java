@@ -12,6 +12,7 @@ import java.util.List;
  * @param words the least level tracked words, worst first; empty while none is tracked
  * @param history the worst ratio over the last ten minutes, oldest first
  * @param missing the names of servers whose counts are not included
+ * @param filling the names of servers that are included, but have yet to be given their share
  */
 public record Balance(
     int tracked,
@@ -19,7 +20,8 @@ public record Balance(
     long moved,
     List<Word> words,
     List<Sample> history,
-    List<String> missing) {
+    List<String> missing,
+    List<String> filling) {
 
   /** A word, and the server with the most listings that hold it. */
   public record Word(String word, double mean, int max, String server) {

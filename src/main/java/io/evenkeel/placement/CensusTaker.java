@@ -1,9 +1,13 @@
 package io.evenkeel.placement;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.CoordinatorClient;
+import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.placement.Questions.Census;
 import io.evenkeel.placement.Questions.CensusAnswer;
+import io.evenkeel.placement.Questions.Counted;
 import io.evenkeel.placement.Questions.Describe;
 import io.evenkeel.placement.Questions.Description;
 import io.evenkeel.placement.Questions.Steer;
@@ -16,7 +20,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The root's duty: takes a census, revises the list, and spreads it with its means. */
+/** The root's duty: takes a census, spreads the revised list and its means, and ends fillings. */
 final class CensusTaker {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Duration HURRIED = Duration.ofMillis(250);
@@ -32,16 +36,19 @@ final class CensusTaker {
   private final Loop loop;
   private final Tree tree;
   private final MapSource maps;
+  private final CoordinatorClient coordinators;
   private final Loads loads;
+  private final Fills fills = new Fills();
   private @Nullable WordList list;
   private @Nullable Steer spread;
   private long spreadAtNanos;
   private boolean hurriedForWords;
 
-  CensusTaker(Loop loop, Tree tree, MapSource maps, Loads loads) {
+  CensusTaker(Loop loop, PlacementService.Host host, Loads loads) {
     this.loop = loop;
-    this.tree = tree;
-    this.maps = maps;
+    this.tree = host.tree();
+    this.maps = host.maps();
+    this.coordinators = host.coordinators();
     this.loads = loads;
   }
 
@@ -99,6 +106,8 @@ final class CensusTaker {
     float worst = (float) tally.worstRatio(tally.tracked(asked.words(), pinned));
     spread(new Steer(means.words().hashes(), means.mean, worst, answer.counted().moved()));
 
+    endFillings(answer.counted());
+
     long changes = answer.news().changes();
     if (changes > 0 && changes * BULK_ONE_IN >= tally.sums()[SteeredWords.TOTAL]) {
       hurriedForWords = false;
@@ -108,7 +117,24 @@ final class CensusTaker {
     if (hurriedForWords) {
       return HURRIED;
     }
-    return changes > 0 ? USUAL : IDLE;
+    return changes > 0 || !answer.counted().filling().isEmpty() ? USUAL : IDLE;
+  }
+
+  private void endFillings(Counted counted) {
+    ClusterMap map = maps.current();
+    boolean changing =
+        !counted.filling().isEmpty() && map.groups().stream().anyMatch(g -> isChanging(map, g));
+    double mean = counted.tally().mean(SteeredWords.TOTAL);
+    for (int server : fills.finished(counted.filling(), mean, changing, loop.nowNanos())) {
+      if (server < map.servers().size()) {
+        var _ = coordinators.submit(new Command.Filled(map.server(server).replica()));
+      }
+    }
+  }
+
+  private static boolean isChanging(ClusterMap map, Group group) {
+    return !group.leavingOwners().isEmpty()
+        || group.members().stream().anyMatch(id -> map.server(id).live() && !map.serves(id, group));
   }
 
   private void spread(Steer next) {

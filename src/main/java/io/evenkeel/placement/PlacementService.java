@@ -2,6 +2,7 @@ package io.evenkeel.placement;
 
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.CoordinatorClient;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.replication.Mover;
@@ -24,7 +25,12 @@ import org.jspecify.annotations.Nullable;
 public final class PlacementService implements Placer, ChangeListener, AutoCloseable {
   /** The parts of a server that placement works with. */
   public record Host(
-      int server, MapSource maps, Network network, Tree tree, RecordReader records) {}
+      int server,
+      MapSource maps,
+      CoordinatorClient coordinators,
+      Network network,
+      Tree tree,
+      RecordReader records) {}
 
   /** {@code -Devenkeel.placement.naive=true} gives the baseline that the docs compare with. */
   private static final Rule RULE =
@@ -76,7 +82,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
             this::moved,
             neighbours::listChanged)
         .registerWith(host.tree());
-    new CensusTaker(counting, host.tree(), host.maps(), loads).start();
+    new CensusTaker(counting, host, loads).start();
     if (steers) {
       neighbours.start();
     }

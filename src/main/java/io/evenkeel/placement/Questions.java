@@ -2,6 +2,7 @@ package io.evenkeel.placement;
 
 import io.evenkeel.runtime.Message;
 import io.evenkeel.tree.Question;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -48,16 +49,26 @@ final class Questions {
     }
   }
 
-  record Counted(Tally tally, long moved) {
+  /**
+   * The counts of the servers that are up.
+   *
+   * @param filling how many listings each filling server serves
+   */
+  record Counted(Tally tally, long moved, Map<Integer, Integer> filling) {
     Counted merge(Counted other) {
-      return new Counted(tally.merge(other.tally), moved + other.moved);
+      return new Counted(
+          tally.merge(other.tally), moved + other.moved, union(filling, other.filling));
     }
   }
 
   /** Asks for a few words' counts, server by server. */
   record CountEach(long[] words) implements Question<ServerCounts> {}
 
-  record ServerCounts(Map<Integer, int[]> byServer) {}
+  record ServerCounts(Map<Integer, int[]> byServer) {
+    ServerCounts merge(ServerCounts other) {
+      return new ServerCounts(union(byServer, other.byServer));
+    }
+  }
 
   /** Asks for the steered list and the history of the worst ratio. */
   record Describe() implements Question<Description> {}
@@ -82,5 +93,15 @@ final class Questions {
   /** Asks for the text of tracked words. */
   record Name(long[] words) implements Question<Names> {}
 
-  record Names(Map<Long, String> byHash) {}
+  record Names(Map<Long, String> byHash) {
+    Names merge(Names other) {
+      return new Names(union(byHash, other.byHash));
+    }
+  }
+
+  private static <K, V> Map<K, V> union(Map<K, V> first, Map<K, V> second) {
+    var both = new HashMap<>(first);
+    both.putAll(second);
+    return both;
+  }
 }

@@ -67,7 +67,8 @@ public final class TreeBalanceClient implements BalanceClient {
         survey.counted().moved(),
         words,
         survey.about().history(),
-        namesOf(survey.missing()));
+        namesOf(survey.missing()),
+        namesOf(List.copyOf(survey.counted().filling().keySet())));
   }
 
   @Override

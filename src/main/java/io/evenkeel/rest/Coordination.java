@@ -62,7 +62,7 @@ public final class Coordination {
 
   /** The map's health. Without coordinators the map hides new failures, so it is never green. */
   public Health health(ClusterMap map) {
-    Health known = Health.of(map, cluster.initialServers());
+    Health known = Health.of(map, cluster.initialServers()).withFilling(map);
     boolean coordinated = isCoordinated();
     var problems = new ArrayList<String>(coordinated ? List.of() : List.of(UNCOORDINATED));
     problems.addAll(known.problems());

@@ -124,7 +124,8 @@ public final class ServerNode implements AutoCloseable {
     closers.push(index::close);
     var placement =
         PlacementService.start(
-            cluster, new PlacementService.Host(self.server(), maps, network, tree, store));
+            cluster,
+            new PlacementService.Host(self.server(), maps, coordinators, network, tree, store));
     closers.push(placement::close);
     var replication =
         new Replication(

@@ -39,6 +39,10 @@ final class Counts {
     }
   }
 
+  int listingsOn(int server) {
+    return byServer[server][Texts.EVERY];
+  }
+
   /** One server's counts of these ranks. */
   int[] of(int server, int[] ranks) {
     int[] counts = new int[ranks.length];

@@ -5,8 +5,10 @@ import io.evenkeel.client.CommandException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +30,7 @@ final class LiveRun implements AutoCloseable {
   private final ScheduledExecutorService timers = Executors.newScheduledThreadPool(3);
   private final long startNanos = System.nanoTime();
   private final List<Double> ratios = new ArrayList<>();
+  private final Set<Integer> filling = new HashSet<>();
   private final long movedBefore;
   private JsonNode balance;
   private double lastMoveSeconds;
@@ -68,6 +71,9 @@ final class LiveRun implements AutoCloseable {
     while (!done.getAsBoolean()) {
       sample();
       do {
+        if (!balance.path("filling").isEmpty()) {
+          filling.add(ratios.size());
+        }
         ratios.add(balance.at("/worst/ratio").asDouble());
       } while (ratios.size() < seconds());
       LockSupport.parkNanos((long) ((ratios.size() - seconds()) * 1e9));
@@ -83,12 +89,13 @@ final class LiveRun implements AutoCloseable {
       balance = next;
       log.printf(
           Locale.ROOT,
-          "%.0f s: worst %s, tracked %s, moved %s, missing %d, written %d, %s%n",
+          "%.0f s: worst %s, tracked %s, moved %s, missing %d, filling %d, written %d, %s%n",
           seconds(),
           next.path("worst"),
           next.path("tracked"),
           next.path("moved"),
           next.path("missing").size(),
+          next.path("filling").size(),
           writes.done(),
           searches.summary());
     } catch (CommandException failure) {
@@ -110,7 +117,7 @@ final class LiveRun implements AutoCloseable {
             searches.summary(),
             cluster.audit());
     long moved = balance.path("moved").asLong() - movedBefore;
-    return new Outcome(method, ratios, balance.path("tracked").asInt(), moved, all);
+    return new Outcome(method, ratios, filling, balance.path("tracked").asInt(), moved, all);
   }
 
   @Override

@@ -7,11 +7,15 @@ import io.evenkeel.map.Layout;
 import io.evenkeel.map.MemberChooser;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.map.ServerInfo.State;
+import io.evenkeel.placement.Fills;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -27,6 +31,7 @@ final class Membership {
   private final List<ServerInfo> servers;
   private final List<Shelf> shelves;
   private final SplittableRandom random;
+  private final Fills fills = new Fills();
   private int lostAt;
   private boolean changing;
 
@@ -47,9 +52,23 @@ final class Membership {
     return servers.stream().filter(s -> s.state() == State.UP).mapToInt(ServerInfo::id).toArray();
   }
 
-  /** Whether no copy or evacuation is under way or still to come. */
+  /** Whether no copy, evacuation or filling is under way or still to come. */
   boolean isSettled() {
-    return !changing;
+    return !changing && !anyFilling();
+  }
+
+  boolean anyFilling() {
+    return servers.stream().anyMatch(ServerInfo::fillsNow);
+  }
+
+  void endFillings(IntUnaryOperator listingsOn, double mean, long nowNanos) {
+    Map<Integer, Integer> listings =
+        servers.stream()
+            .filter(ServerInfo::fillsNow)
+            .collect(Collectors.toMap(ServerInfo::id, s -> listingsOn.applyAsInt(s.id())));
+    fills
+        .finished(listings, mean, changing, nowNanos)
+        .forEach(id -> servers.set(id, servers.get(id).withFilling(false)));
   }
 
   void lose(List<Integer> lost, int tick) {
@@ -73,7 +92,8 @@ final class Membership {
               like.machine(),
               like.zone(),
               1,
-              State.UP));
+              State.UP,
+              true));
     }
     changing = true;
   }

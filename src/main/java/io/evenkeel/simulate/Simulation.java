@@ -12,6 +12,7 @@ import io.evenkeel.placement.WordList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -44,6 +45,7 @@ final class Simulation {
   private final List<Leader> leaders = new ArrayList<>();
   private final WordList list = new WordList(SteeredWords.NONE);
   private final List<Double> ratios = new ArrayList<>();
+  private final Set<Integer> fillingTicks = new HashSet<>();
   private Means means = Means.NONE;
   private News news = News.NONE;
   private int tick;
@@ -92,6 +94,7 @@ final class Simulation {
     Tally truth = world.counts().tally(membership.up());
     observe(truth);
     census(truth);
+    membership.endFillings(world.counts()::listingsOn, truth.mean(Texts.EVERY), nowNanos());
     assignDuties(traffic);
     Leader.Briefing briefing = brief(traffic, sketches);
     news = work(briefing);
@@ -103,6 +106,9 @@ final class Simulation {
     Tally all = select(truth, ALL_WORDS);
     int[] positions = all.tracked(ALL_WORDS, Set.of());
     tracked = positions.length;
+    if (membership.anyFilling()) {
+      fillingTicks.add(ratios.size());
+    }
     ratios.add(all.worstRatio(positions));
   }
 
@@ -217,7 +223,8 @@ final class Simulation {
         Stream.of(note, moved == 0 ? "" : effort)
             .filter(part -> !part.isEmpty())
             .collect(joining("; "));
-    return new Outcome(method.label, List.copyOf(ratios), tracked, moved, notes);
+    return new Outcome(
+        method.label, List.copyOf(ratios), Set.copyOf(fillingTicks), tracked, moved, notes);
   }
 
   /** The tick at which the rising word joined the list, or -1. */

@@ -77,7 +77,7 @@ class LogStoreTest {
   void theRecordsChangeOnlyWithTheFormatNumber() {
     assertThat(RecordFile.FORMAT + ":" + Hashes.of(RecordFile.CODEC.describe()))
         .as(RecordFile.CODEC.describe())
-        .isEqualTo("1:-6758762420090477139");
+        .isEqualTo("2:-4991603950922932376");
   }
 
   private static LogStore filled(Disk disk) {

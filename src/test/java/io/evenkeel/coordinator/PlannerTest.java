@@ -41,8 +41,7 @@ class PlannerTest {
     settle();
     assertThat(changes).isZero();
 
-    nowNanos += GRACE.toNanos();
-    settle();
+    settleAfter(GRACE);
     assertThat(map().groupsOf(4)).isEmpty();
     assertWholeAcrossZones(3);
     assertThat(changes).isEqualTo(12);
@@ -67,8 +66,7 @@ class PlannerTest {
     settle();
     assertThat(changes).isZero();
 
-    nowNanos += Duration.ofSeconds(10).toNanos();
-    settle();
+    settleAfter(Duration.ofSeconds(10));
     assertThat(Health.of(map(), 12).unwritableGroups()).isZero();
   }
 
@@ -94,18 +92,15 @@ class PlannerTest {
     start(12);
     diskFull = 4;
     settle();
-    nowNanos += GRACE.multipliedBy(4).toNanos();
-    settle();
+    settleAfter(GRACE.multipliedBy(4));
     assertThat(changes).isZero();
 
-    nowNanos += GRACE.toNanos();
-    settle();
+    settleAfter(GRACE);
     assertThat(map().groupsOf(4)).isEmpty();
     assertWholeAcrossZones(3);
 
     diskFull = -1;
-    nowNanos += GRACE.multipliedBy(21).toNanos();
-    settle();
+    settleAfter(GRACE.multipliedBy(21));
     assertEven();
   }
 
@@ -113,10 +108,7 @@ class PlannerTest {
   void aGroupWithNoCopyWaitsForItsMembers() {
     start(12);
     List<Integer> members = map().group(0).members();
-    lose(members::contains);
-    settle();
-    nowNanos += GRACE.toNanos();
-    settle();
+    loseForGood(members::contains);
 
     assertThat(map().group(0).members()).isEqualTo(members);
   }
@@ -124,10 +116,7 @@ class PlannerTest {
   @Test
   void withNowhereToCopyToAGroupKeepsItsMemberUntilThatIsDeclaredLost() {
     start(3);
-    lose(server -> server == 2);
-    settle();
-    nowNanos += GRACE.toNanos();
-    settle();
+    loseForGood(server -> server == 2);
     assertThat(changes).isZero();
 
     apply(List.of(new Command.DeclareLost(2)));
@@ -142,10 +131,7 @@ class PlannerTest {
   @Test
   void aLostZoneIsCopiedToTheOthersAndFilledAgainWhenItReturns() {
     start(12);
-    lose(server -> server % 3 == 0);
-    settle();
-    nowNanos += GRACE.toNanos();
-    settle();
+    loseForGood(server -> server % 3 == 0);
     assertWholeAcrossZones(2);
 
     apply(
@@ -190,6 +176,17 @@ class PlannerTest {
             .filter(server -> lost.test(server.id()))
             .<Command>map(server -> new Command.MarkServer(server.replica(), false))
             .toList());
+  }
+
+  private void loseForGood(IntPredicate lost) {
+    lose(lost);
+    settle();
+    settleAfter(GRACE);
+  }
+
+  private void settleAfter(Duration time) {
+    nowNanos += time.toNanos();
+    settle();
   }
 
   private void settle() {

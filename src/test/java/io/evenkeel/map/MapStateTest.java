@@ -204,6 +204,23 @@ class MapStateTest {
     assertThat(none.problems().getFirst()).contains("Start server-0, server-1");
   }
 
+  @Test
+  void aNewOrReturningServerKeepsTheClusterYellowUntilThatRunIsFilled() {
+    accept(Layout.exampleServer(5));
+    accept(new Command.MarkServer(new Replica(4, 1), false));
+    reject(new Command.Filled(new Replica(4, 1)), CONFLICT);
+    restart(4);
+    Health filling = Health.of(state.map(), 5).withFilling(state.map());
+    assertThat(filling.status()).isEqualTo(Health.Status.YELLOW);
+    assertThat(filling.problems()).singleElement().asString().contains("server-4, server-5");
+
+    reject(new Command.Filled(new Replica(4, 1)), CONFLICT);
+    accept(new Command.Filled(new Replica(4, 2)));
+    accept(new Command.Filled(new Replica(5, 1)));
+    assertThat(Health.of(state.map(), 5).withFilling(state.map()).status())
+        .isEqualTo(Health.Status.GREEN);
+  }
+
   private Group group() {
     return state.map().group(0);
   }

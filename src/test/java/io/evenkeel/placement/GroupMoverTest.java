@@ -9,7 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.placement.GroupMover.Planned;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -61,14 +63,35 @@ class GroupMoverTest {
   @Test
   void anExcessThatNoMoveCuresIsSearchedForLessAndLessOften() {
     stock(0, 50, 2);
-    var mover =
-        new GroupMover(loads(Rule.DEFAULT, MEANS, counts(10_000, 130, 100), LEVEL, LEVEL), 0);
+    var mover = new GroupMover(withFirstWordAt(120), 0);
 
-    for (int second = 0; second < 600; second++) {
-      assertThat(level(mover)).isEmpty();
-    }
+    assertThat(gapsBetweenPasses(mover, 2_000))
+        .containsExactly(1, 10, 20, 40, 80, 160, 320, 600, 600);
+  }
 
-    assertThat(reads / shelf.size()).as("passes, which end up 20 s apart").isBetween(25, 35);
+  @Test
+  void anExcessNearThePromiseIsSearchedForEveryTwentySeconds() {
+    stock(0, 50, 2);
+    var mover = new GroupMover(withFirstWordAt(130), 0);
+
+    assertThat(gapsBetweenPasses(mover, 100)).containsExactly(1, 10, 20, 20, 20, 20);
+  }
+
+  @Test
+  void aRisingLoadEndsARestAtOnce() {
+    stock(0, 50, 2);
+    Loads loads = withFirstWordAt(118);
+    var mover = new GroupMover(loads, 0);
+    gapsBetweenPasses(mover, 100);
+    int before = reads;
+
+    loads.report(0, allTracked(119));
+    level(mover);
+    assertThat(reads).isEqualTo(before);
+
+    loads.report(0, allTracked(121));
+    level(mover);
+    assertThat(reads).isEqualTo(before + shelf.size());
   }
 
   @Test
@@ -102,6 +125,37 @@ class GroupMoverTest {
 
   private List<Planned<Item>> level(GroupMover mover) {
     return mover.level(SERVERS, List::of, this::next, tick());
+  }
+
+  /** All 5,000 words have a mean of 100, so that moves start at 1.15x. */
+  private static Loads withFirstWordAt(int count) {
+    int[] level = allTracked(100);
+    float[] means = new float[level.length];
+    IntStream.range(0, level.length).forEach(slot -> means[slot] = level[slot]);
+    return loads(Rule.DEFAULT, means(means), allTracked(count), level, level);
+  }
+
+  private static int[] allTracked(int firstWord) {
+    int[] counts = new int[1 + Tally.TRACKED_WORDS];
+    Arrays.fill(counts, 100);
+    counts[SteeredWords.TOTAL] = 10_000;
+    counts[1] = firstWord;
+    return counts;
+  }
+
+  /** Plans once a second, finds nothing, and returns the seconds from each pass to the next. */
+  private List<Integer> gapsBetweenPasses(GroupMover mover, int seconds) {
+    var passes = new ArrayList<Integer>();
+    for (int second = 0; second < seconds; second++) {
+      int before = reads;
+      assertThat(level(mover)).isEmpty();
+      if (reads > before) {
+        passes.add(second);
+      }
+    }
+    return IntStream.range(1, passes.size())
+        .mapToObj(i -> passes.get(i) - passes.get(i - 1))
+        .toList();
   }
 
   private long tick() {

@@ -47,6 +47,15 @@ class BalanceIT {
       assertThat(cluster.word("unheardof").path("tracked").asBoolean()).isFalse();
       assertThat(LiveCluster.servers(cluster.status(), "up"))
           .containsExactlyInAnyOrderElementsOf(List.of("server-0", "server-1", "server-2"));
+
+      real.local().grow(4, 1);
+      real.local().startAll();
+      await(() -> cluster.balance().path("filling").toString().contains("server-3"));
+      assertThat(cluster.status().path("health").asText()).isEqualTo("yellow");
+      await(() -> cluster.status().path("health").asText().equals("green"));
+      assertThat(cluster.balance().path("filling")).isEmpty();
+      assertThat(cluster.status().at("/servers/3/listings").asInt())
+          .isGreaterThan((LISTINGS - 300) / 6);
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.placement.Rule;
 import java.io.StringReader;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,18 @@ class SimulationTest {
   }
 
   @Test
+  void newServersBreakThePromiseOnlyWhileTheyAreNamedAsFilling() {
+    Outcome outcome = play(Scenario.GROW_AND_DRAIN, Method.EVENKEEL, LOADED.copy());
+
+    assertThat(outcome.peak()).isGreaterThan(Outcome.PROMISE);
+    assertThat(outcome.filling()).hasSizeLessThan(120);
+    assertThat(
+            IntStream.range(0, outcome.ratios().size())
+                .filter(second -> outcome.ratios().get(second) > Outcome.PROMISE))
+        .isSubsetOf(outcome.filling());
+  }
+
+  @Test
   void expiryStaysLevelOnlyWithMoves() {
     Traffic expiry = Traffic.of(0, 0, SIZE.writes() * 3);
     var with = new Simulation(LOADED.copy(), Method.EVENKEEL, Rule.DEFAULT);
@@ -71,8 +84,8 @@ class SimulationTest {
 
   @Test
   void aChartIsWellFormedWithALinePerMethod() throws Exception {
-    var ours = new Outcome("Ours", List.of(1.1, 1.2), 1, 0, "");
-    var theirs = new Outcome("Theirs", List.of(0.0, 2.6, 1.4), 1, 0, "");
+    var ours = new Outcome("Ours", List.of(1.1, 1.2), Set.of(), 1, 0, "");
+    var theirs = new Outcome("Theirs", List.of(0.0, 2.6, 1.4), Set.of(), 1, 0, "");
 
     String svg = Chart.draw("Title", "Small.", List.of(ours, theirs));
 

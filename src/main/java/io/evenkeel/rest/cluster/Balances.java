@@ -61,7 +61,7 @@ public final class Balances {
           .put("ratio", sample.ratio())
           .put("moved", sample.moved());
     }
-    return body.putPOJO("missing", balance.missing());
+    return body.putPOJO("missing", balance.missing()).putPOJO("filling", balance.filling());
   }
 
   private static ObjectNode describe(Balance.Word word) {

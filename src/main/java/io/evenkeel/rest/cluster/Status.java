@@ -79,6 +79,7 @@ public record Status(
         .put("machine", server.machine())
         .put("zone", server.zone())
         .put("state", row.state())
+        .put("filling", server.fillsNow())
         .put("address", server.address().toString())
         .put("groups", row.groups())
         .put("in_sync_groups", row.inSyncGroups())
