@@ -110,6 +110,14 @@ final class LogStore implements RaftStore {
     flush();
   }
 
+  /** Votes for nobody else up to that term, in which this member may have voted and forgotten. */
+  void abstainIn(int term) {
+    if (term >= term()) {
+      write(List.of(new Vote(term, self())));
+      flush();
+    }
+  }
+
   Position last() {
     if (!entries.isEmpty()) {
       return new Position(entries.getLast().term(), entries.getLast().index());

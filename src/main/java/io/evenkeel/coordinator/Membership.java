@@ -25,9 +25,10 @@ import org.slf4j.LoggerFactory;
  * The rejoin rule: decides when this coordinator runs Raft, and as which member.
  *
  * <p>It surveys the others whenever it is not a voter in touch with a leader. If a leader is
- * working without it, it has its old member removed, only then replaces its store, catches up as a
- * learner, and is promoted. Each step follows from the leader's roster, so a crash at any point
- * just starts the sequence again. If no leader is working, the {@link Verdict} decides.
+ * working without it, a voter of three resumes on its own store. Any other has its old member
+ * removed, only then replaces its store, catches up as a learner, and is promoted. Each step
+ * follows from the leader's roster, so a crash at any point just starts the sequence again. If no
+ * leader is working, the {@link Verdict} decides.
  */
 final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
@@ -120,7 +121,7 @@ final class Membership {
   private void step() {
     if (runner != null && runner.hasEnded()) {
       stopRaft();
-    } else if (runner != null && runner.leadsWithoutQuorum()) {
+    } else if (runner != null && runner.mustStepDown()) {
       restartRaft(runner);
     }
     if (isWorking() || (runner != null && runner.leader() == index)) {
@@ -133,7 +134,7 @@ final class Membership {
         findings -> {
           Lead lead = requireNonNull(findings).lead();
           if (lead != null) {
-            join(lead);
+            join(lead, requireNonNull(findings.reports().get(lead.leader())));
           } else {
             judge(findings);
             loop.schedule(PAUSE, this::step);
@@ -141,7 +142,7 @@ final class Membership {
         });
   }
 
-  private void join(Lead lead) {
+  private void join(Lead lead, Report leaders) {
     Member listed = lead.roster().at(index);
     if (runner != null && listed != null && listed.equals(requireNonNull(store).self())) {
       unlisted = false;
@@ -153,6 +154,9 @@ final class Membership {
       } else {
         loop.schedule(PAUSE.dividedBy(4), this::step);
       }
+    } else if (mayResumeUnder(lead)) {
+      resumeUnder(requireNonNull(leaders.holding()));
+      loop.execute(this::step);
     } else if (listed != null) {
       stopRaft();
       announce("is rejoining with a fresh store, since the others went on without it");
@@ -166,6 +170,21 @@ final class Membership {
       }
       ask(lead, requireNonNull(store).self(), ADD_LEARNER);
     }
+  }
+
+  /**
+   * Of three coordinators, the quorum that confirmed a lead without this one is all the others. So
+   * nobody is in a later term, and the leader's log has whatever this disk may have lost.
+   */
+  private boolean mayResumeUnder(Lead lead) {
+    return cluster.coordinators().size() == 3
+        && store != null
+        && lead.roster().voters().contains(store.self());
+  }
+
+  private void resumeUnder(Survey.Holding leaders) {
+    requireNonNull(store).abstainIn(leaders.term());
+    runner = new RaftRunner(parts, store, leaders.last());
   }
 
   private void ask(Lead lead, Member member, MembershipChangeMode mode) {

@@ -45,6 +45,8 @@ final class RaftRunner implements Transport {
   private final MapReplica replica;
   private final RaftNode node;
   private final Map<Member, Long> heardNanos = new HashMap<>();
+  private final Map<Member, Position> acknowledged = new HashMap<>();
+  private int forgottenInTerm = -1;
   private Position floor;
   private long leaderCommitIndex;
   private int caughtUpInTerm = -1;
@@ -114,11 +116,24 @@ final class RaftRunner implements Transport {
 
   void receive(RaftPacket packet) {
     if (packet.to().equals(store.self()) && clearsFloor(packet) && !hasEnded()) {
-      heardNanos.put(packet.from(), parts.loop().nowNanos());
-      if (packet.body() instanceof RaftPacket.Append append) {
-        leaderCommitIndex = Math.max(leaderCommitIndex, append.commitIndex());
-      }
+      observe(packet);
       node.handle(RaftPackets.unpack(packet));
+    }
+  }
+
+  private void observe(RaftPacket packet) {
+    heardNanos.put(packet.from(), parts.loop().nowNanos());
+    if (packet.body() instanceof RaftPacket.Append append) {
+      leaderCommitIndex = Math.max(leaderCommitIndex, append.commitIndex());
+    } else if (packet.body() instanceof RaftPacket.Appended appended) {
+      var position = new Position(packet.term(), appended.lastIndex());
+      acknowledged.merge(
+          packet.from(), position, (old, _) -> old.isBelow(position) ? position : old);
+    } else if (packet.body() instanceof RaftPacket.AppendRefused refused) {
+      Position held = acknowledged.getOrDefault(packet.from(), Position.START);
+      if (held.term() == packet.term() && refused.expectedIndex() <= held.index() + 1) {
+        forgottenInTerm = packet.term();
+      }
     }
   }
 
@@ -130,8 +145,14 @@ final class RaftRunner implements Transport {
     }
   }
 
+  /** A ballot can be meant for an earlier run of this member, whose log was longer. */
   private boolean clearsFloor(RaftPacket packet) {
-    return !(packet.body() instanceof RaftPacket.Candidacy bid && bid.last().isBelow(floor));
+    if (packet.body() instanceof RaftPacket.Candidacy bid) {
+      return !bid.last().isBelow(floor);
+    }
+    boolean forSelf =
+        packet.body() instanceof RaftPacket.Ballot && packet.to().equals(store.self());
+    return !(forSelf && store.last().isBelow(floor));
   }
 
   @Override
@@ -154,13 +175,19 @@ final class RaftRunner implements Transport {
   }
 
   /**
+   * Whether it leads a term that is of no more use. MicroRaft never sends a follower what that one
+   * has acknowledged, so only a new term brings one with an old disk up to date.
+   */
+  boolean mustStepDown() {
+    return leader() == store.self().index()
+        && (forgottenInTerm == node.getTerm().getTerm() || lacksQuorum());
+  }
+
+  /**
    * MicroRaft steps down when a quorum falls silent, but it counts learners towards that quorum. A
    * leader left with only a learner would lead for ever and commit nothing.
    */
-  boolean leadsWithoutQuorum() {
-    if (leader() != store.self().index()) {
-      return false;
-    }
+  private boolean lacksQuorum() {
     List<Member> voters = committedRoster().voters();
     long heard =
         voters.stream().filter(voter -> voter.equals(store.self()) || isHeard(voter)).count();
@@ -192,6 +219,7 @@ final class RaftRunner implements Transport {
     int term = node.getTerm().getTerm();
     if (caughtUpInTerm != term
         && commitIndex >= leaderCommitIndex
+        && !store.last().isBelow(floor)
         && store.termAt(commitIndex) == term) {
       caughtUpInTerm = term;
       onCaughtUp.run();

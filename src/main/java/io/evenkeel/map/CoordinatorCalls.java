@@ -32,15 +32,9 @@ public final class CoordinatorCalls {
    * @param detail its role, or what it is waiting for
    */
   public record Standing(String name, boolean working, String detail) {
-    private static final String SILENT = "does not answer";
 
     static Standing silent(String name) {
-      return new Standing(name, false, SILENT);
-    }
-
-    /** Whether it is running but cannot vote yet, as after a restart. */
-    public boolean isJoining() {
-      return !working && !detail.equals(SILENT);
+      return new Standing(name, false, "does not answer");
     }
   }
 }

@@ -21,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 
 /** The router's map, and changes to it that this router has seen by the time they return. */
@@ -60,18 +59,22 @@ public final class Coordination {
     return cluster;
   }
 
-  /** The map's health. Without coordinators the map hides new failures, so it is never green. */
+  /**
+   * The map's health. It is green only while every coordinator votes: otherwise one more failure
+   * can stop evictions, and searches with them.
+   */
   public Health health(ClusterMap map) {
     Health known = Health.of(map, cluster.initialServers()).withFilling(map);
     boolean coordinated = isCoordinated();
     var problems = new ArrayList<String>(coordinated ? List.of() : List.of(UNCOORDINATED));
     problems.addAll(known.problems());
-    Objects.requireNonNull(lastPoll.get()).standings().stream()
-        .filter(each -> !each.working())
-        .map(Coordination::describe)
-        .forEach(problems::add);
+    List<Standing> idle =
+        Objects.requireNonNull(lastPoll.get()).standings().stream()
+            .filter(each -> !each.working())
+            .toList();
+    idle.forEach(each -> problems.add(describe(each)));
     return new Health(
-        !coordinated && known.status() == Health.Status.GREEN
+        (!coordinated || !idle.isEmpty()) && known.status() == Health.Status.GREEN
             ? Health.Status.YELLOW
             : known.status(),
         problems,
@@ -87,18 +90,10 @@ public final class Coordination {
   }
 
   /**
-   * Blocks until every coordinator that answers is voting, or the time is up, and says which. It
-   * asks afresh, since one may have restarted since the last check. A dead one is not waited for.
+   * Blocks while it asks the coordinators afresh, since one may have stopped since the last check.
    */
-  public boolean awaitVoters(Duration timeout) {
-    long startNanos = System.nanoTime();
-    while (askCoordinators().join().stream().anyMatch(Standing::isJoining)) {
-      if (timeout.minusNanos(System.nanoTime() - startNanos).isNegative()) {
-        return false;
-      }
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETEST_MILLIS));
-    }
-    return true;
+  public void recheckCoordinators() {
+    askCoordinators().join();
   }
 
   private CompletableFuture<List<Standing>> askCoordinators() {

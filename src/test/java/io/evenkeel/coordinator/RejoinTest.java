@@ -94,6 +94,48 @@ class RejoinTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRestartedVoterKeepsItsStoreAndSparesAnotherWithinAMoment(boolean leaderDies) {
+    forEachSeed(
+        split -> {
+          split.rig.world.heal();
+          split.rig.await("all to work", split.all::allWork);
+          split.all.kill(split.b);
+          IntStream.range(0, 5).forEach(i -> split.rig.pin("missed-" + i));
+          split.all.start(split.b);
+          split.rig.world.runFor(Duration.ofMillis(10));
+          split.all.cutPower(leaderDies ? split.a : split.c);
+
+          split.rig.pin("later");
+
+          assertThat(split.rig.leadersMap().pinnedWords()).contains("kept", "missed-4", "later");
+        });
+  }
+
+  @Test
+  void anOldDiskThatResumedUnderALeaderElectsNobodyWhoLacksWhatItAcknowledged() {
+    forEachSeed(
+        split -> {
+          split.rig.world.filter(
+              (from, _, message) ->
+                  from.equals(split.all.address(split.a))
+                      && message instanceof RaftPacket packet
+                      && packet.body() instanceof RaftPacket.Append append
+                      && !append.entries().isEmpty());
+          split.rig.world.runFor(Duration.ofMillis(10));
+          split.rig.world.heal();
+          split.restartB(split.oldB);
+          split.rig.world.runFor(Duration.ofSeconds(1));
+          split.all.kill(split.a);
+          split.rig.world.filter((_, _, _) -> false);
+
+          assertThat(split.rig.world.runUntil(() -> split.all.leader() >= 0, LONG)).isFalse();
+          split.all.start(split.a);
+          split.assertAllRecoverTheWrite();
+        });
+  }
+
   @Test
   void aCrashAtAnyPointOfARejoinStartsItAgain() {
     forEachSeed(
@@ -236,6 +278,7 @@ class RejoinTest {
               (_, to, message) ->
                   to.equals(split.all.address(split.a))
                       && message.toString().matches(".*Admit\\[.*PROMOTE.*"));
+          split.all.disk(split.c).replace(EMPTY);
           split.all.start(split.c);
           split.rig.world.runFor(Duration.ofSeconds(3));
           split.restartB(empty ? EMPTY : split.all.disk(split.b).read());

@@ -47,14 +47,14 @@ class TwoRoutersIT {
 
   @Test
   @Order(2)
-  void greenIsAwaitedForARestartedCoordinatorButNotForADeadOne() {
-    String green = "/_cluster/health?wait_for_status=green&timeout=50s";
+  void healthIsYellowUntilEveryCoordinatorVotes() {
+    String green = "/_cluster/health?wait_for_status=green&timeout=";
     cluster.local().node("coordinator-1").kill();
-    assertThat(cluster.send("GET", green, "").orThrow().text())
-        .contains("coordinator-1 is not voting");
+    assertThat(cluster.send("GET", green + "1s", "").text())
+        .contains("yellow", "coordinator-1 is not voting");
 
     cluster.local().start("coordinator-1");
-    assertThat(cluster.send("GET", green, "").orThrow().text())
+    assertThat(cluster.send("GET", green + "50s", "").orThrow().text())
         .doesNotContain("coordinator-1 is not voting");
   }
 

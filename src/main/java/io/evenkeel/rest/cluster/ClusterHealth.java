@@ -54,10 +54,11 @@ public final class ClusterHealth {
     Predicate<ClusterMap> awaited = awaited(params);
     Duration timeout = params.duration("timeout", DEFAULT_TIMEOUT);
     // Whoever waits for green is about to stop the next node, which may be a coordinator.
-    boolean voting =
-        !params.get("wait_for_status", "").equals("green") || coordination.awaitVoters(timeout);
+    if (params.get("wait_for_status", "").equals("green")) {
+      coordination.recheckCoordinators();
+    }
     ClusterMap map = coordination.await(awaited, timeout.minusMillis(request.elapsedMillis()));
-    boolean met = voting && awaited.test(map);
+    boolean met = awaited.test(map);
     ObjectNode body = describe(map, !met);
     if (!hasIndex(map, params)) {
       body.put("status", Health.Status.RED.toString());
