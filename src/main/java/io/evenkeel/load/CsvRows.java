@@ -12,6 +12,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
@@ -20,6 +22,10 @@ import org.apache.commons.csv.CSVRecord;
 
 /** Reads a table with a row of headings. Every value is text, and an empty cell is left out. */
 final class CsvRows {
+  private static final Pattern TOTALS =
+      Pattern.compile("(?i)((grand|sub)[ -]?)?(totals?|totale|totaal|sum|summe|gesamt|average):?");
+  private static final Pattern WORD = Pattern.compile("\\p{L}{4}");
+
   private CsvRows() {}
 
   static void read(Reader text, char separator, long skipped, Consumer<Row> sink)
@@ -92,6 +98,12 @@ final class CsvRows {
       return new Row.Unreadable(
           line, "%d cells under %d headings".formatted(cells.size(), names.size()));
     }
+    if (isTotals(cells)) {
+      return new Row.Unreadable(line, "it looks like a row of totals; remove it from the file");
+    }
+    if (repeatsHeadings(names, cells)) {
+      return new Row.Unreadable(line, "it repeats the headings; remove it from the file");
+    }
     ObjectNode fields = Json.object();
     for (int column = 0; column < names.size(); column++) {
       if (!cells.get(column).isEmpty()) {
@@ -99,5 +111,18 @@ final class CsvRows {
       }
     }
     return new Row.Listing(line, fields, null, null);
+  }
+
+  /** A label such as "Total" with no words beside it. A company of that name has a job title. */
+  private static boolean isTotals(List<String> cells) {
+    List<String> filled = cells.stream().filter(cell -> !cell.isEmpty()).toList();
+    return TOTALS.matcher(filled.getFirst()).matches()
+        && filled.stream().skip(1).noneMatch(cell -> WORD.matcher(cell).find());
+  }
+
+  /** As in files that were joined end to end. */
+  private static boolean repeatsHeadings(List<String> names, List<String> cells) {
+    return IntStream.range(0, names.size())
+        .allMatch(column -> fieldName(cells.get(column)).equals(names.get(column)));
   }
 }

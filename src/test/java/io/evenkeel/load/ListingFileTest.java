@@ -56,6 +56,28 @@ class ListingFileTest {
   }
 
   @Test
+  void totalsAndRepeatedHeadingsAreReportedAndLeaveTheTypesAlone() throws IOException {
+    var sample =
+        Sample.read(
+            folder,
+            """
+            No,Firm,Job,Pay
+            1,Acme,Cook,12
+            No,Firm,Job,Pay
+            ,Total,Welder,30
+            3,Acme,Cook,9
+            Total,,,"$1,051"
+            """);
+
+    assertThat(sample.rows())
+        .contains(
+            "3: it repeats the headings; remove it from the file",
+            "4: {'firm':'Total','job':'Welder','pay':30}",
+            "6: it looks like a row of totals; remove it from the file");
+    assertThat(sample.types()).containsEntry("pay", "double");
+  }
+
+  @Test
   void aBrokenJsonLineSpoilsOnlyItself() throws IOException {
     var sample = Sample.read(folder, "{\"a\":1}\n{\"a\":\n\n{\"a\":1.10}\n7\n{\"a\":3}\n");
 
