@@ -44,8 +44,11 @@ public final class Driver implements AutoCloseable {
     var sender = new SearchSender(client, oracle, tally);
     var schedule = new Schedule(workload, pace, part, sampleSize, tally);
     schedule.run(feed, sender, () -> searches.search(nextSearch += part.count()));
-    double seconds = Waits.secondsSince(tally.startNanos());
+    double sendingSeconds = Waits.secondsSince(tally.startNanos());
     sender.drain();
+    // Flat out, the searches still in flight can be much of a slow engine's round.
+    double seconds =
+        pace instanceof Pace.Flat ? Waits.secondsSince(tally.startNanos()) : sendingSeconds;
     CpuMeter.Reading used = cpu.read().since(before);
     feed.drain();
 

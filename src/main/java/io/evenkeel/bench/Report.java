@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.summarizingDouble;
 import io.evenkeel.bench.oracle.Verdict.Outcome;
 import java.io.PrintWriter;
 import java.util.DoubleSummaryStatistics;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,7 +14,7 @@ import java.util.TreeMap;
 /** Prints steps as they end, and a summary after them. */
 record Report(PrintWriter out) {
   void step(Workload workload, Step step) {
-    String name = step.offered() == 0 ? "warm-up" : text("%,.0f/s", step.offered());
+    String name = step.flatOut() ? "warm-up" : text("%,.0f/s", step.offered());
     line(
         "%s %s for %.0f s: %,.0f correct/s, p99 %.0f ms, write p99 %.0f ms, visible in %.0f ms%s",
         workload.name(),
@@ -23,7 +24,7 @@ record Report(PrintWriter out) {
         step.latency().p99Millis(),
         step.writing().latency().p99Millis(),
         step.writing().visibility().maxMillis(),
-        step.offered() == 0 ? "" : ": " + verdict(step));
+        step.flatOut() ? "" : ": " + verdict(step));
     step.problems().forEach(problem -> line("  %s", problem));
   }
 
@@ -58,9 +59,13 @@ record Report(PrintWriter out) {
     }
     for (Result.Measurement each : result.measurements()) {
       if (each.result() == null) {
-        line("%s: no rate held", each.workload().name());
+        double lowest = each.others().getLast().offered();
+        line("%s: no rate held, down to %.0f searches/s", each.workload().name(), lowest);
       } else {
         measurement(each.workload(), each.result(), result.cores());
+      }
+      if (each.result() == null || !each.result().flatOut()) {
+        flatOut(each.others().stream().filter(Step::flatOut).toList());
       }
     }
     if (!result.measurements().isEmpty()) {
@@ -100,6 +105,15 @@ record Report(PrintWriter out) {
     }
   }
 
+  /** The last two rounds of the warm-up, if there was one. */
+  private void flatOut(List<Step> rounds) {
+    rounds.reversed().stream()
+        .limit(2)
+        .mapToDouble(Step::correctPerSecond)
+        .average()
+        .ifPresent(rate -> line("  flat out: %.0f correct searches/s", rate));
+  }
+
   private void cpu(Step step) {
     double toMicros = 1e6 / Math.max(1, step.count(Outcome.CORRECT));
     Map<String, DoubleSummaryStatistics> byRole =
@@ -123,7 +137,7 @@ record Report(PrintWriter out) {
   }
 
   private static String verdict(Step step) {
-    if (step.offered() == 0) {
+    if (step.flatOut()) {
       return "flat out";
     }
     return step.holds() ? "holds" : String.join(", ", step.breaches());

@@ -2,6 +2,7 @@ package io.evenkeel.bench;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.evenkeel.bench.PeakFinder.Finding;
 import io.evenkeel.client.CommandException;
 import java.time.Duration;
 import java.time.Instant;
@@ -52,27 +53,22 @@ final class RunOptions {
 
   @Option(
       names = "--guess",
+      split = ",",
       paramLabel = "N",
-      description = "The rate to try first. Default: 70%% of what the warm-up reached.")
-  @Nullable Double guess;
+      description = "The rate to try first, for each workload. Default: 70%% of the flat-out rate.")
+  List<Double> guesses = new ArrayList<>();
 
   @Option(
       names = "--warm-up",
       paramLabel = "SECONDS",
       description =
-          "Up to twice this while the rate climbs. Later workloads get a quarter. Default: ${DEFAULT-VALUE}.")
+          "Before each workload; up to twice this while the rate climbs. Default: ${DEFAULT-VALUE}.")
   double warmUpSeconds = 60;
-
-  @Option(
-      names = "--step",
-      paramLabel = "SECONDS",
-      description = "Each try at a rate. Default: ${DEFAULT-VALUE}.")
-  double stepSeconds = 10;
 
   @Option(
       names = "--seconds",
       paramLabel = "SECONDS",
-      description = "The step that is reported. Default: ${DEFAULT-VALUE}.")
+      description = "How long a rate must hold. Default: ${DEFAULT-VALUE}.")
   double seconds = 30;
 
   @Option(
@@ -91,15 +87,15 @@ final class RunOptions {
     if (rate == null && !flatOut && !part.whole()) {
       throw new CommandException("--part needs --rate, --flat-out or --load-only.");
     }
-    double least = Math.min(requireNonNullElse(rate, 1.0), requireNonNullElse(guess, 1.0));
-    if (!(Math.min(least, Math.min(seconds, stepSeconds)) > 0)) {
-      throw new CommandException("--rate, --guess, --step and --seconds must be above 0.");
+    if (!(seconds > 0 && requireNonNullElse(rate, 1.0) > 0)
+        || !guesses.stream().allMatch(guess -> guess > 0)) {
+      throw new CommandException("--rate, --guess and --seconds must be above 0.");
     }
     return names.stream().map(name -> withWrites(Workload.named(name, listings))).toList();
   }
 
-  Result.Measurement measure(Driver driver, Workload workload, boolean first, Report report) {
-    List<Step> steps = warmUp(driver, workload, first ? warmUpSeconds : warmUpSeconds / 4, report);
+  Result.Measurement measure(Driver driver, Workload workload, Report report) {
+    List<Step> steps = warmUp(driver, workload, report);
     if (flatOut) {
       return new Result.Measurement(workload, steps.removeLast(), steps);
     }
@@ -110,21 +106,43 @@ final class RunOptions {
       report.timeline(step);
       return new Result.Measurement(workload, step, steps);
     }
-    double reached = steps.isEmpty() ? 100 : Math.max(10, steps.getLast().correctPerSecond());
-    boolean found =
-        new PeakFinder(stepSeconds, seconds)
-            .find(
-                requireNonNullElse(guess, FIRST_GUESS * reached),
-                pace -> steps.add(run(driver, workload, pace, report)) && steps.getLast().holds());
-    Step peak = found ? steps.removeLast() : null;
+    PeakFinder.Trial trial =
+        pace -> {
+          steps.add(run(driver, workload, pace, report));
+          return finding(steps.getLast());
+        };
+    new PeakFinder(seconds, trial).searchFrom(guess(workload, steps));
+    Step peak =
+        steps.reversed().stream()
+            .filter(step -> !step.flatOut() && step.holds())
+            .findFirst()
+            .orElse(null);
+    steps.remove(peak);
     return new Result.Measurement(workload, peak, steps);
   }
 
+  private double guess(Workload workload, List<Step> warmUp) {
+    int position = names.indexOf(workload.name());
+    if (position < guesses.size()) {
+      return guesses.get(position);
+    }
+    return FIRST_GUESS
+        * (warmUp.isEmpty() ? 100 : Math.max(10, warmUp.getLast().correctPerSecond()));
+  }
+
+  private Finding finding(Step step) {
+    if (step.holds()) {
+      return Finding.HELD;
+    }
+    return step.seconds() < seconds / 4 ? Finding.BROKE_AT_ONCE : Finding.BROKE;
+  }
+
   /** Three rounds, and up to three more while the flat-out rate still climbs. */
-  private List<Step> warmUp(Driver driver, Workload workload, double least, Report report) {
+  private List<Step> warmUp(Driver driver, Workload workload, Report report) {
     var rounds = new ArrayList<Step>();
-    Pace pace = rate == null ? new Pace.Flat(least / 3) : new Pace.Open(rate, least / 3, false);
-    while (least > 0 && (rounds.size() < 3 || (rate == null && stillClimbing(rounds)))) {
+    double each = warmUpSeconds / 3;
+    Pace pace = rate == null ? new Pace.Flat(each) : new Pace.Open(rate, each, false);
+    while (each > 0 && (rounds.size() < 3 || (rate == null && stillClimbing(rounds)))) {
       rounds.add(run(driver, workload, pace, report));
     }
     return rounds;

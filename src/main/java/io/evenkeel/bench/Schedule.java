@@ -41,10 +41,11 @@ final class Schedule {
 
   private void runOpen(Pace.Open open, Feed feed, SearchSender sender, Supplier<Search> searches) {
     double perSecond = open.perSecond() / part.count();
-    double allowedMisses = open.givesUp() ? 1 + perSecond * open.seconds() / 80 : Double.MAX_VALUE;
+    // A little over 1% of all that the step would send.
+    double slowAllowed = 1 + perSecond * open.seconds() / 80;
     var random = new SplittableRandom(part.index() + Double.doubleToLongBits(perSecond));
     long due = tally.startNanos();
-    while (tally.misses() <= allowedMisses) {
+    while (!(open.givesUp() && tally.hopeless(slowAllowed))) {
       due += (long) (random.nextExponential() / perSecond * Waits.SECOND_NANOS);
       writeUntil(Math.min(due, endNanos), feed);
       if (due >= endNanos) {

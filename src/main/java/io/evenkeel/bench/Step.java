@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /**
  * What happened in one step.
  *
- * @param offered searches per second, or 0 for a warm-up
+ * @param offered searches per second, or 0 if they were sent flat out
  * @param repeated the searches that had been sent before, in this step or an earlier one
  * @param latency from each search's intended send time; searches that were shed are left out
  * @param cpuSeconds by server-side process
@@ -79,6 +79,10 @@ public record Step(
 
   public double correctPerSecond() {
     return count(Outcome.CORRECT) / seconds;
+  }
+
+  boolean flatOut() {
+    return offered == 0;
   }
 
   public boolean holds() {

@@ -25,7 +25,8 @@ final class Tally {
   private long resent;
   private long late;
   private long checkedExactly;
-  private volatile long misses;
+  private volatile long slow;
+  private volatile boolean broken;
 
   private static final class Slot {
     final Histogram searchMicros = new Histogram(2);
@@ -49,9 +50,9 @@ final class Tally {
     return startNanos;
   }
 
-  /** How many searches so far were slow or not correct. */
-  long misses() {
-    return misses;
+  /** Whether the step can no longer hold, if it may have this many slow searches. */
+  boolean hopeless(double slowAllowed) {
+    return broken || slow > slowAllowed;
   }
 
   synchronized void searched(Search search, long dueNanos, long doneNanos, Verdict verdict) {
@@ -66,8 +67,10 @@ final class Tally {
       searchMicros.recordValue(micros);
       slot.searchMicros.recordValue(micros);
     }
-    if (!verdict.correct() || micros >= Step.SEARCH_LIMIT_MILLIS * 1_000) {
-      misses = misses + 1;
+    if (!verdict.correct()) {
+      broken = true;
+    } else if (micros >= Step.SEARCH_LIMIT_MILLIS * 1_000) {
+      slow = slow + 1;
     }
     count(search, verdict);
   }
@@ -97,7 +100,10 @@ final class Tally {
 
   synchronized void probed(long visibleAfterNanos, boolean wasLate) {
     visibleMicros.recordValue(visibleAfterNanos / 1_000);
-    late += wasLate ? 1 : 0;
+    if (wasLate) {
+      late++;
+      broken = true;
+    }
   }
 
   synchronized Step step(double offered, double seconds, long repeated, CpuMeter.Reading cpu) {

@@ -2,44 +2,54 @@ package io.evenkeel.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.bench.PeakFinder.Finding;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PeakFinderTest {
   private final List<Pace.Open> tried = new ArrayList<>();
+  private final List<Double> held = new ArrayList<>();
 
   @ParameterizedTest
   @ValueSource(doubles = {500, 800, 1_000, 1_300, 2_000})
   void endsJustBelowThePeakInAFewSteps(double guess) {
-    assertThat(find(guess, pace -> pace.perSecond() <= 1_000)).isTrue();
-    assertThat(tried.getLast().perSecond()).isBetween(920.0, 1_000.0);
+    search(guess, 1_000);
+    assertThat(held).isSorted();
+    assertThat(held.getLast()).isBetween(920.0, 1_000.0);
     assertThat(tried).hasSizeLessThanOrEqualTo(8);
   }
 
   @Test
-  void reportsOnlyARateThatHeldForTheLongStep() {
-    assertThat(find(900, pace -> pace.perSecond() <= (pace.seconds() == 30 ? 800 : 1_000)))
-        .isTrue();
-    assertThat(tried.getLast().seconds()).isEqualTo(30);
-    assertThat(tried.getLast().perSecond()).isBetween(720.0, 800.0);
+  void everyStepMustHoldForTheWholeTime() {
+    search(1_500, 1_000);
+    assertThat(tried).extracting(Pace.Open::seconds).containsOnly(30.0);
   }
 
   @Test
-  void oneHiccupDoesNotCapTheResult() {
-    assertThat(find(500, pace -> tried.size() != 2 && pace.perSecond() <= 1_000)).isTrue();
-    assertThat(tried.getLast().perSecond()).isBetween(920.0, 1_000.0);
+  void aHighGuessCostsAtMostTwoWholeSteps() {
+    search(4_000, 1_000);
+    assertThat(held).hasSizeBetween(1, 2);
   }
 
   @Test
   void givesUpWhenNothingHolds() {
-    assertThat(find(900, _ -> false)).isFalse();
+    search(900, 0);
+    assertThat(tried.getLast().perSecond()).isBetween(100.0, 200.0);
   }
 
-  private boolean find(double guess, Predicate<Pace.Open> holds) {
-    return new PeakFinder(10, 30).find(guess, pace -> tried.add(pace) && holds.test(pace));
+  private void search(double guess, double peak) {
+    PeakFinder.Trial trial =
+        pace -> {
+          tried.add(pace);
+          if (pace.perSecond() > peak) {
+            return pace.perSecond() > 1.1 * peak ? Finding.BROKE_AT_ONCE : Finding.BROKE;
+          }
+          held.add(pace.perSecond());
+          return Finding.HELD;
+        };
+    new PeakFinder(30, trial).searchFrom(guess);
   }
 }
