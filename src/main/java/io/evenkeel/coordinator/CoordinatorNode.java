@@ -2,6 +2,7 @@ package io.evenkeel.coordinator;
 
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
+import io.evenkeel.forward.ForwardingNetwork;
 import io.evenkeel.net.NettyNetwork;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.ThreadLoop;
@@ -29,13 +30,16 @@ public final class CoordinatorNode implements AutoCloseable {
   public static CoordinatorNode start(ClusterConfig cluster, NodeConfig node) throws IOException {
     var started = new CoordinatorNode(NettyNetwork.open(cluster.clusterId(), node));
     try {
-      Coordinator.start(
-          cluster,
-          Tuning.DEFAULT,
-          new FileDisk(node.data()),
-          started.loop,
-          started.network,
-          new Calls(started.network, started.loop));
+      var network = new ForwardingNetwork(started.network);
+      var coordinator =
+          Coordinator.start(
+              cluster,
+              Tuning.DEFAULT,
+              new FileDisk(node.data()),
+              started.loop,
+              network,
+              new Calls(network, started.loop));
+      network.useForwarders(started.loop, coordinator::map, ForwardingNetwork.DIRECT_SERVERS);
       return started;
     } catch (RuntimeException failure) {
       started.close();

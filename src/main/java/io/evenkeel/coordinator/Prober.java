@@ -84,9 +84,10 @@ final class Prober {
     if (server.state() != ServerInfo.State.GONE && asked.add(server.id())) {
       long patience = census.isBehind(server.id()) ? EVICTED_SILENCE_NANOS : SILENCE_NANOS;
       long askedNanos = loop.nowNanos();
+      boolean routine = server.live() && !isSuspect(server, census);
       Replies.onLoop(
           calls
-              .call(server.address(), new Probe(), TIMEOUT)
+              .call(server.address(), new Probe(routine), TIMEOUT)
               .whenCompleteAsync(
                   (_, failure) -> unreachable.set(server.id(), isRefusal(failure)), loop),
           loop,

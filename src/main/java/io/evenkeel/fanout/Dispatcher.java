@@ -2,6 +2,7 @@ package io.evenkeel.fanout;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Ranges;
+import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,16 +21,16 @@ final class Dispatcher {
   private final HedgeBudget budget;
   private final Ownership ownership;
   private final List<Gather> out = new ArrayList<>();
-  private final int asker;
+  private final Address self;
   private boolean ticking;
 
-  Dispatcher(Loop loop, Peers peers, Ownership ownership, Tuning tuning) {
+  Dispatcher(Address self, Loop loop, Peers peers, Ownership ownership, Tuning tuning) {
     this.loop = loop;
     this.peers = peers;
     this.ownership = ownership;
     directOwners = tuning.directOwners();
     budget = new HedgeBudget(tuning.hedgeFraction());
-    asker = loop.random().nextInt(1 << 16);
+    this.self = self;
   }
 
   void send(
@@ -61,7 +62,8 @@ final class Dispatcher {
     for (int owner : owners.keySet()) {
       byRange.computeIfAbsent(ranges.containing(owner), _ -> new ArrayList<>()).add(owner);
     }
-    byRange.values().forEach(range -> sources.add(new Source.Range(range, asker)));
+    byRange.forEach(
+        (range, ids) -> sources.add(new Source.Range(ids, ranges.relays(asOf, range, self))));
     return sources;
   }
 

@@ -23,7 +23,8 @@ public final class FanOut {
 
   public FanOut(Loop loop, Calls calls, MapSource maps, Tuning tuning) {
     this.loop = loop;
-    var dispatcher = new Dispatcher(loop, new Peers(loop, calls, maps), ownership, tuning);
+    var dispatcher =
+        new Dispatcher(calls.self(), loop, new Peers(loop, calls, maps), ownership, tuning);
     cheap = new Lane(loop, dispatcher, false, this::sendSoon);
     costly = new Lane(loop, dispatcher, true, this::sendSoon);
   }

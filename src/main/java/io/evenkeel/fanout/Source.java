@@ -65,13 +65,9 @@ sealed interface Source {
     }
   }
 
-  /**
-   * A run of owners, answered whole by one of them as relay. Its first few share that duty, each
-   * for some of the routers.
-   */
-  record Range(List<Integer> owners, int asker) implements Source {
+  /** A run of owners, answered whole by one of the relays. */
+  record Range(List<Integer> owners, List<Integer> relays) implements Source {
     static final List<Integer> WHOLE = List.of(0);
-    private static final int RELAYS = 4;
 
     @Override
     public List<Integer> units() {
@@ -80,14 +76,12 @@ sealed interface Source {
 
     @Override
     public int firstChoice() {
-      return owners.get(asker % Math.min(RELAYS, owners.size()));
+      return relays.getFirst();
     }
 
     @Override
     public List<Integer> candidates(int unit, ClusterMap current) {
-      var servers = new ArrayList<>(owners);
-      Collections.rotate(servers.subList(0, Math.min(RELAYS, servers.size())), -asker);
-      return servers;
+      return relays;
     }
 
     @Override

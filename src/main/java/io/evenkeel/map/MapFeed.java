@@ -34,7 +34,7 @@ public final class MapFeed {
   private final Map<Address, Long> watchers = new LinkedHashMap<>();
   private final ArrayDeque<Kept> deltas = new ArrayDeque<>();
   private final List<Address> recipients = new ArrayList<>();
-  private ClusterMap map = ClusterMap.EMPTY;
+  private volatile ClusterMap map = ClusterMap.EMPTY;
   private int budget = ENTRIES_PER_SECOND;
 
   MapFeed(Loop loop, Network network) {

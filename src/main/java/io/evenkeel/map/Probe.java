@@ -2,8 +2,12 @@ package io.evenkeel.map;
 
 import io.evenkeel.runtime.Request;
 
-/** The leading coordinator's question to a server: are you running, and which map do you have? */
-public record Probe() implements Request<Probe.Reply> {
+/**
+ * The leading coordinator's question to a server: are you running, and which map do you have?
+ *
+ * @param forwardable true for a routine probe, whose failure only leads to direct ones
+ */
+public record Probe(boolean forwardable) implements Request<Probe.Reply> {
   /** The run that answered, and its version of the map. */
   public record Reply(long bootId, long mapVersion) {}
 

@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What routers and servers send each other about listings. */
 sealed interface ClientMessage extends Message {
+  @Override
+  default boolean forwardable() {
+    return true;
+  }
+
   /** The writes of one request to one group. They are logged together or not at all. */
   record Part(RequestId request, int group, long indexId, List<WriteOp> ops) {}
 

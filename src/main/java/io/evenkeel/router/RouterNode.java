@@ -2,6 +2,7 @@ package io.evenkeel.router;
 
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
+import io.evenkeel.forward.ForwardingNetwork;
 import io.evenkeel.http.HttpServer;
 import io.evenkeel.http.HttpSettings;
 import io.evenkeel.http.Route;
@@ -76,9 +77,11 @@ public final class RouterNode implements AutoCloseable {
   }
 
   private static List<Route> routes(
-      ClusterConfig cluster, NodeConfig node, ThreadLoop loop, NettyNetwork network) {
+      ClusterConfig cluster, NodeConfig node, ThreadLoop loop, NettyNetwork direct) {
+    var network = new ForwardingNetwork(direct);
     var calls = new Calls(network, loop);
     var maps = MapFollower.forRouter(cluster, node.data(), loop, network);
+    network.useForwarders(loop, maps::current, ForwardingNetwork.DIRECT_SERVERS);
     var coordinators = new RemoteCoordinators(cluster, maps, loop, calls);
     var tree = new Tree(network.self(), maps, calls);
     var balance = new TreeBalanceClient(tree, maps);

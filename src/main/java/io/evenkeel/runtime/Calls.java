@@ -32,6 +32,11 @@ public final class Calls {
     public boolean bulky() {
       return request.bulky();
     }
+
+    @Override
+    public boolean forwardable() {
+      return request.forwardable();
+    }
   }
 
   record Answer(long id, Object reply, boolean bulky) implements Envelope {}
@@ -67,6 +72,11 @@ public final class Calls {
     nextId = loop.random().nextLong() >>> 2;
     network.listen(Envelope.class, Runnable::run, this::receive);
     network.onUnreachable(Runnable::run, this::unreachable);
+  }
+
+  /** This node's address. */
+  public Address self() {
+    return network.self();
   }
 
   /**

@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 
 /** One node's link to the others. A message may be lost, repeated or overtaken, never damaged. */
 public interface Network {
-  /** Takes the messages of one family. */
+  /** Takes the messages of one family. {@code from} is for replies, and may not be in the map. */
   @FunctionalInterface
   interface Receiver<M> {
     void receive(Address from, M message);

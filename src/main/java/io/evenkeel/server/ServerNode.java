@@ -5,6 +5,7 @@ import io.evenkeel.config.NodeConfig;
 import io.evenkeel.fanout.Relay;
 import io.evenkeel.fanout.ShareServer;
 import io.evenkeel.fanout.Tuning;
+import io.evenkeel.forward.ForwardingNetwork;
 import io.evenkeel.index.ServerIndex;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.MapFollower;
@@ -49,7 +50,7 @@ public final class ServerNode implements AutoCloseable {
   private final NodeConfig node;
   private final Deque<Runnable> closers = new ArrayDeque<>();
   private final RecordStore store;
-  private final NettyNetwork network;
+  private final ForwardingNetwork network;
   private final ThreadLoop loop;
   private final Calls calls;
   private final MapFollower maps;
@@ -66,12 +67,13 @@ public final class ServerNode implements AutoCloseable {
     closers.push(store::close);
     store.failure().thenAccept(failure::complete);
     try {
-      network = NettyNetwork.open(cluster.clusterId(), node);
+      NettyNetwork direct = NettyNetwork.open(cluster.clusterId(), node);
+      closers.push(direct::close);
+      network = new ForwardingNetwork(direct);
     } catch (IOException | RuntimeException e) {
       store.close();
       throw e;
     }
-    closers.push(network::close);
     loop = loop("replication");
     calls = new Calls(network, loop);
     maps = MapFollower.start(cluster, loop, network);

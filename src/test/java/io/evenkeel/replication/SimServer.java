@@ -24,7 +24,7 @@ public record SimServer(
             self,
             new Replication.Parts(
                 node,
-                node,
+                node.network(),
                 node.calls(),
                 maps,
                 coordinators,

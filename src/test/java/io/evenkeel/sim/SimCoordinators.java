@@ -47,7 +47,10 @@ public final class SimCoordinators {
 
   public void start(int i) {
     nodes[i] = world.boot(address(i));
-    running[i] = Coordinator.start(cluster, tuning, disks[i], nodes[i], nodes[i], nodes[i].calls());
+    running[i] =
+        Coordinator.start(
+            cluster, tuning, disks[i], nodes[i], nodes[i].network(), nodes[i].calls());
+    nodes[i].network().useForwarders(nodes[i], running[i]::map, world.directServers());
   }
 
   public void kill(int i) {

@@ -1,5 +1,6 @@
 package io.evenkeel.sim;
 
+import io.evenkeel.forward.ForwardingNetwork;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
@@ -17,6 +18,7 @@ public final class SimNode extends Receivers implements Loop {
   private final Address address;
   private final RandomGenerator random;
   private final Queue<Runnable> due = new ArrayDeque<>();
+  private final ForwardingNetwork network;
   private final Calls calls;
   private long clockOffsetNanos;
   private double clockDrift;
@@ -31,7 +33,13 @@ public final class SimNode extends Receivers implements Loop {
     this.address = address;
     this.random = random;
     clockOffsetNanos = random.nextLong() >> 2;
-    calls = new Calls(this, this);
+    network = new ForwardingNetwork(this);
+    calls = new Calls(network, this);
+  }
+
+  /** This node's end of the network as the product uses it, with forwarding. */
+  public ForwardingNetwork network() {
+    return network;
   }
 
   public Calls calls() {

@@ -31,10 +31,11 @@ final class RouterProcess {
   private void start() {
     List<Address> seeds = cluster.servers.stream().limit(8).map(s -> s.address).toList();
     node = cluster.world.boot(address);
-    maps = MapFollower.start(cluster.config, seeds, node, node);
+    maps = MapFollower.start(cluster.config, seeds, node, node.network());
+    node.network().useForwarders(node, maps::current, cluster.world.directServers());
     maps.subscribe(Runnable::run, cluster.maps::saw);
     coordinators = new RemoteCoordinators(cluster.config, maps, node, node.calls());
-    documents = new RemoteDocuments(node, node, node.calls(), maps);
+    documents = new RemoteDocuments(node, node.network(), node.calls(), maps);
   }
 
   void startIfDown() {

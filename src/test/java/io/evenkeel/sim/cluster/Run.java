@@ -36,6 +36,7 @@ final class Run {
     world = new SimWorld(seed);
     random = world.random();
     world.encodeMessages(random.nextInt(8) == 0);
+    world.directServers(seed % 3 == 0 ? 0 : Integer.MAX_VALUE);
     cluster = new SimCluster(world, randomShape(), TUNING);
     operator = new Operator(cluster);
     clients = new Clients(cluster, tally);
