@@ -16,6 +16,7 @@ public enum FaultKind {
   PAUSE_ZONE,
   KILL_COORDINATOR,
   KILL_COORDINATORS,
+  COORDINATOR_THEN_ZONE,
   KILL_ROUTER,
   PAUSE_ROUTER,
   KILL_EVERYTHING,
@@ -71,6 +72,7 @@ public enum FaultKind {
       case PAUSE_ZONE -> Stage.freeze(stage.anyZone(), stage::linger);
       case KILL_COORDINATOR -> stage.crash(stage.pick(1, "coordinator"));
       case KILL_COORDINATORS -> stage.crash(stage.all("coordinator"));
+      case COORDINATOR_THEN_ZONE -> Scenarios.coordinatorThenZone(stage);
       case KILL_ROUTER -> stage.crash(stage.pick(1, "router"));
       case PAUSE_ROUTER -> Stage.freeze(stage.pick(1, "router"), stage::linger);
       case KILL_EVERYTHING -> stage.crash(stage.all(""));

@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.lucene.util.IOUtils;
 
-/** Faults that users of other engines have reported. They only act; the checker judges. */
+/**
+ * Faults in a set order, most of them reported by users of other engines. They only act; the
+ * checker judges.
+ */
 final class Scenarios {
   private Scenarios() {}
 
@@ -96,6 +99,20 @@ final class Scenarios {
     script.read();
     stage.workload.hush(false);
     script.insist(0, script.puts(3));
+  }
+
+  /**
+   * A coordinator restarts, and the moment that health is green another zone dies. Writes must
+   * resume while it is still down, which takes the restarted coordinator's vote.
+   */
+  static void coordinatorThenZone(Stage stage) {
+    var script = new Script(stage);
+    int zone = stage.random.nextInt(3);
+    stage.crash(List.of(stage.cluster.node("coordinator-" + zone)));
+    stage.awaitGreen();
+    Stage.kill(stage.zone(zone + stage.random.nextInt(1, 3)));
+    script.insist(0, script.puts(1));
+    stage.cluster.startAll();
   }
 
   /** A router freezes with a bulk in hand, and wakes after it was resent and then deleted. */
