@@ -13,11 +13,13 @@ import java.util.function.Consumer;
 /**
  * One try at getting each unit of a source answered.
  *
- * <p>Invariant: every unit is in exactly one open call, or one kept reply, or counted as
- * unanswered. A call that is taken back is forgotten, so its late reply cannot count a unit twice.
+ * <p>Invariant: every unit is in exactly one open call, or one kept reply, or postponed, or counted
+ * as unanswered. A call that is taken back is forgotten, so its late reply cannot count a unit
+ * twice.
  */
 final class Attempt {
   private static final int NOBODY = -1;
+  private static final int POSTPONED_MILLIS = 50;
 
   private record Call(int serial, int server, List<Integer> units) {}
 
@@ -30,6 +32,10 @@ final class Attempt {
   private final List<Call> open = new ArrayList<>(1);
   private final List<Reply> replies = new ArrayList<>(1);
   private final Set<Try> failed = new HashSet<>();
+  private final Set<Integer> refused = new HashSet<>();
+  private final List<Integer> postponed = new ArrayList<>();
+  private long askAgainAtMillis;
+  private long patientUntilMillis;
   private int callsMade;
   private int unanswered;
 
@@ -38,6 +44,7 @@ final class Attempt {
     this.frame = frame;
     this.source = source;
     this.whenDone = whenDone;
+    patientUntilMillis = peers.watchedMillis() + Outages.WAITED_FOR.toMillis();
   }
 
   void start() {
@@ -62,6 +69,7 @@ final class Attempt {
   /** A second attempt that leaves out the server that this one waits for. It is not started. */
   Attempt hedge() {
     var hedge = new Attempt(peers, frame, source, whenDone);
+    hedge.patientUntilMillis = 0;
     open.forEach(call -> hedge.exclude(call.server, call.units));
     return hedge;
   }
@@ -72,7 +80,7 @@ final class Attempt {
   }
 
   boolean isDone() {
-    return open.isEmpty();
+    return open.isEmpty() && postponed.isEmpty();
   }
 
   int unanswered() {
@@ -86,6 +94,7 @@ final class Attempt {
   /** Stops waiting, because another attempt has won. */
   void abandon() {
     open.clear();
+    postponed.clear();
   }
 
   /** Probes the servers that it waits for, and takes work back from those that are silent. */
@@ -95,6 +104,13 @@ final class Attempt {
       if (peers.isSilent(call.server) && wouldGoElsewhere(call) && open.remove(call)) {
         assign(call.units);
       }
+    }
+    if (!postponed.isEmpty() && peers.watchedMillis() >= askAgainAtMillis) {
+      List<Integer> units = List.copyOf(postponed);
+      postponed.clear();
+      units.forEach(refused::remove);
+      failed.removeIf(each -> units.contains(each.unit));
+      assign(units);
     }
   }
 
@@ -107,16 +123,25 @@ final class Attempt {
     Map<Integer, List<Integer>> byServer = new TreeMap<>();
     for (Integer unit : units) {
       int server = choose(unit, map, byServer.keySet());
-      if (server == NOBODY) {
-        unanswered++;
-      } else {
+      if (server != NOBODY) {
         byServer.computeIfAbsent(server, _ -> new ArrayList<>()).add(unit);
+      } else if (isWorthAskingAgain(unit)) {
+        postponed.add(unit);
+        askAgainAtMillis = peers.watchedMillis() + POSTPONED_MILLIS;
+      } else {
+        unanswered++;
       }
     }
     byServer.forEach((server, given) -> send(new Call(callsMade++, server, given)));
-    if (open.isEmpty()) {
+    if (isDone()) {
       whenDone.accept(this);
     }
+  }
+
+  private boolean isWorthAskingAgain(int unit) {
+    return refused.contains(unit)
+        && peers.outages().isWorthWaiting(source, unit)
+        && peers.watchedMillis() < patientUntilMillis;
   }
 
   /**
@@ -156,6 +181,7 @@ final class Attempt {
       if (!reply.answers().isEmpty()) {
         replies.add(reply);
       }
+      refused.addAll(reply.refused());
       exclude(call.server, reply.refused());
       assign(reply.refused());
     }

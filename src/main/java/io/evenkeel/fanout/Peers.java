@@ -41,12 +41,18 @@ final class Peers {
   private final MapSource maps;
   private final Map<Integer, Long> doubtedSinceMillis = new HashMap<>();
   private final Map<Integer, Long> heardAtMillis = new HashMap<>();
+  private final Outages outages;
   private long watchedMillis;
 
   Peers(Loop loop, Calls calls, MapSource maps) {
     this.loop = loop;
     this.calls = calls;
     this.maps = maps;
+    outages = new Outages(loop);
+  }
+
+  Outages outages() {
+    return outages;
   }
 
   ClusterMap map() {

@@ -11,6 +11,7 @@ import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -124,6 +125,26 @@ class FanOutTest {
 
     assertThat(answer.missing()).containsExactlyInAnyOrderElementsOf(members);
     rig.assertExactlyOnce(answer);
+  }
+
+  @Test
+  void aShareThatEveryMemberRefusesForAMomentIsWaitedFor() {
+    long backAtNanos = rig.world.nowNanos() + Duration.ofMillis(900).toNanos();
+    refuseGroupZeroWhile(() -> rig.world.nowNanos() < backAtNanos);
+    rig.assertComplete(rig.search(Duration.ofSeconds(1)));
+  }
+
+  @Test
+  void aShareThatStaysRefusedSlowsOnlyTheFirstSearches() {
+    refuseGroupZeroWhile(() -> true);
+    assertThat(rig.search(Duration.ofMillis(1700)).missing()).hasSize(3);
+    assertThat(rig.search(QUICKLY).missing()).hasSize(3);
+  }
+
+  private void refuseGroupZeroWhile(BooleanSupplier refusing) {
+    for (int member : rig.map.group(0).members()) {
+      rig.guards.put(member, (group, _) -> group != 0 || !refusing.getAsBoolean());
+    }
   }
 
   @Test

@@ -1,0 +1,43 @@
+package io.evenkeel.fanout;
+
+import io.evenkeel.runtime.Clock;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The units that every candidate has refused of late. A lease or an index that lapses on a starved
+ * machine is usually back in a moment, so a new outage is waited for. A lasting one is not, or it
+ * would slow every search.
+ */
+final class Outages {
+  static final Duration WAITED_FOR = Duration.ofMillis(1500);
+
+  /** An outage that nobody has met for this long is over. */
+  private static final long FORGOTTEN_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private record Unit(int firstChoice, int unit) {}
+
+  private record Outage(long firstMetNanos, long lastMetNanos) {}
+
+  private final Clock clock;
+  private final Map<Unit, Outage> outages = new HashMap<>();
+
+  Outages(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** Notes that the unit was refused, and tells whether to ask again. */
+  boolean isWorthWaiting(Source source, int unit) {
+    long now = clock.nowNanos();
+    Outage outage =
+        outages.merge(
+            new Unit(source.firstChoice(), unit),
+            new Outage(now, now),
+            (old, met) ->
+                now - old.lastMetNanos < FORGOTTEN_NANOS
+                    ? new Outage(old.firstMetNanos, now)
+                    : met);
+    return now - outage.firstMetNanos < WAITED_FOR.toNanos();
+  }
+}
