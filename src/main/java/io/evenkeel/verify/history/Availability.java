@@ -14,6 +14,11 @@ import java.util.TreeMap;
 public final class Availability {
   private static final String NO_FAULT = "(no fault)";
 
+  private static final long RETRY_MICROS = 1_000_000;
+
+  /** From sending a write until the last of its prompt retries ended. */
+  private record Stall(long start, long end) {}
+
   /** The cost of all faults of one kind. */
   private static final class Cost {
     private long searches;
@@ -51,12 +56,12 @@ public final class Availability {
     List<Fault> struck = new ArrayList<>(outside);
     history.stream().filter(Fault.class::isInstance).map(Fault.class::cast).forEach(struck::add);
     struck.stream().filter(fault -> !faults.contains(fault)).forEach(faults::add);
-    Map<String, Long> stalledSince = new HashMap<>();
+    Map<String, Stall> stalls = new HashMap<>();
     for (Event event : history) {
       if (event instanceof Query query) {
         add(query, during(struck, query.call().start(), query.call().end()));
       } else if (event instanceof Write write) {
-        add(write, stalledSince, struck);
+        add(write, stalls, struck);
       } else if (event instanceof Health health) {
         add(health);
       }
@@ -90,15 +95,18 @@ public final class Availability {
     cost.slowestSearchMicros = Math.max(cost.slowestSearchMicros, micros);
   }
 
-  /** A stall runs from sending a write until a write to that listing is decided. */
-  private void add(Write write, Map<String, Long> stalledSince, List<Fault> struck) {
-    long since = stalledSince.computeIfAbsent(write.change().id(), _ -> write.call().start());
+  private void add(Write write, Map<String, Stall> stalls, List<Fault> struck) {
+    Stall earlier = stalls.remove(write.change().id());
+    long start = write.call().start();
+    long since = earlier != null && start - earlier.end() < RETRY_MICROS ? earlier.start() : start;
     Cost cost = during(struck, since, write.call().end());
     cost.longestStallMicros = Math.max(cost.longestStallMicros, write.call().end() - since);
     if (write.acknowledged() || write.conflicted()) {
-      stalledSince.remove(write.change().id());
       acknowledged += write.acknowledged() ? 1 : 0;
-    } else if (write.call().refused()) {
+      return;
+    }
+    stalls.put(write.change().id(), new Stall(since, write.call().end()));
+    if (write.call().refused()) {
       refused++;
     } else {
       unknown++;
