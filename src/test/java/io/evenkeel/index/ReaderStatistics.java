@@ -12,11 +12,17 @@ import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 
 /** The statistics of one index's title and description, as if it were the whole cluster. */
-record ReaderStatistics(Map<String, Field> fields) implements TermStatistics {
+final class ReaderStatistics implements TermStatistics {
   private static final int RARE = 20;
   private static final Field UNKNOWN = new Field(0, 0, Map.of());
 
   record Field(long docCount, long length, Map<String, Integer> docFreqs) {}
+
+  private final Map<String, Field> fields;
+
+  private ReaderStatistics(Map<String, Field> fields) {
+    this.fields = fields;
+  }
 
   static ReaderStatistics of(IndexReader reader) throws IOException {
     Map<String, Field> fields = new HashMap<>();

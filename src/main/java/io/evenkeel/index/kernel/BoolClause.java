@@ -1,23 +1,19 @@
 package io.evenkeel.index.kernel;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A bool. As in Lucene, its must and its should clauses are each summed as doubles. */
 final class BoolClause implements Clause {
   /** The clauses by occurrence. */
-  record Parts(
-      List<Clause> must,
-      List<Clause> should,
-      List<Clause> filter,
-      List<Clause> mustNot,
-      int least) {}
+  record Parts(Clause[] must, Clause[] should, Clause[] filter, Clause[] mustNot, int least) {}
 
   private final Parts parts;
-  private final List<Clause> required;
-  private final List<Clause> scoring;
+  private final Clause[] required;
+  private final Clause[] scoring;
   private final Scratch scratch;
+  private final boolean readsValues;
+  private final float ceiling;
   private long[] matched = {};
   private float[] part = {};
   private double[] sums = {};
@@ -25,10 +21,38 @@ final class BoolClause implements Clause {
   BoolClause(Parts parts, Scratch scratch) {
     this.parts = parts;
     this.scratch = scratch;
-    required = new ArrayList<>(parts.must());
-    required.addAll(parts.filter());
-    scoring = new ArrayList<>(parts.must());
-    scoring.addAll(parts.should());
+    required = join(parts.must(), parts.filter());
+    scoring = join(parts.must(), parts.should());
+    readsValues = anyReadsValues(required) || anyReadsValues(parts.should());
+    double sum = 0;
+    for (Clause clause : scoring) {
+      sum += clause.ceiling();
+    }
+    ceiling = (float) sum;
+  }
+
+  private static Clause[] join(Clause[] first, Clause[] second) {
+    if (second.length == 0) {
+      return first;
+    }
+    var both = new Clause[first.length + second.length];
+    System.arraycopy(first, 0, both, 0, first.length);
+    System.arraycopy(second, 0, both, first.length, second.length);
+    return both;
+  }
+
+  private static boolean anyReadsValues(Clause[] clauses) {
+    for (Clause clause : clauses) {
+      if (clause.readsValues()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public boolean readsValues() {
+    return readsValues;
   }
 
   @Override
@@ -42,35 +66,43 @@ final class BoolClause implements Clause {
 
   @Override
   public long[] match(Window window, long[] candidates) {
-    matched = scratch.longs(window.size());
-    long[] left = require(window, candidates, false);
-    if (!parts.should().isEmpty() || parts.least() > 0) {
-      left = and(left, enoughOptional(window, left), window);
-    }
-    left = require(window, left, true);
-    for (Clause clause : parts.mustNot()) {
-      Words.andNot(left, clause.match(window, left), matched, window.size());
-      left = matched;
-    }
-    return matched;
-  }
-
-  private long[] require(Window window, long[] candidates, boolean readingValues) {
-    long[] left = candidates;
+    int size = window.size();
+    long[] out = scratch.longs(size);
+    long[] left = readsValues ? candidates : null;
     for (Clause clause : required) {
-      if (clause.readsValues() == readingValues) {
-        left = and(left, clause.match(window, left), window);
+      if (!clause.readsValues()) {
+        left = and(left, clause.match(window, candidates), out, size);
       }
     }
-    return left;
+    if (parts.should().length > 0 || parts.least() > 0) {
+      long[] enough = enoughOptional(window, readsValues && left != null ? left : candidates);
+      left = and(left, enough, out, size);
+    }
+    matched = left == null ? candidates : left;
+    for (Clause clause : required) {
+      if (clause.readsValues()) {
+        matched = and(matched, clause.match(window, matched), out, size);
+      }
+    }
+    for (Clause clause : parts.mustNot()) {
+      Words.andNot(matched, clause.match(window, readsValues ? matched : candidates), out, size);
+      matched = out;
+    }
+    return matched;
   }
 
-  private long[] and(long[] a, long[] b, Window window) {
-    Words.and(a, b, matched, window.size());
-    return matched;
+  private static long[] and(long @Nullable [] left, long[] found, long[] out, int size) {
+    if (left == null) {
+      return found;
+    }
+    Words.and(left, found, out, size);
+    return out;
   }
 
   private long[] enoughOptional(Window window, long[] candidates) {
+    if (parts.least() == 1) {
+      return new Filters.AnyOf(parts.should(), scratch).match(window, candidates);
+    }
     int size = window.size();
     long[][] atLeast = new long[parts.least() + 1][];
     atLeast[0] = candidates;
@@ -81,20 +113,21 @@ final class BoolClause implements Clause {
     for (Clause clause : parts.should()) {
       long[] found = clause.match(window, candidates);
       for (int count = parts.least(); count > 0; count--) {
-        long[] fewer = atLeast[count - 1];
-        long[] enough = atLeast[count];
-        for (int i = 0; i < size; i++) {
-          enough[i] |= fewer[i] & found[i];
-        }
+        Words.orBoth(atLeast[count - 1], found, atLeast[count], size);
       }
     }
     return atLeast[parts.least()];
   }
 
   @Override
+  public Clause scorer() {
+    return scoring.length == 1 && parts.must().length == 1 ? scoring[0].scorer() : this;
+  }
+
+  @Override
   public void score(Batch batch, float needed, float[] out) {
-    if (scoring.size() == 1) {
-      scoring.getFirst().score(batch, needed, out);
+    if (scoring.length == 1) {
+      scoring[0].score(batch, needed, out);
     } else {
       Arrays.fill(out, 0, batch.size, 0);
       addScores(parts.must(), batch, out);
@@ -103,8 +136,8 @@ final class BoolClause implements Clause {
     batch.keepOnly(matched, out);
   }
 
-  private void addScores(List<Clause> clauses, Batch batch, float[] out) {
-    if (clauses.isEmpty()) {
+  private void addScores(Clause[] clauses, Batch batch, float[] out) {
+    if (clauses.length == 0) {
       return;
     } else if (sums.length == 0) {
       part = scratch.floats(Batch.CAPACITY);
@@ -114,31 +147,35 @@ final class BoolClause implements Clause {
     Arrays.fill(sums, 0, size, 0);
     for (Clause clause : clauses) {
       clause.score(batch, 0, part);
-      for (int i = 0; i < size; i++) {
-        sums[i] += part[i];
-      }
+      Floats.add(part, sums, size);
     }
-    for (int i = 0; i < size; i++) {
-      out[i] += (float) sums[i];
-    }
+    Floats.add(sums, out, size);
   }
 
   @Override
-  public void bound(Matches matches, float[] out) {
-    int size = matches.window().size();
-    float[] bounds = scratch.floats(size);
-    Arrays.fill(out, 0, size, 0);
+  public float ceiling() {
+    return ceiling;
+  }
+
+  @Override
+  public void keepReaching(float target, long[] positions, int words) {
+    Words.and(positions, matched, positions, words);
     for (Clause clause : scoring) {
-      clause.bound(matches, bounds);
-      for (int i = 0; i < size; i++) {
-        out[i] += bounds[i];
+      float own = target - (ceiling * TopByScore.SLACK - clause.ceiling());
+      if (own > 0) {
+        clause.keepReaching(own, positions, words);
       }
     }
-    Clause.boundOnly(matched, matches, out);
   }
 
   @Override
-  public long contenders(int index, float needed) {
-    return scoring.size() == 1 ? scoring.getFirst().contenders(index, needed) : -1;
+  public void bound(Occupied words, float target, float[] out) {
+    float[] bounds = scratch.floats(words.size());
+    Arrays.fill(out, 0, words.size(), 0);
+    for (Clause clause : scoring) {
+      clause.bound(words, scoring.length == 1 ? target : 0, bounds);
+      Floats.add(bounds, out, words.size());
+    }
+    words.keepOnly(matched, out);
   }
 }

@@ -20,6 +20,11 @@ interface Clause {
     return window;
   }
 
+  /** The simplest clause that gives this one's matches their scores. */
+  default Clause scorer() {
+    return this;
+  }
+
   /**
    * Writes the scores of candidates, with 0 for those that do not match. A score below {@code
    * needed} may come out lower still.
@@ -28,23 +33,21 @@ interface Clause {
     Arrays.fill(out, 0, batch.size, 0);
   }
 
-  /** Writes for each word a score that none of the matches in it exceeds, rounding aside. */
-  default void bound(Matches matches, float[] out) {
-    Arrays.fill(out, 0, matches.window().size(), 0);
+  /** A score that no match exceeds, rounding aside. */
+  default float ceiling() {
+    return 0;
   }
 
-  /** Once bounded: the bits of the window's word at that index that may reach a positive score. */
-  default long contenders(int index, float needed) {
-    return -1;
+  /** Clears positions whose score is below a positive target. It may leave any of them. */
+  default void keepReaching(float target, long[] positions, int words) {
+    Arrays.fill(positions, 0, words, 0);
   }
 
-  /** Sets to zero the bounds of the words in which none of the matches is a matched position. */
-  static void boundOnly(long[] matched, Matches matches, float[] bounds) {
-    long[] positions = matches.positions();
-    int size = matches.window().size();
-    for (int i = 0; i < size; i++) {
-      long both = matched[i] & positions[i];
-      bounds[i] *= (float) (int) ((both | -both) >>> 63);
-    }
+  /**
+   * Writes for each word a score that none of its matches exceeds, rounding aside. A bound below
+   * {@code target} need not be close.
+   */
+  default void bound(Occupied words, float target, float[] out) {
+    Arrays.fill(out, 0, words.size(), 0);
   }
 }

@@ -3,7 +3,6 @@ package io.evenkeel.index.kernel;
 import io.evenkeel.index.lucene.ListingFields;
 import io.evenkeel.query.plan.Node;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Turns one search's nodes into clauses, and fetches the postings and columns that they read. */
@@ -12,6 +11,7 @@ final class ClauseCompiler {
   private static final int MAX_CLAUSES = 256;
 
   private static final String NO_FIELD = "";
+  private static final Clause[] NO_CLAUSES = {};
 
   private final Edition edition;
   private final Scratch scratch;
@@ -57,7 +57,7 @@ final class ClauseCompiler {
     count();
     return switch (node) {
       case Node.All _ -> new Filters.All();
-      case Node.None _ -> new Filters.AnyOf(List.of(), scratch);
+      case Node.None _ -> new Filters.AnyOf(NO_CLAUSES, scratch);
       case Node.TermSet n -> anyTerm(n);
       case Node.NumberRange n -> range(n.field(), n.min(), n.max());
       case Node.Distance n ->
@@ -66,7 +66,7 @@ final class ClauseCompiler {
       case Node.FunctionScore n -> filter(n.query());
       case Node.Bool n -> bool(n, false);
       case Node.DisMax n -> new Filters.AnyOf(each(n.choices(), false), scratch);
-      default -> new Filters.AnyOf(List.of(unscored(source(node))), scratch);
+      default -> unscored(source(node));
     };
   }
 
@@ -106,15 +106,14 @@ final class ClauseCompiler {
 
   Clause anyTerm(Node.TermSet set) throws IOException, Declined {
     if (set.field().equals(ListingFields.ID)) {
-      return new Filters.AnyOf(
-          List.of(edition.withIds(set.texts()).clause(TermWeight.NONE, scratch)), scratch);
+      return edition.withIds(set.texts()).clause(TermWeight.NONE, scratch);
     }
-    List<Clause> choices = new ArrayList<>(set.texts().size());
-    for (String text : set.texts()) {
+    var choices = new Clause[set.texts().size()];
+    for (int i = 0; i < choices.length; i++) {
       count();
-      choices.add(unscored(new PostingsSource.OfTerm(set.field(), text)));
+      choices[i] = unscored(new PostingsSource.OfTerm(set.field(), set.texts().get(i)));
     }
-    return new Filters.AnyOf(choices, scratch);
+    return choices.length == 1 ? choices[0] : new Filters.AnyOf(choices, scratch);
   }
 
   private Clause bool(Node.Bool bool, boolean scored) throws IOException, Declined {
@@ -129,10 +128,10 @@ final class ClauseCompiler {
     return new BoolClause(parts, scratch);
   }
 
-  private List<Clause> each(List<Node> nodes, boolean scored) throws IOException, Declined {
-    List<Clause> compiled = new ArrayList<>(nodes.size());
-    for (Node node : nodes) {
-      compiled.add(scored ? scored(node) : filter(node));
+  private Clause[] each(List<Node> nodes, boolean scored) throws IOException, Declined {
+    Clause[] compiled = nodes.isEmpty() ? NO_CLAUSES : new Clause[nodes.size()];
+    for (int i = 0; i < compiled.length; i++) {
+      compiled[i] = scored ? scored(nodes.get(i)) : filter(nodes.get(i));
     }
     return compiled;
   }

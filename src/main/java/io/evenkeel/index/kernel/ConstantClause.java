@@ -36,8 +36,18 @@ final class ConstantClause implements Clause {
   }
 
   @Override
-  public void bound(Matches matches, float[] out) {
-    Arrays.fill(out, 0, matches.window().size(), score);
-    Clause.boundOnly(matched, matches, out);
+  public float ceiling() {
+    return score;
+  }
+
+  @Override
+  public void keepReaching(float target, long[] positions, int words) {
+    Words.and(positions, matched, positions, words);
+  }
+
+  @Override
+  public void bound(Occupied words, float target, float[] out) {
+    Arrays.fill(out, 0, words.size(), score);
+    words.keepOnly(matched, out);
   }
 }

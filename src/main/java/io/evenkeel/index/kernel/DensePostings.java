@@ -1,112 +1,82 @@
 package io.evenkeel.index.kernel;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntUnaryOperator;
 import org.apache.lucene.util.ArrayUtil;
 
 /**
- * Common postings: a bitmap, a byte of frequency for each slot in it, and for each word its
- * <em>peak</em>, the most that frequency times length factor comes to.
+ * Common postings: a bitmap, and a byte of frequency for each slot in it. A longer version shares
+ * the arrays, and writes only what this one's editions do not read.
+ *
+ * @param firstFrequency for each word, the index of its first slot's frequency
  */
-final class DensePostings implements Postings {
-  private static final int LARGE = 255;
+record DensePostings(
+    long[] bits,
+    int[] firstFrequency,
+    byte[] frequencies,
+    int count,
+    LargeFrequencies large,
+    Peaks peaks)
+    implements Postings {
+  private static final LargeFrequencies NO_LARGE = LargeFrequencies.none(255);
 
-  private final long[] bits;
-  private final int[] firstFrequency;
-  private final float[] peaks;
-  private final Map<Integer, Integer> largeFrequencies = new ConcurrentHashMap<>();
-  private final float peakAverageLength;
-  private volatile byte[] frequencies = new byte[1];
-  private int count;
-
-  /** Empty postings, whose peaks will be for that average length. */
-  DensePostings(int words, float peakAverageLength) {
-    this.bits = new long[words];
-    this.firstFrequency = new int[words];
-    this.peaks = new float[words];
-    this.peakAverageLength = peakAverageLength;
+  static DensePostings empty(int words, Peaks peaks) {
+    return new DensePostings(new long[words], new int[words], new byte[1], 0, NO_LARGE, peaks);
   }
 
   @Override
-  public Postings plus(PostingsBuilder builder) {
-    byte[] grown = ArrayUtil.grow(frequencies, count + builder.count() + 1);
-    TermWeight lengths = TermWeight.of(1, peakAverageLength, builder.lengths());
-    for (int word = builder.firstWord(); word < builder.endWord(); word++) {
-      if (bits[word] == 0) {
-        firstFrequency[word] = count;
-      }
-      float peak = peaks[word];
-      for (long rest = builder.word(word); rest != 0; rest &= rest - 1) {
-        int slot = Words.lowest(word, rest);
-        int frequency = builder.frequency(slot);
-        if (frequency >= LARGE) {
-          largeFrequencies.put(slot, frequency);
-        }
-        grown[count++] = (byte) Math.min(frequency, LARGE);
-        peak = Math.max(peak, frequency * lengths.lengthFactor(slot));
-      }
-      peaks[word] = peak;
-      bits[word] |= builder.word(word);
+  public Postings plus(PostingsBuilder added) {
+    byte[] grown = ArrayUtil.grow(frequencies, count + added.count() + 1);
+    int[] slots = added.slots();
+    for (int i = 0; i < added.count(); i++) {
+      int slot = slots[i];
+      long word = bits[slot >>> 6];
+      firstFrequency[slot >>> 6] = count + i - Long.bitCount(word);
+      bits[slot >>> 6] = word | 1L << slot;
+      grown[count + i] = (byte) Math.min(added.frequency(slot), large.least());
     }
-    frequencies = grown;
-    return this;
+    peaks.add(added);
+    return new DensePostings(
+        bits, firstFrequency, grown, count + added.count(), large.plus(added), peaks);
   }
 
   @Override
   public void renumber(IntUnaryOperator newSlots, PostingsBuilder builder) {
-    byte[] stored = frequencies;
-    for (int word = 0; word < bits.length; word++) {
-      for (long rest = bits[word]; rest != 0; rest &= rest - 1) {
+    int index = 0;
+    for (int word = 0; index < count; word++) {
+      for (long rest = bits[word]; rest != 0 && index < count; rest &= rest - 1) {
         int slot = Words.lowest(word, rest);
-        int newSlot = newSlots.applyAsInt(slot);
-        if (newSlot != SegmentSlots.NONE) {
-          builder.add(newSlot, frequency(stored, slot));
-        }
+        builder.add(newSlots.applyAsInt(slot), large.of(slot, frequencies[index++] & 0xFF));
       }
     }
   }
 
   @Override
   public long bytes() {
-    return 16L * bits.length + frequencies.length + 64L * largeFrequencies.size();
+    return 12L * bits.length + frequencies.length + large.bytes() + peaks.bytes();
   }
 
   /** 0 if the slot lacks the term. It does not branch on that, which no processor can predict. */
-  private int frequency(byte[] stored, int slot) {
+  private int stored(int slot) {
     long word = bits[slot >>> 6];
     int present = -(int) (word >>> slot & 1);
     int index = firstFrequency[slot >>> 6] + Long.bitCount(word & ((1L << slot) - 1));
-    int frequency = stored[index & present] & 0xFF & present;
-    return frequency == LARGE ? largeFrequencies.getOrDefault(slot, LARGE) : frequency;
+    return frequencies[index & present] & 0xFF & present;
   }
 
   @Override
   public Clause clause(TermWeight weight, Scratch scratch) {
-    byte[] stored = frequencies;
-    return new Clause() {
+    return new PostingsClause(peaks, weight) {
       @Override
-      public long[] match(Window window, long[] candidates) {
+      long[] find(Window window) {
         return window.gather(bits, scratch);
       }
 
       @Override
-      public void score(Batch batch, float needed, float[] out) {
+      void frequencies(Batch batch, long[] found, float[] out) {
         for (int i = 0; i < batch.size; i++) {
-          int slot = batch.slots[i];
-          out[i] = frequency(stored, slot) * weight.lengthFactor(slot);
+          out[i] = (float) stored(batch.slots[i]);
         }
-        weight.saturate(out, batch.size);
-      }
-
-      @Override
-      public void bound(Matches matches, float[] out) {
-        Window window = matches.window();
-        float scale = Math.max(1, weight.averageLength() / peakAverageLength) * TopByScore.SLACK;
-        for (int i = 0; i < window.size(); i++) {
-          out[i] = peaks[window.words()[i]] * scale;
-        }
-        weight.saturate(out, window.size());
+        large.correct(batch, out);
       }
     };
   }

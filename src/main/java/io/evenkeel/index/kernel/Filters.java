@@ -1,8 +1,5 @@
 package io.evenkeel.index.kernel;
 
-import java.util.Arrays;
-import java.util.List;
-
 /** The clauses that score nothing. */
 final class Filters {
   private Filters() {}
@@ -21,23 +18,14 @@ final class Filters {
     }
   }
 
-  record AnyOf(List<Clause> choices, Scratch scratch) implements Clause {
-    @Override
-    public Window narrow(Window window) {
-      return choices.size() == 1 ? choices.getFirst().narrow(window) : window;
-    }
-
+  record AnyOf(Clause[] choices, Scratch scratch) implements Clause {
     @Override
     public long[] match(Window window, long[] candidates) {
-      if (choices.size() == 1) {
-        return choices.getFirst().match(window, candidates);
+      long[][] matched = new long[choices.length][];
+      for (int i = 0; i < matched.length; i++) {
+        matched[i] = choices[i].match(window, candidates);
       }
-      long[] out = scratch.longs(window.size());
-      Arrays.fill(out, 0, window.size(), 0);
-      for (Clause choice : choices) {
-        Words.or(out, choice.match(window, candidates), out, window.size());
-      }
-      return out;
+      return Words.any(matched, window.size(), scratch);
     }
   }
 

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers plans over the listings of one edition that a selection sees. */
 public final class KernelSearch {
-  /** With no more matches than this, plus one for every few words, ranking them all is quickest. */
-  private static final int FEW_MATCHES = 96;
+  /** With no more matches than this beyond the hits, ranking them all is quickest. */
+  private static final int FEW_MATCHES = 32;
 
   private final Edition edition;
   private final int[] ownerByRole;
@@ -72,21 +72,24 @@ public final class KernelSearch {
   }
 
   private List<Hit> hits(Plan plan, Clause query, Matches matches) throws IOException, Declined {
-    var ranking = new Ranking(plan, edition, query, matches.scratch());
-    SortKey first = Ranking.keys(plan).getFirst();
-    Window window = matches.window();
-    if (matches.count() <= FEW_MATCHES + window.size() / 4) {
-      ranking.offerAll(window, matches.positions());
+    var order = new HitOrder(plan, edition);
+    if (matches.count() == 0) {
+      return List.of();
+    }
+    Clause scorer = query.scorer();
+    var ranking = new Ranking(plan, order, edition.table(), scorer, matches);
+    if (matches.count() <= FEW_MATCHES + ranking.wanted()) {
+      ranking.offerAll(matches);
     } else if (plan.sort().isEmpty() && scoresAlike(plan.query())) {
-      ranking.offerTies(window, matches.positions());
-    } else if (ranking.bestScoreFirst()) {
-      TopByScore.offer(matches, query, plan.topN(), ranking);
-    } else if (first instanceof SortKey.Numeric key) {
+      ranking.offerTies(matches);
+    } else if (order.bestScoreFirst()) {
+      TopByScore.offer(matches, scorer, ranking);
+    } else if (order.firstKey() instanceof SortKey.Numeric key) {
       TopByNumber.offer(matches, key, edition.derive(new NumberColumn.Of(key.field())), ranking);
-    } else if (first instanceof SortKey.Distance key && !key.descending()) {
+    } else if (order.firstKey() instanceof SortKey.Distance key && !key.descending()) {
       TopByDistance.offer(matches, key, edition.derive(new PointColumn.Of(key.field())), ranking);
     } else {
-      ranking.offerAll(window, matches.positions());
+      ranking.offerAll(matches);
     }
     return ranking.hits(ownerByRole);
   }

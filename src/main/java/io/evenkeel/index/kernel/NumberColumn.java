@@ -3,6 +3,7 @@ package io.evenkeel.index.kernel;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -11,8 +12,15 @@ import java.util.stream.LongStream;
  * so that a range or a sort has to read the values of only a bin or two.
  */
 final class NumberColumn {
-  private static final int BINS = 32;
-  private static final int SAMPLES = 2048;
+  private static final int SAMPLES = 4096;
+
+  /** The share of values below each bin. Bins are finer at both ends, where sorts begin. */
+  private static final double[] CUTS =
+      DoubleStream.concat(
+              IntStream.range(1, 32).mapToDouble(bin -> bin / 32d),
+              DoubleStream.of(64, 128, 256, 1024).flatMap(n -> DoubleStream.of(1 / n, 1 - 1 / n)))
+          .sorted()
+          .toArray();
 
   record Of(String field) implements Source<NumberColumn> {
     @Override
@@ -40,6 +48,7 @@ final class NumberColumn {
 
   private final SlotValues values;
   private final long[] lowest;
+  private final float[] shares;
 
   /** For each bin, the slots in it or in a later one. One more at the end is empty. */
   private final long[][] fromBin;
@@ -53,9 +62,14 @@ final class NumberColumn {
             .sorted()
             .toArray();
     LongStream cuts =
-        IntStream.range(1, sample.length == 0 ? 1 : BINS)
-            .mapToLong(bin -> sample[bin * sample.length / BINS]);
+        sample.length == 0
+            ? LongStream.empty()
+            : Arrays.stream(CUTS).mapToLong(cut -> sample[(int) (cut * sample.length)]);
     lowest = LongStream.concat(LongStream.of(Long.MIN_VALUE), cuts).distinct().toArray();
+    shares = new float[lowest.length];
+    for (long value : sample) {
+      shares[binOf(value)] += 1f / sample.length;
+    }
     fromBin = new long[lowest.length + 1][values.present().length];
   }
 
@@ -79,8 +93,13 @@ final class NumberColumn {
     return values;
   }
 
-  int bins() {
-    return lowest.length;
+  boolean hasBin(int bin) {
+    return bin >= 0 && bin < lowest.length;
+  }
+
+  /** About what share of the values the bin had when the column was made. */
+  float share(int bin) {
+    return shares[bin];
   }
 
   int binOf(long value) {
@@ -96,9 +115,10 @@ final class NumberColumn {
     return bin + 1 < lowest.length ? lowest[bin + 1] - 1 : Long.MAX_VALUE;
   }
 
-  /** A bitmap of the slots of one value, in that bin or a later one. */
-  long[] fromBin(int bin) {
-    return fromBin[bin];
+  /** The matches that have one value, in a bin from {@code first} to {@code last}. */
+  Matches inBins(Matches matches, int first, int last) {
+    Matches fromFirst = matches.among(fromBin[first]);
+    return hasBin(last + 1) ? fromFirst.notAmong(fromBin[last + 1]) : fromFirst;
   }
 
   Range range(long min, long max) {

@@ -6,55 +6,61 @@ import java.util.Arrays;
 /** Collects slots in any order, for postings to read in ascending order. */
 final class PostingsBuilder {
   /** Room for a table's slots, which is too much to allocate for each term. */
-  private record Arena(long[] slots, byte[] frequencies) {}
+  private record Arena(long[] bits, byte[] frequencies, int[] slots) {}
 
   private static final int LARGE = 255;
   private static final ThreadLocal<Arena> ARENA = new ThreadLocal<>();
 
-  private final long[] slots;
+  private final long[] bits;
+  private final long[] summary;
   private final byte[] frequencies;
+  private final int[] slots;
   private final IntIntHashMap largeFrequencies = new IntIntHashMap(0);
-  private final int firstWord;
-  private final int endWord;
   private final Lengths lengths;
+  private int count;
+  private int highestFrequency;
 
   /**
    * For the slots from {@code first} up to {@code end}. A thread can use only its newest builder.
    */
   PostingsBuilder(int first, int end, Lengths lengths) {
-    this.firstWord = first >>> 6;
-    this.endWord = Words.toHold(end);
     this.lengths = lengths;
+    int endWord = Words.toHold(end);
     Arena arena = ARENA.get();
-    if (arena == null || arena.slots().length < endWord) {
+    if (arena == null || arena.bits().length < endWord) {
       int words = endWord + endWord / 4;
-      arena = new Arena(new long[words], new byte[words * Long.SIZE]);
+      int most = words * Long.SIZE;
+      arena = new Arena(new long[words], new byte[most], new int[most + Words.OVERRUN]);
       ARENA.set(arena);
     }
-    slots = arena.slots();
+    bits = arena.bits();
     frequencies = arena.frequencies();
-    Arrays.fill(slots, firstWord, endWord, 0);
+    slots = arena.slots();
+    summary = new long[Words.toHold(endWord)];
+    Arrays.fill(bits, first >>> 6, endWord, 0);
   }
 
-  /** Adding a slot again does no harm. */
+  /** Adding a slot again does no harm, and nor does adding {@link SegmentSlots#NONE}. */
   void add(int slot, int frequency) {
-    Words.set(slots, slot);
+    if (slot == SegmentSlots.NONE) {
+      return;
+    }
+    Words.set(bits, slot);
+    Words.set(summary, slot >>> 6);
     frequencies[slot] = (byte) Math.min(frequency, LARGE);
+    highestFrequency = Math.max(highestFrequency, frequency);
     if (frequency >= LARGE) {
       largeFrequencies.put(slot, frequency);
     }
   }
 
-  int firstWord() {
-    return firstWord;
+  /** The first {@link #count} entries are the slots, in ascending order. */
+  int[] slots() {
+    return slots;
   }
 
-  int endWord() {
-    return endWord;
-  }
-
-  long word(int word) {
-    return slots[word];
+  int count() {
+    return count;
   }
 
   int frequency(int slot) {
@@ -62,29 +68,46 @@ final class PostingsBuilder {
     return frequency == LARGE ? largeFrequencies.get(slot) : frequency;
   }
 
+  int highestFrequency() {
+    return highestFrequency;
+  }
+
   Lengths lengths() {
     return lengths;
   }
 
-  int count() {
-    int count = 0;
-    for (int word = firstWord; word < endWord; word++) {
-      count += Long.bitCount(slots[word]);
-    }
-    return count;
-  }
-
   /** Postings of just these slots, in the form that takes less memory. */
   Postings smallest(Table table) {
-    boolean common = count() > 16 * table.words();
-    return common ? dense(table) : appendTo(SparsePostings.empty(table.words()));
+    sort();
+    int words = table.words();
+    if (count > 12 * words) {
+      return dense(table);
+    }
+    var peaks = new Peaks(count > words / 4 ? words : 0, lengths.ownAverage());
+    return appendTo(SparsePostings.empty(words, peaks));
   }
 
   Postings dense(Table table) {
-    return appendTo(new DensePostings(table.words(), lengths.ownAverage()));
+    int words = table.words();
+    return appendTo(DensePostings.empty(words, new Peaks(words, lengths.ownAverage())));
   }
 
   Postings appendTo(Postings earlier) {
-    return count() == 0 ? earlier : earlier.plus(this);
+    sort();
+    return count == 0 ? earlier : earlier.plus(this);
+  }
+
+  private void sort() {
+    if (count > 0) {
+      return;
+    }
+    int size = 0;
+    for (int run = 0; run < summary.length; run++) {
+      for (long rest = summary[run]; rest != 0; rest &= rest - 1) {
+        int word = Words.lowest(run, rest);
+        size = Words.append(word, bits[word], slots, size);
+      }
+    }
+    count = size;
   }
 }

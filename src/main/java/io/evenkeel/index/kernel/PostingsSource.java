@@ -27,7 +27,9 @@ sealed interface PostingsSource extends Source<Postings> {
 
   @Override
   default Postings create(Edition edition) throws IOException, Declined {
-    return renumber(SparsePostings.empty(0), Extent.NOTHING, edition);
+    PostingsBuilder builder = builder(0, edition);
+    read(edition, 0, 0, builder);
+    return builder.smallest(edition.table());
   }
 
   @Override

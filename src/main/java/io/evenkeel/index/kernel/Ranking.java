@@ -1,124 +1,90 @@
 package io.evenkeel.index.kernel;
 
-import io.evenkeel.index.lucene.TopRows;
 import io.evenkeel.query.plan.Plan;
-import io.evenkeel.query.plan.SortKey;
-import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.query.result.Hit;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.apache.lucene.util.NumericUtils;
 
 /** Finds the first hits among the matches that it is offered, in a plan's order. */
 final class Ranking {
-  private static final List<SortKey> BY_SCORE = List.of(new SortKey.Score(true));
-
-  /** The number of a listing's {@link SortValue}. */
-  private interface Measure {
-    long of(int slot, float score);
-  }
-
-  private final Plan plan;
+  private final boolean scored;
+  private final int wanted;
+  private final HitOrder order;
   private final Table table;
-  private final Clause query;
-  private final Measure[] measures;
-  private final long[] flips;
-  private final long[] cursor;
-  private final long[] ranks;
-  private final TopRows top;
+  private final Clause scorer;
+  private final Leaders leaders;
   private final Batch batch;
   private final float[] scores;
-  private final long[] firstRanks;
-  private final boolean bestScoreFirst;
+  private final long[] ranks;
+  private final long[] entries;
 
-  Ranking(Plan plan, Edition edition, Clause query, Scratch scratch) throws IOException, Declined {
-    this.plan = plan;
-    this.table = edition.table();
-    this.query = query;
-    List<SortKey> keys = keys(plan);
-    measures = new Measure[keys.size()];
-    flips = new long[keys.size()];
-    for (int i = 0; i < measures.length; i++) {
-      measures[i] = measure(keys.get(i), edition);
-      flips[i] = keys.get(i).descending() ? -1 : 0;
-    }
-    cursor = new long[plan.after().size()];
-    Arrays.setAll(cursor, i -> plan.after().get(i).number() ^ flips[i]);
-    ranks = new long[measures.length + 1];
-    top = new TopRows(plan.topN());
-    batch = new Batch(scratch);
-    firstRanks = scratch.longs(Batch.CAPACITY);
-    bestScoreFirst = plan.scored() && keys.getFirst().equals(BY_SCORE.getFirst());
+  /** For some of these matches, of which there is at least one. */
+  Ranking(Plan plan, HitOrder order, Table table, Clause scorer, Matches matches) {
+    this.scored = plan.scored();
+    this.wanted = Math.min(plan.topN(), matches.count());
+    this.order = order;
+    this.table = table;
+    this.scorer = scorer;
+    Scratch scratch = matches.scratch();
+    leaders = new Leaders(wanted, this::compareTied);
+    batch = new Batch(matches.window(), scratch);
+    ranks = scratch.longs(Batch.CAPACITY);
+    entries = scratch.longs(Batch.CAPACITY);
     scores = scratch.floats(Batch.CAPACITY);
-    Arrays.fill(scores, 0, Batch.CAPACITY, 0);
+    if (!scored) {
+      Arrays.fill(scores, 0, Batch.CAPACITY, 0);
+    }
   }
 
-  static List<SortKey> keys(Plan plan) {
-    return plan.sort().isEmpty() ? BY_SCORE : plan.sort();
-  }
-
-  private static Measure measure(SortKey key, Edition edition) throws IOException, Declined {
-    return switch (key) {
-      case SortKey.Score _ -> (_, score) -> NumericUtils.doubleToSortableLong(score);
-      case SortKey.Numeric k -> {
-        SlotValues numbers = edition.derive(new NumberColumn.Of(k.field())).values();
-        yield (slot, _) -> numbers.pick(slot, k.useMax(), k.missing(), number -> number);
-      }
-      case SortKey.Distance k -> {
-        SlotValues points = edition.derive(new PointColumn.Of(k.field())).points();
-        long missing = NumericUtils.doubleToSortableLong(Double.POSITIVE_INFINITY);
-        yield (slot, _) ->
-            points.pick(
-                slot, k.useMax(), missing, at -> NumericUtils.doubleToSortableLong(k.meters(at)));
-      }
-      case SortKey.Keyword _, SortKey.Id _ -> throw new Declined("a sort by text");
-    };
+  int wanted() {
+    return wanted;
   }
 
   /** No match is needed whose first key has a higher rank, going by the batches ranked so far. */
   long limit() {
-    return top.limit();
-  }
-
-  boolean bestScoreFirst() {
-    return bestScoreFirst;
-  }
-
-  /** No match is needed whose score, or the bound of whose score, is lower. */
-  float neededScore() {
-    return bestScoreFirst && top.limit() != Long.MAX_VALUE
-        ? (float) NumericUtils.sortableLongToDouble(~top.limit()) / TopByScore.SLACK
-        : 0;
+    return leaders.limit();
   }
 
   /** No match is needed whose first key has a lower rank. */
   long start() {
-    return cursor.length == 0 ? Long.MIN_VALUE : cursor[0];
+    return order.start();
   }
 
-  void offerAll(Window window, long[] positions) {
-    for (int i = 0; i < window.size(); i++) {
-      if (positions[i] != 0) {
-        offer(window, i, positions[i]);
+  /** No match is needed whose score, or the bound of whose score, is lower. */
+  float neededScore() {
+    return order.bestScoreFirst() && leaders.isFull()
+        ? score(leaders.worst()) / TopByScore.SLACK
+        : 0;
+  }
+
+  void offerAll(Matches matches) {
+    if (matches.count() > 0) {
+      Occupied words = matches.occupied();
+      for (int i = 0; i < words.size(); i++) {
+        offer(words, i);
+      }
+      flush();
+    }
+  }
+
+  /** Offers matches that tie on every key, so that only the lowest hashes matter. */
+  void offerTies(Matches matches) {
+    Occupied words = matches.occupied();
+    long lastHash = Long.MAX_VALUE;
+    for (int i = 0; i < words.size(); i++) {
+      int word = words.window().words()[words.indexes()[i]];
+      if (table.lowestHash(word) <= lastHash && offer(words, i) && leaders.isFull()) {
+        lastHash = table.hash(slot(leaders.worst()));
       }
     }
     flush();
   }
 
-  /** Offers matches that tie on every key, so that only the lowest hashes matter. */
-  void offerTies(Window window, long[] positions) {
-    for (int i = 0; i < window.size(); i++) {
-      if (positions[i] != 0 && table.lowestHash(window.words()[i]) <= top.lastHash()) {
-        offer(window, i, positions[i]);
-      }
-    }
-  }
-
-  /** Offers bits of the window's word at that index. Returns whether a batch was ranked. */
-  boolean offer(Window window, int index, long bits) {
-    batch.add(window, index, bits);
+  /** Offers the matches in one of the words. Returns whether a batch was ranked. */
+  boolean offer(Occupied words, int which) {
+    int index = words.indexes()[which];
+    batch.add(index, words.positions()[index]);
     if (batch.size < Batch.FULL) {
       return false;
     }
@@ -128,52 +94,78 @@ final class Ranking {
 
   /** Ranks what has been offered. */
   void flush() {
-    if (plan.scored() && batch.size > 0) {
-      query.score(batch, neededScore(), scores);
+    if (batch.size == 0) {
+      return;
     }
-    Measure first = measures[0];
-    for (int i = 0; i < batch.size; i++) {
-      firstRanks[i] = first.of(batch.slots[i], scores[i]) ^ flips[0];
+    batch.locate();
+    if (scored) {
+      scorer.score(batch, neededScore(), scores);
     }
-    for (int i = 0; i < batch.size; i++) {
-      if (firstRanks[i] <= top.limit()) {
-        rank(firstRanks[i], batch.slots[i], scores[i]);
+    order.firstRanks(batch, scores, ranks);
+    int contenders = keepContenders();
+    for (int i = 0; i < contenders; i++) {
+      long entry = entries[i];
+      if (leaders.admits(ranks[i], entry) && order.isAfterCursor(slot(entry), score(entry))) {
+        leaders.add(ranks[i], entry);
       }
     }
     batch.size = 0;
   }
 
-  private void rank(long firstRank, int slot, float score) {
-    ranks[0] = firstRank;
-    for (int i = 1; i < measures.length; i++) {
-      ranks[i] = measures[i].of(slot, score) ^ flips[i];
+  /** Moves the ranks within the limit to the front, and writes their entries. */
+  private int keepContenders() {
+    long limit = leaders.limit();
+    int kept = 0;
+    for (int i = 0; i < batch.size; i++) {
+      long rank = ranks[i];
+      ranks[kept] = rank;
+      entries[kept] = (long) batch.slots[i] << 32 | Float.floatToRawIntBits(scores[i]);
+      kept += rank <= limit ? 1 : 0;
     }
-    int keys = cursor.length;
-    ranks[measures.length] = table.hashAtLeast(slot);
-    if (top.admits(ranks) && (keys == 0 || Arrays.compare(ranks, 0, keys, cursor, 0, keys) > 0)) {
-      ranks[measures.length] = table.hash(slot);
-      top.offer(ranks, slot, score);
+    for (int i = 0; i < kept; i++) {
+      entries[i] |= table.hashHead(slot(entries[i]));
     }
+    return kept;
+  }
+
+  // An entry is 8 bits of a listing's hash, 24 of its slot and 32 of its score.
+  private static int slot(long entry) {
+    return (int) (entry >>> 32) & (Arrivals.MAX_COUNT - 1);
+  }
+
+  private static float score(long entry) {
+    return Float.intBitsToFloat((int) entry);
+  }
+
+  private long compareTied(long a, long b) {
+    int byKeys = order.compareTied(slot(a), score(a), slot(b), score(b));
+    if (byKeys != 0) {
+      return byKeys;
+    }
+    long byHeads = (a >> 56) - (b >> 56);
+    return byHeads != 0 ? byHeads : table.compareIds(slot(a), slot(b));
   }
 
   List<Hit> hits(int[] ownerByRole) {
-    flush();
-    List<TopRows.Row> rows = top.rows();
-    List<Hit> hits = new ArrayList<>(rows.size());
-    for (TopRows.Row row : rows) {
-      int slot = row.doc();
-      var values = new SortValue[plan.sort().size()];
-      Arrays.setAll(values, i -> SortValue.of(row.ranks()[i] ^ flips[i]));
+    long[] best = leaders.drain();
+    int[] slots = new int[best.length];
+    for (int i = 0; i < slots.length; i++) {
+      slots[i] = slot(best[i]);
+    }
+    String[] ids = table.ids(slots);
+    List<Hit> hits = new ArrayList<>(slots.length);
+    for (int i = 0; i < slots.length; i++) {
+      int slot = slots[i];
+      float score = score(best[i]);
       hits.add(
           new Hit(
-              table.id(slot),
+              ids[i],
               table.hash(slot),
               table.seqNo(slot),
-              ownerByRole[table.roleNumber(slot)],
-              plan.scored() ? row.score() : Float.NaN,
-              List.of(values)));
+              ownerByRole[table.roleInRow(slot)],
+              scored ? score : Float.NaN,
+              order.sortValues(slot, score)));
     }
-    hits.sort(Hit.order(plan));
     return hits;
   }
 }

@@ -10,7 +10,7 @@ import java.util.function.IntFunction;
  */
 final class Scratch {
   private static final ThreadLocal<Scratch> OF_THREAD = ThreadLocal.withInitial(Scratch::new);
-  private static final int SMALL_KEPT = 32;
+  private static final int SMALL_KEPT = 48;
   private static final int LARGE_KEPT = 3;
   private static final int LARGE = 10_000;
 

@@ -58,6 +58,10 @@ final class SlotValues {
     return present;
   }
 
+  boolean anyHasSeveral() {
+    return several.length > 0;
+  }
+
   /** A bitmap of the slots with more than one. */
   long[] hasSeveral() {
     return hasSeveral;
@@ -79,7 +83,7 @@ final class SlotValues {
   /** Those of a word's slots that have several values, one of which passes the test. */
   long severalWithAny(int word, long slots, LongPredicate test) {
     long found = 0;
-    for (long rest = slots & hasSeveral[word]; rest != 0; rest &= rest - 1) {
+    for (long rest = anyHasSeveral() ? slots & hasSeveral[word] : 0; rest != 0; rest &= rest - 1) {
       for (long value : several[Words.lowest(word, rest)]) {
         found |= test.test(value) ? Long.lowestOneBit(rest) : 0;
       }
@@ -93,7 +97,7 @@ final class SlotValues {
       return missing;
     }
     long picked = measure.applyAsLong(first[slot]);
-    if (Words.get(hasSeveral, slot)) {
+    if (anyHasSeveral() && Words.get(hasSeveral, slot)) {
       for (long value : several[slot]) {
         long next = measure.applyAsLong(value);
         picked = useMax ? Math.max(picked, next) : Math.min(picked, next);

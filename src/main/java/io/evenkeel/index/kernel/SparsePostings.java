@@ -1,107 +1,111 @@
 package io.evenkeel.index.kernel;
 
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import org.apache.lucene.util.ArrayUtil;
 
 /**
  * Rare postings, at two bytes each: 12 bits for the slot within its run of 64 words, and 4 for the
- * frequency. A longer version shares the array, and writes only past this one's end.
+ * frequency. A longer version shares the entries, and writes only past this one's end.
  *
  * @param starts for each run its first entry, and then the number of entries
- * @param largeFrequencies by slot, those that four bits cannot hold
  */
-record SparsePostings(char[] entries, int[] starts, Map<Integer, Integer> largeFrequencies)
+record SparsePostings(char[] entries, int[] starts, int count, LargeFrequencies large, Peaks peaks)
     implements Postings {
-  private static final int LARGE = 15;
-  private static final int RUN_BITS = 12;
+  private static final int FREQUENCY_MASK = 15;
+  private static final int WORD_SHIFT = 10;
+  private static final LargeFrequencies NO_LARGE = LargeFrequencies.none(FREQUENCY_MASK);
 
-  static SparsePostings empty(int words) {
-    return new SparsePostings(new char[1], new int[Words.toHold(words) + 1], Map.of());
-  }
+  /** With fewer entries in a run, reading them all is quicker than finding the wanted ones. */
+  private static final int WORTH_SEARCHING = 24;
 
-  int count() {
-    return starts[starts.length - 1];
+  static SparsePostings empty(int words, Peaks peaks) {
+    return new SparsePostings(new char[1], new int[Words.toHold(words) + 1], 0, NO_LARGE, peaks);
   }
 
   @Override
-  public Postings plus(PostingsBuilder builder) {
-    int count = count();
-    char[] grown = ArrayUtil.grow(entries, count + builder.count());
-    int[] newStarts = starts.clone();
-    Map<Integer, Integer> large = new HashMap<>(largeFrequencies);
-    for (int word = builder.firstWord(); word < builder.endWord(); word++) {
-      for (long rest = builder.word(word); rest != 0; rest &= rest - 1) {
-        int slot = Words.lowest(word, rest);
-        int frequency = builder.frequency(slot);
-        if (frequency >= LARGE) {
-          large.put(slot, frequency);
-        }
-        grown[count++] = (char) (slot << 4 | Math.min(frequency, LARGE));
-      }
-      newStarts[(word >>> 6) + 1] = count;
+  public Postings plus(PostingsBuilder added) {
+    int total = count + added.count();
+    char[] grown = ArrayUtil.grow(entries, total);
+    int[] ends = starts.clone();
+    int[] slots = added.slots();
+    for (int i = 0; i < added.count(); i++) {
+      int slot = slots[i];
+      grown[count + i] = (char) (slot << 4 | Math.min(added.frequency(slot), FREQUENCY_MASK));
+      ends[(slot >>> 12) + 1] = count + i + 1;
     }
-    Arrays.fill(newStarts, Words.toHold(builder.endWord()), newStarts.length, count);
-    return new SparsePostings(grown, newStarts, large.isEmpty() ? Map.of() : large);
+    for (int run = 1; run < ends.length; run++) {
+      ends[run] = Math.max(ends[run], ends[run - 1]);
+    }
+    peaks.add(added);
+    return new SparsePostings(grown, ends, total, large.plus(added), peaks);
   }
 
   @Override
   public void renumber(IntUnaryOperator newSlots, PostingsBuilder builder) {
     for (int run = 0; run < starts.length - 1; run++) {
       for (int entry = starts[run]; entry < starts[run + 1]; entry++) {
-        int slot = slot(run, entry);
-        int newSlot = newSlots.applyAsInt(slot);
-        if (newSlot != SegmentSlots.NONE) {
-          builder.add(newSlot, frequency(entries[entry] & LARGE, slot));
-        }
+        int slot = run << 12 | entries[entry] >>> 4;
+        builder.add(newSlots.applyAsInt(slot), large.of(slot, entries[entry] & FREQUENCY_MASK));
       }
     }
   }
 
   @Override
   public long bytes() {
-    return 2L * entries.length + 4L * starts.length + 64L * largeFrequencies.size();
+    return 2L * entries.length + 4L * starts.length + large.bytes() + peaks.bytes();
   }
 
-  private int slot(int run, int entry) {
-    return run << RUN_BITS | entries[entry] >>> 4;
+  /** The first of a run's entries, which are not none, that is in that word or a later one. */
+  private int firstFrom(int word, int from, int to) {
+    int key = word << WORD_SHIFT;
+    int base = from;
+    for (int length = to - from; length > 1; length -= length >>> 1) {
+      base += (length >>> 1) & (entries[base + (length >>> 1)] - key) >> 31;
+    }
+    return base + ((entries[base] - key) >>> 31);
   }
 
-  private int frequency(int stored, int slot) {
-    return stored == LARGE ? largeFrequencies.getOrDefault(slot, LARGE) : stored;
+  /** Sets the bits of some of one run's entries, in arrays where the run starts at {@code at}. */
+  private void spread(int from, int to, long[] bits, int[] lastEntry, int at) {
+    long word = 0;
+    int last = -1;
+    for (int entry = from; entry < to; entry++) {
+      int value = entries[entry];
+      int index = value >>> WORD_SHIFT;
+      // Keeping the word in a register spares each entry the wait for the last one's store.
+      word = (word & ~((last - index) >> 31)) | 1L << (value >>> 4);
+      bits[at + index] = word;
+      lastEntry[at + index] = entry;
+      last = index;
+    }
   }
 
   @Override
   public Clause clause(TermWeight weight, Scratch scratch) {
-    return new Unpacked(this, weight, scratch);
+    return new Unpacked(weight, scratch);
   }
 
   /** Spreads the postings over a window, after which they are read much like dense ones. */
-  private static final class Unpacked implements Clause {
-    private final SparsePostings postings;
-    private final TermWeight weight;
+  private final class Unpacked extends PostingsClause {
     private final Scratch scratch;
-    private long[] bits = {};
     private int[] lastEntry = {};
 
-    Unpacked(SparsePostings postings, TermWeight weight, Scratch scratch) {
-      this.postings = postings;
-      this.weight = weight;
+    Unpacked(TermWeight weight, Scratch scratch) {
+      super(peaks, weight);
       this.scratch = scratch;
     }
 
     @Override
     public Window narrow(Window window) {
-      if (postings.count() > window.size() / 4) {
+      if (count > window.size() / 2) {
         return window;
       }
       long[] summary = scratch.longs(window.summarySize());
       for (int run = 0; run < window.summarySize(); run++) {
         long words = 0;
-        for (int entry = postings.starts[run]; entry < postings.starts[run + 1]; entry++) {
-          words |= 1L << (postings.entries[entry] >>> 10);
+        for (int entry = starts[run]; entry < starts[run + 1]; entry++) {
+          words |= 1L << (entries[entry] >>> WORD_SHIFT);
         }
         summary[run] = words & window.summary()[run];
       }
@@ -109,53 +113,50 @@ record SparsePostings(char[] entries, int[] starts, Map<Integer, Integer> largeF
     }
 
     @Override
-    public long[] match(Window window, long[] candidates) {
-      bits = scratch.longs(window.size());
-      lastEntry = scratch.ints(window.size());
-      Arrays.fill(bits, 0, window.size(), 0);
-      int first = 0;
+    long[] find(Window window) {
+      // Each run is spread whole, and its wanted words are then moved together.
+      long[] bits = scratch.longs(window.size() + Long.SIZE);
+      lastEntry = scratch.ints(window.size() + Long.SIZE);
+      int at = 0;
       for (int run = 0; run < window.summarySize(); run++) {
         long wanted = window.summary()[run];
-        int end = wanted == 0 ? 0 : postings.starts[run + 1];
-        for (int entry = postings.starts[run]; entry < end; entry++) {
-          int inRun = postings.entries[entry] >>> 4;
-          if ((wanted >>> (inRun >>> 6) & 1) != 0) {
-            int index = first + Long.bitCount(wanted & ((1L << (inRun >>> 6)) - 1));
-            bits[index] |= 1L << inRun;
-            lastEntry[index] = entry;
-          }
+        if (wanted != 0) {
+          findInRun(run, wanted, bits, at);
+          at += Long.bitCount(wanted);
         }
-        first += Long.bitCount(wanted);
       }
       return bits;
     }
 
-    private float product(int position, int slot) {
-      long fromHere = bits[position >>> 6] >>> position;
-      int present = -(int) (fromHere & 1);
-      int entry = (lastEntry[position >>> 6] + 1 - Long.bitCount(fromHere)) & present;
-      int frequency = postings.frequency(postings.entries[entry] & LARGE & present, slot);
-      return frequency * weight.lengthFactor(slot);
-    }
-
-    @Override
-    public void score(Batch batch, float needed, float[] out) {
-      for (int i = 0; i < batch.size; i++) {
-        out[i] = product(batch.positions[i], batch.slots[i]);
+    private void findInRun(int run, long wanted, long[] bits, int at) {
+      int firstWord = Long.numberOfTrailingZeros(wanted);
+      int endWord = Long.SIZE - Long.numberOfLeadingZeros(wanted);
+      int from = starts[run];
+      int to = starts[run + 1];
+      if (to - from > WORTH_SEARCHING && endWord - firstWord < 48) {
+        from = firstFrom(firstWord, from, to);
+        to = firstFrom(endWord, starts[run], to);
       }
-      weight.saturate(out, batch.size);
+      Arrays.fill(bits, at + firstWord, at + endWord, 0);
+      spread(from, to, bits, lastEntry, at);
+      int next = at;
+      for (long rest = wanted == -1 ? 0 : wanted; rest != 0; rest &= rest - 1) {
+        int word = at + Long.numberOfTrailingZeros(rest);
+        bits[next] = bits[word];
+        lastEntry[next++] = lastEntry[word];
+      }
     }
 
-    /** Any closer bound would cost as much as the scores. */
     @Override
-    public void bound(Matches matches, float[] out) {
-      Arrays.fill(out, 0, matches.window().size(), weight.weight());
-      Clause.boundOnly(bits, matches, out);
-    }
-
-    @Override
-    public long contenders(int index, float needed) {
-      return bits[index];
+    void frequencies(Batch batch, long[] found, float[] out) {
+      for (int i = 0; i < batch.size; i++) {
+        int position = batch.positions[i];
+        long fromHere = found[position >>> 6] >>> position;
+        int present = -(int) (fromHere & 1);
+        int entry = (lastEntry[position >>> 6] + 1 - Long.bitCount(fromHere)) & present;
+        out[i] = (float) (entries[entry] & FREQUENCY_MASK & present);
+      }
+      large.correct(batch, out);
     }
   }
 }

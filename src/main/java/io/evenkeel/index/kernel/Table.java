@@ -21,6 +21,10 @@ final class Table {
   private static final int ID = 2;
   private static final int SERIAL = 3;
 
+  // The id's long is 32 bits of its offset, 22 of the role's number and 10 of its length.
+  private static final int ID_LENGTH_BITS = 10;
+  private static final int MAX_ID_BYTES = 1 << ID_LENGTH_BITS;
+
   private final long number;
   private final int capacity;
   private final long[] rows;
@@ -66,11 +70,15 @@ final class Table {
     return rows[slot * ROW + HASH];
   }
 
-  /**
-   * A hash that the slot's is not below. It settles most ties, and is far likelier to be cached.
-   */
-  long hashAtLeast(int slot) {
+  /** The top byte of the slot's hash, in place. It settles most ties, and is likelier cached. */
+  long hashHead(int slot) {
     return (long) hashHeads[slot] << 56;
+  }
+
+  /** The order of two listings that tie on every sort key. */
+  int compareIds(int slot, int other) {
+    int order = Long.compare(hash(slot), hash(other));
+    return order != 0 ? order : id(slot).compareTo(id(other));
   }
 
   long lowestHash(int word) {
@@ -85,9 +93,23 @@ final class Table {
     return rows[slot * ROW + SERIAL];
   }
 
-  String id(int slot) {
+  private String id(int slot) {
     long span = rows[slot * ROW + ID];
-    return new String(ids, (int) (span >>> 32), (int) span, UTF_8);
+    return new String(ids, (int) (span >>> 32), (int) span & (MAX_ID_BYTES - 1), UTF_8);
+  }
+
+  String[] ids(int[] slots) {
+    // Reading a byte of each first lets their cache misses overlap.
+    byte[] all = ids;
+    byte[] firstBytes = new byte[slots.length];
+    for (int i = 0; i < slots.length; i++) {
+      firstBytes[i] = all[(int) (rows[slots[i] * ROW + ID] >>> 32)];
+    }
+    var found = new String[slots.length];
+    for (int i = 0; i < slots.length; i++) {
+      found[i] = id(slots[i]);
+    }
+    return found;
   }
 
   /** For the writing thread. */
@@ -103,6 +125,11 @@ final class Table {
   /** The servers that a word's listings have or had, each as the bit of its id modulo 64. */
   long ownerBits(int word) {
     return ownerBits[word];
+  }
+
+  /** As {@link #roleNumber}, for a slot whose row has just been read. */
+  int roleInRow(int slot) {
+    return (int) rows[slot * ROW + ID] >>> ID_LENGTH_BITS;
   }
 
   int roleNumber(int slot) {
@@ -144,10 +171,11 @@ final class Table {
   }
 
   void setId(int slot, BytesRef id) {
-    byte[] grown = ArrayUtil.grow(ids, idsEnd + id.length);
+    byte[] grown = ArrayUtil.grow(ids, idsEnd + id.length + 1);
     System.arraycopy(id.bytes, id.offset, grown, idsEnd, id.length);
     ids = grown;
-    rows[slot * ROW + ID] = (long) idsEnd << 32 | id.length;
+    rows[slot * ROW + ID] =
+        (long) idsEnd << 32 | (long) roleOfSlot[slot] << ID_LENGTH_BITS | id.length;
     idsEnd += id.length;
   }
 }

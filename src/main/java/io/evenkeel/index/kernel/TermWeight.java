@@ -16,10 +16,22 @@ record TermWeight(float weight, float averageLength, byte[] norms, float[] facto
     return factorByNorm[norms[slot] & 0xFF];
   }
 
-  /** Turns frequencies times length factors into scores, in place. */
+  /** Turns the frequencies of a batch into scores, in place. */
+  void score(Batch batch, float[] frequencies) {
+    for (int i = 0; i < batch.size; i++) {
+      frequencies[i] *= lengthFactor(batch.slots[i]);
+    }
+    saturate(frequencies, batch.size);
+  }
+
+  /** The score of a frequency times a length factor. */
+  float saturate(float product) {
+    return Bm25.score(weight, product, 1);
+  }
+
   void saturate(float[] products, int size) {
     for (int i = 0; i < size; i++) {
-      products[i] = Bm25.score(weight, products[i], 1);
+      products[i] = saturate(products[i]);
     }
   }
 }

@@ -19,13 +19,13 @@ final class TopByDistance {
     for (double meters = FIRST_METERS; meters < LAST_METERS; meters *= 3) {
       var radius = new Node.Distance(key.field(), key.latitude(), key.longitude(), meters);
       column.match(new Circle(radius), window, left, ring);
-      ranking.offerAll(window, ring);
+      ranking.offerAll(new Matches(window, ring, matches.scratch()));
       // The metre to spare is for the two formulas' rounding.
       if (ranking.limit() < NumericUtils.doubleToSortableLong(meters - 1)) {
         return;
       }
       Words.andNot(left, ring, left, window.size());
     }
-    ranking.offerAll(window, left);
+    ranking.offerAll(new Matches(window, left, matches.scratch()));
   }
 }

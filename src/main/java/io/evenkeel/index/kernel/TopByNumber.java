@@ -9,32 +9,28 @@ final class TopByNumber {
   static void offer(Matches matches, SortKey.Numeric key, NumberColumn column, Ranking ranking) {
     long flip = key.descending() ? -1 : 0;
     SlotValues values = column.values();
-    offer(matches, values.hasSeveral(), column.fromBin(column.bins()), 0, ranking);
-    for (int step = 0; step < column.bins(); step++) {
-      int bin = key.descending() ? column.bins() - 1 - step : step;
-      long a = column.lowest(bin) ^ flip;
-      long b = column.highest(bin) ^ flip;
-      if (Math.min(a, b) <= ranking.limit() && Math.max(a, b) >= ranking.start()) {
-        offer(matches, column.fromBin(bin), column.fromBin(bin + 1), 0, ranking);
+    if (values.anyHasSeveral()) {
+      ranking.offerAll(matches.among(values.hasSeveral()));
+    }
+    int step = key.descending() ? -1 : 1;
+    // Enough bins to hold the hits twice over, if the matches are spread like all listings.
+    double share = 2d * ranking.wanted() / matches.count();
+    int bin = column.binOf(ranking.start() ^ flip);
+    while (column.hasBin(bin) && nearestRank(column, bin, flip) <= ranking.limit()) {
+      int first = bin;
+      for (double taken = 0; taken < share && column.hasBin(bin); bin += step) {
+        taken += column.share(bin);
       }
+      int last = bin - step;
+      ranking.offerAll(column.inBins(matches, Math.min(first, last), Math.max(first, last)));
+      share *= 4;
     }
     if ((key.missing() ^ flip) <= ranking.limit()) {
-      offer(matches, values.present(), values.present(), -1, ranking);
+      ranking.offerAll(matches.notAmong(values.present()));
     }
   }
 
-  /** Offers the matches that are in {@code with}, or in {@code or}, but not in {@code without}. */
-  private static void offer(
-      Matches matches, long[] with, long[] without, long or, Ranking ranking) {
-    Window window = matches.window();
-    long[] positions = matches.positions();
-    for (int i = 0; i < window.size(); i++) {
-      int word = window.words()[i];
-      long bits = positions[i] & (with[word] | or) & ~without[word];
-      if (bits != 0) {
-        ranking.offer(window, i, bits);
-      }
-    }
-    ranking.flush();
+  private static long nearestRank(NumberColumn column, int bin, long flip) {
+    return Math.min(column.lowest(bin) ^ flip, column.highest(bin) ^ flip);
   }
 }

@@ -23,8 +23,13 @@ record Window(long[] summary, int summarySize, int[] words, int size) {
     return size == 0 || words[size - 1] == size - 1;
   }
 
-  int slot(int position) {
-    return words[position >>> 6] << 6 | (position & 63);
+  /** Writes the slots of some positions. If they are the same, so must the arrays be. */
+  void slots(int[] positions, int count, int[] out) {
+    if (!isPrefix()) {
+      for (int i = 0; i < count; i++) {
+        out[i] = words[positions[i] >>> 6] << 6 | (positions[i] & 63);
+      }
+    }
   }
 
   /** The window's words of a bitmap of slots. The result must not be changed. */

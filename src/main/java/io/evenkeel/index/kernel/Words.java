@@ -1,7 +1,12 @@
 package io.evenkeel.index.kernel;
 
+import java.util.Arrays;
+
 /** Loops over the first {@code size} words of bitmaps, simple enough for the JIT to vectorize. */
 final class Words {
+  /** How far past its end {@link #append} may write. */
+  static final int OVERRUN = 4;
+
   private Words() {}
 
   /** The number of words that hold that many bits. */
@@ -22,33 +27,45 @@ final class Words {
     return word << 6 | Long.numberOfTrailingZeros(bits);
   }
 
-  /** Floats that are not negative are in the order of their bits, and ints compare faster. */
-  static float maxOfPositive(float[] values, int size) {
-    int max = 0;
-    for (int i = 0; i < size; i++) {
-      max = Math.max(max, Float.floatToRawIntBits(values[i]));
-    }
-    return Float.intBitsToFloat(max);
+  static int oneIfAny(long bits) {
+    return (int) ((bits | -bits) >>> 63);
   }
 
-  /** The {@code count} bits that are set, in ascending order. */
-  static int[] list(long[] bitmap, int size, int count, Scratch scratch) {
-    int[] bits = scratch.ints(count + 4);
-    int at = 0;
-    for (int word = 0; word < size; word++) {
-      long rest = bitmap[word];
-      int end = at + Long.bitCount(rest);
-      // Four at a time, past the end if need be, spares most words a mispredicted branch.
-      do {
-        for (int step = 0; step < 4; step++) {
-          bits[at + step] = lowest(word, rest);
-          rest &= rest - 1;
-        }
-        at += 4;
-      } while (rest != 0);
-      at = end;
+  /** Lists a word's bits from {@code at} on, and returns where they end. */
+  static int append(int word, long bits, int[] list, int at) {
+    long rest = bits;
+    int next = at;
+    // Several at a time, past the end if need be, spares most words a mispredicted branch.
+    do {
+      for (int step = 0; step < OVERRUN; step++) {
+        list[next + step] = lowest(word, rest);
+        rest &= rest - 1;
+      }
+      next += OVERRUN;
+    } while (rest != 0);
+    return at + Long.bitCount(bits);
+  }
+
+  /** The union of some bitmaps, which may be one of them. */
+  static long[] any(long[][] bitmaps, int size, Scratch scratch) {
+    if (bitmaps.length == 1) {
+      return bitmaps[0];
     }
-    return bits;
+    long[] out = scratch.longs(size);
+    if (bitmaps.length == 0) {
+      Arrays.fill(out, 0, size, 0);
+    }
+    for (int i = 1; i < bitmaps.length; i++) {
+      or(i == 1 ? bitmaps[0] : out, bitmaps[i], out, size);
+    }
+    return out;
+  }
+
+  /** Sets the bits that both have. */
+  static void orBoth(long[] a, long[] b, long[] out, int size) {
+    for (int i = 0; i < size; i++) {
+      out[i] |= a[i] & b[i];
+    }
   }
 
   static void and(long[] a, long[] b, long[] out, int size) {
