@@ -1,5 +1,6 @@
 package io.evenkeel.net;
 
+import java.net.InetSocketAddress;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.net.Connection.Lane;
 import io.evenkeel.runtime.Address;
@@ -105,19 +106,25 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
     Long failed = failedAtNanos.remove(lane.peer());
     boolean justFailed = failed != null && System.nanoTime() - failed < TimeUnit.SECONDS.toNanos(1);
     threads.schedule(
-        () -> connect(lane.peer(), connection),
+        () -> Thread.startVirtualThread(() -> connect(lane.peer(), connection)),
         justFailed ? REDIAL_DELAY_MILLIS : 0,
         TimeUnit.MILLISECONDS);
     return connection;
   }
 
+  /** Runs off the network's thread, where a slow name lookup would hold up every heartbeat. */
   private void connect(Address peer, Connection connection) {
+    var resolved = new InetSocketAddress(peer.host(), peer.port());
+    if (resolved.isUnresolved() || threads.isShuttingDown()) {
+      connection.forget(true);
+      return;
+    }
     new Bootstrap()
         .group(threads)
         .channel(Sockets.clientChannel())
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         .handler(pipeline(tls == null ? null : tls.dialling(), () -> connection))
-        .connect(peer.host(), peer.port())
+        .connect(resolved)
         .addListener(
             attempt -> {
               if (!attempt.isSuccess()) {
