@@ -1,5 +1,6 @@
 package io.evenkeel.map;
 
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -74,11 +75,11 @@ final class Draft {
       return null;
     }
     var changed = new ArrayList<Group>();
-    var advanced = new ArrayList<Integer>();
+    var advanced = new BitSet();
     for (Group group : groups.values()) {
       if (base.laidOut()
           && base.group(group.id()).equals(group.withGeneration(group.generation() - 1))) {
-        advanced.add(group.id());
+        advanced.set(group.id());
       } else {
         changed.add(group);
       }
@@ -87,7 +88,7 @@ final class Draft {
         version(),
         List.copyOf(servers.values()),
         changed,
-        advanced,
+        advanced.toByteArray(),
         indexChanged,
         indexChanged ? index : null,
         pinsChanged ? pinnedWords : null);

@@ -1,5 +1,6 @@
 package io.evenkeel.map;
 
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param servers those that are new or changed
  * @param groups those that are new or changed, except the advanced ones
- * @param advanced the groups whose only change is that their generation rose by one
+ * @param advanced a bit for each group, set if its only change is that its generation rose by one
  * @param indexChanged whether {@code index} replaces the index; null then means deleted
  * @param pinnedWords the new list, or null if it is unchanged
  */
@@ -17,7 +18,7 @@ public record MapDelta(
     long version,
     List<ServerInfo> servers,
     List<Group> groups,
-    List<Integer> advanced,
+    byte[] advanced,
     boolean indexChanged,
     @Nullable IndexInfo index,
     @Nullable List<String> pinnedWords) {
@@ -28,7 +29,7 @@ public record MapDelta(
       throw new IllegalArgumentException("delta " + version + " on map " + before.version());
     }
     var changed = new ArrayList<>(groups);
-    for (int id : advanced) {
+    for (int id : BitSet.valueOf(advanced).stream().toArray()) {
       changed.add(before.group(id).withGeneration(before.group(id).generation() + 1));
     }
     return new ClusterMap(

@@ -16,26 +16,25 @@ import org.jspecify.annotations.Nullable;
  * Keeps a server's or router's copy of the map current, and passes it on. New versions are pushed
  * by its {@link Upstreams}, and pulled from any node that turns out to be ahead.
  */
-public final class MapFollower implements MapSource {
+public final class MapFollower extends MapHistory {
   private static final long PULL_GAP_NANOS = Duration.ofMillis(100).toNanos();
   private static final Duration REFERRAL_PAUSE = Duration.ofMillis(20);
   private static final Duration FIRST_MAP_RETRY = Duration.ofMillis(250);
 
   private final Loop loop;
   private final Network network;
-  private final MapHistory history;
   private final MapFeed feed;
   private final Upstreams upstreams;
   private volatile long nextPullNanos;
   private boolean referred;
 
   private MapFollower(ClusterConfig cluster, List<Address> seeds, Loop loop, Network network) {
+    super(loop);
     this.loop = loop;
     this.network = network;
-    history = new MapHistory(loop);
     feed = new MapFeed(loop, network);
     upstreams =
-        new Upstreams(cluster.coordinators(), seeds, loop, network.self(), history::current);
+        new Upstreams(cluster.coordinators(), seeds, loop, network.self(), this::current);
     nextPullNanos = loop.nowNanos();
   }
 
@@ -63,26 +62,6 @@ public final class MapFollower implements MapSource {
     network.onUnreachable(loop, follower.upstreams::unreachable);
     loop.execute(follower::watch);
     return follower;
-  }
-
-  @Override
-  public ClusterMap current() {
-    return history.current();
-  }
-
-  @Override
-  public @Nullable ClusterMap at(long version) {
-    return history.at(version);
-  }
-
-  @Override
-  public CompletableFuture<ClusterMap> atLeast(long version) {
-    return history.atLeast(version);
-  }
-
-  @Override
-  public void subscribe(Executor executor, Consumer<ClusterMap> listener) {
-    history.subscribe(executor, listener);
   }
 
   @Override
@@ -127,7 +106,7 @@ public final class MapFollower implements MapSource {
         upstreams.heard(from);
         if (map.version() > current().version()) {
           feed.replace(map);
-          advance(map);
+          take(map);
         }
       }
       case MapMessage.AskThere(Address other) -> {
@@ -154,13 +133,13 @@ public final class MapFollower implements MapSource {
     if (delta.version() == current().version() + 1) {
       ClusterMap next = delta.applyTo(current());
       feed.publish(next, delta);
-      advance(next);
+      take(next);
     }
   }
 
-  private void advance(ClusterMap next) {
+  private void take(ClusterMap next) {
     boolean first = current().version() == 0;
-    history.advance(next);
+    advance(next);
     if (first) {
       findPlace();
     }

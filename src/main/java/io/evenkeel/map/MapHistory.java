@@ -12,8 +12,8 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The recent versions of the map on one node. One thread advances it, and any may read it. */
-public final class MapHistory {
+/** The keeping half of a {@link MapSource}. One thread advances it, and any may read it. */
+public abstract class MapHistory implements MapSource {
   private record Superseded(ClusterMap map, long atNanos) {}
 
   private final Clock clock;
@@ -22,17 +22,17 @@ public final class MapHistory {
   private final List<Consumer<ClusterMap>> listeners = new CopyOnWriteArrayList<>();
   private volatile ClusterMap current = ClusterMap.EMPTY;
 
-  public MapHistory(Clock clock) {
+  protected MapHistory(Clock clock) {
     this.clock = clock;
   }
 
-  /** See {@link MapSource#current}. */
-  public ClusterMap current() {
+  @Override
+  public final ClusterMap current() {
     return current;
   }
 
-  /** See {@link MapSource#at}. */
-  public @Nullable ClusterMap at(long version) {
+  @Override
+  public final @Nullable ClusterMap at(long version) {
     ClusterMap newest = current;
     if (version == newest.version()) {
       return newest;
@@ -41,8 +41,8 @@ public final class MapHistory {
     return kept == null || hasExpired(kept) ? null : kept.map();
   }
 
-  /** See {@link MapSource#atLeast}. */
-  public CompletableFuture<ClusterMap> atLeast(long version) {
+  @Override
+  public final CompletableFuture<ClusterMap> atLeast(long version) {
     if (current.version() < version) {
       synchronized (this) {
         if (current.version() < version) {
@@ -54,15 +54,15 @@ public final class MapHistory {
     return CompletableFuture.completedFuture(current);
   }
 
-  /** See {@link MapSource#subscribe}. */
-  public synchronized void subscribe(Executor executor, Consumer<ClusterMap> listener) {
+  @Override
+  public final synchronized void subscribe(Executor executor, Consumer<ClusterMap> listener) {
     Consumer<ClusterMap> relay = map -> executor.execute(() -> listener.accept(map));
     listeners.add(relay);
     relay.accept(current);
   }
 
   /** Makes a newer map the current one. */
-  public void advance(ClusterMap next) {
+  protected final void advance(ClusterMap next) {
     List<CompletableFuture<ClusterMap>> due;
     synchronized (this) {
       older.put(current.version(), new Superseded(current, clock.nowNanos()));
@@ -79,6 +79,6 @@ public final class MapHistory {
   }
 
   private boolean hasExpired(Superseded kept) {
-    return clock.nowNanos() - kept.atNanos() >= MapSource.KEPT.toNanos();
+    return clock.nowNanos() - kept.atNanos() >= KEPT.toNanos();
   }
 }

@@ -1,5 +1,6 @@
 package io.evenkeel.placement;
 
+import io.evenkeel.map.OwnGroups;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.CoordinatorClient;
@@ -44,10 +45,12 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private final Loads loads = new Loads(RULE);
   private final ShareCounter counter;
   private final Neighbours neighbours;
+  private final OwnGroups ownGroups;
   private volatile @Nullable MoveDriver driver;
 
   private PlacementService(ClusterConfig cluster, Host host, Loop counting, Loop planning) {
     this.host = host;
+    ownGroups = new OwnGroups(host.server());
     this.steers = cluster.placement() == ClusterConfig.Placement.TWO_CHOICE;
     this.counting = counting;
     this.planning = planning;
@@ -135,7 +138,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
 
   private void mapChanged(ClusterMap map) {
     counter.mapChanged(map);
-    List<Group> own = map.groupsOf(host.server());
+    List<Group> own = ownGroups.in(map);
     neighbours.mapChanged(map, steers ? own : List.of());
     MoveDriver moves = driver;
     if (moves != null) {

@@ -8,21 +8,20 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** The real map rules with no network, Raft or planner: a command takes effect at once. */
-public final class LocalCoordinator implements MapSource, CoordinatorClient {
+public final class LocalCoordinator extends MapHistory implements CoordinatorClient {
   private final MapState state;
-  private final MapHistory history;
 
   /** Starts from a map such as {@link Layout#example}'s. */
   public LocalCoordinator(ClusterMap map, Clock clock) {
+    super(clock);
     state = new MapState(3, MapState.Snapshot.of(map));
-    history = new MapHistory(clock);
-    history.advance(map);
+    advance(map);
   }
 
   public synchronized Outcome apply(Command command) {
     Outcome outcome = state.apply(List.of(command)).outcomes().getFirst();
-    if (state.map().version() > history.current().version()) {
-      history.advance(state.map());
+    if (state.map().version() > current().version()) {
+      advance(state.map());
     }
     return outcome;
   }
@@ -30,26 +29,6 @@ public final class LocalCoordinator implements MapSource, CoordinatorClient {
   @Override
   public CompletableFuture<Outcome> submit(Command command) {
     return CompletableFuture.completedFuture(apply(command));
-  }
-
-  @Override
-  public ClusterMap current() {
-    return history.current();
-  }
-
-  @Override
-  public ClusterMap at(long version) {
-    return history.at(version);
-  }
-
-  @Override
-  public CompletableFuture<ClusterMap> atLeast(long version) {
-    return history.atLeast(version);
-  }
-
-  @Override
-  public void subscribe(Executor executor, Consumer<ClusterMap> listener) {
-    history.subscribe(executor, listener);
   }
 
   @Override

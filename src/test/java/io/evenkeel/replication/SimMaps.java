@@ -17,21 +17,20 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One node's link to a {@link LocalCoordinator}, which a test can cut. */
-final class SimMaps implements MapSource, CoordinatorClient {
+final class SimMaps extends MapHistory implements CoordinatorClient {
   private static final Duration DELAY = Duration.ofMillis(5);
 
   private final SimNode node;
   private final LocalCoordinator coordinator;
   private final BooleanSupplier connected;
-  private final MapHistory history;
   private boolean frozen;
 
   SimMaps(SimNode node, LocalCoordinator coordinator, BooleanSupplier connected) {
+    super(node);
     this.node = node;
     this.coordinator = coordinator;
     this.connected = connected;
-    history = new MapHistory(node);
-    history.advance(coordinator.current());
+    advance(coordinator.current());
     coordinator.subscribe(node, _ -> node.schedule(DELAY, this::poll));
     node.every(Duration.ofMillis(500), this::poll);
   }
@@ -48,8 +47,8 @@ final class SimMaps implements MapSource, CoordinatorClient {
   }
 
   private void fetch() {
-    if (!frozen && coordinator.current().version() > history.current().version()) {
-      history.advance(coordinator.current());
+    if (!frozen && coordinator.current().version() > current().version()) {
+      advance(coordinator.current());
     }
   }
 
@@ -65,28 +64,8 @@ final class SimMaps implements MapSource, CoordinatorClient {
   }
 
   @Override
-  public ClusterMap current() {
-    return history.current();
-  }
-
-  @Override
-  public @Nullable ClusterMap at(long version) {
-    return history.at(version);
-  }
-
-  @Override
-  public CompletableFuture<ClusterMap> atLeast(long version) {
-    return history.atLeast(version);
-  }
-
-  @Override
-  public void subscribe(Executor executor, Consumer<ClusterMap> listener) {
-    history.subscribe(executor, listener);
-  }
-
-  @Override
   public void heard(Address from, long version) {
-    if (version > history.current().version()) {
+    if (version > current().version()) {
       node.schedule(DELAY, this::fetch);
     }
   }

@@ -1,0 +1,29 @@
+package io.evenkeel.map;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** {@link ClusterMap#groupsOf} for one server, at a cost in step with the map's change. */
+public final class OwnGroups {
+  private final int server;
+  private final SortedMap<Integer, Group> groups = new TreeMap<>();
+  private ClusterMap known = ClusterMap.EMPTY;
+
+  public OwnGroups(int server) {
+    this.server = server;
+  }
+
+  /** The map must be no older than the last one given. */
+  public List<Group> in(ClusterMap map) {
+    for (Group group : map.groupsChangedSince(known)) {
+      if (group.involves(server)) {
+        groups.put(group.id(), group);
+      } else {
+        groups.remove(group.id());
+      }
+    }
+    known = map;
+    return List.copyOf(groups.values());
+  }
+}
