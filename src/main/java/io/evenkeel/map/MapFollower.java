@@ -7,10 +7,6 @@ import io.evenkeel.runtime.Network;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a server's or router's copy of the map current, and passes it on. New versions are pushed
@@ -33,8 +29,7 @@ public final class MapFollower extends MapHistory {
     this.loop = loop;
     this.network = network;
     feed = new MapFeed(loop, network);
-    upstreams =
-        new Upstreams(cluster.coordinators(), seeds, loop, network.self(), this::current);
+    upstreams = new Upstreams(cluster.coordinators(), seeds, loop, network.self(), this::current);
     nextPullNanos = loop.nowNanos();
   }
 

@@ -1,6 +1,5 @@
 package io.evenkeel.net;
 
-import java.net.InetSocketAddress;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.net.Connection.Lane;
 import io.evenkeel.runtime.Address;
@@ -19,6 +18,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

@@ -1,11 +1,11 @@
 package io.evenkeel.placement;
 
-import io.evenkeel.map.OwnGroups;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.CoordinatorClient;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.map.OwnGroups;
 import io.evenkeel.replication.Mover;
 import io.evenkeel.replication.Placer;
 import io.evenkeel.runtime.Loop;

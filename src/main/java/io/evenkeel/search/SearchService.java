@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,7 @@ public final class SearchService {
       Loop loop, Calls calls, MapSource maps, Tree tree, DocumentClient documents) {
     var fanOut = new FanOut(loop, calls, maps, Tuning.fromSystemProperties());
     parts = new Parts(loop, maps, new SettledMap(loop, maps), fanOut, documents);
-    statistics = new StatisticsClient(loop, calls, tree);
+    statistics = new StatisticsClient(loop, calls, tree, ForkJoinPool.commonPool());
     admission = new Admission(loop.nowNanos());
   }
 

@@ -11,6 +11,7 @@ import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** A router's copy of the statistics. When the root cannot be reached, it keeps what it has. */
 public final class StatisticsClient {
@@ -20,13 +21,16 @@ public final class StatisticsClient {
 
   private final Calls calls;
   private final Tree tree;
+  private final Executor unpacking;
   private final Cache<Integer, Statistics> seen =
       Caffeine.newBuilder().maximumSize(VERSIONS_KEPT).build();
   private volatile Statistics newest = Statistics.NONE;
   private long fetchesBegun;
   private long newestFetch;
 
-  public StatisticsClient(Loop loop, Calls calls, Tree tree) {
+  /** A new version is unpacked on the executor, which takes too long for the loop. */
+  public StatisticsClient(Loop loop, Calls calls, Tree tree, Executor unpacking) {
+    this.unpacking = unpacking;
     this.calls = calls;
     this.tree = tree;
     poll(loop);
@@ -88,7 +92,8 @@ public final class StatisticsClient {
     }
     return calls
         .call(root.address(), request, TIMEOUT)
-        .thenApplyAsync(found -> Optional.ofNullable(found.published()).map(this::unpack))
+        .thenApplyAsync(
+            found -> Optional.ofNullable(found.published()).map(this::unpack), unpacking)
         .exceptionally(_ -> Optional.empty());
   }
 

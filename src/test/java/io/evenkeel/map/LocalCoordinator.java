@@ -4,8 +4,6 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Clock;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 
 /** The real map rules with no network, Raft or planner: a command takes effect at once. */
 public final class LocalCoordinator extends MapHistory implements CoordinatorClient {

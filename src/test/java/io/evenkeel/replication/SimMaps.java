@@ -1,20 +1,15 @@
 package io.evenkeel.replication;
 
-import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorClient;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.MapHistory;
-import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.sim.SimNode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** One node's link to a {@link LocalCoordinator}, which a test can cut. */
 final class SimMaps extends MapHistory implements CoordinatorClient {

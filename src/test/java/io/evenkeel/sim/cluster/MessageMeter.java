@@ -14,7 +14,9 @@ import java.util.Set;
 final class MessageMeter implements SimWorld.Filter {
   private static final Codec<Message> MESSAGES = Codec.of(Message.class);
 
-  /** Per second, sent plus received, over the nodes of one role. Peers are over the whole time. */
+  /**
+   * Per second, sent plus received, over the nodes of one role. Peers are since the meter was made.
+   */
   record Load(double meanMessages, double mostMessages, double mostKilobytes, int mostPeers) {
     @Override
     public String toString() {
@@ -31,13 +33,22 @@ final class MessageMeter implements SimWorld.Filter {
 
   private final Map<Address, Count> counts = new HashMap<>();
   private final SimWorld world;
-  private final long startNanos;
+  private long startNanos;
 
   /** Starts to count, in place of any earlier meter. */
   MessageMeter(SimWorld world) {
     this.world = world;
     startNanos = world.nowNanos();
     world.filter(this);
+  }
+
+  /** Counts messages from zero again. Peers stay, as open connections would. */
+  void restart() {
+    startNanos = world.nowNanos();
+    for (Count count : counts.values()) {
+      count.messages = 0;
+      count.bytes = 0;
+    }
   }
 
   @Override

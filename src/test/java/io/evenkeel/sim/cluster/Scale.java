@@ -1,7 +1,10 @@
 package io.evenkeel.sim.cluster;
 
 import io.evenkeel.coordinator.Tuning;
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Health;
+import io.evenkeel.map.Ranges;
+import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
 import java.time.Duration;
 import java.util.Collections;
@@ -12,9 +15,9 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Takes a large simulated cluster through a start, load, moves, the loss of one server in a hundred
- * and a power cut, checking every reply and counting each node's messages. As a program it takes
- * the number of servers.
+ * Takes a large simulated cluster through a start, load, moves, a frozen relay, the loss of one
+ * server in a hundred and a power cut, checking every reply and counting each node's messages. As a
+ * program it takes the number of servers.
  */
 public final class Scale {
   private static final Duration PHASE = Duration.ofSeconds(5);
@@ -25,9 +28,12 @@ public final class Scale {
   final Map<String, Map<String, MessageMeter.Load>> loads = new LinkedHashMap<>();
 
   private final SimWorld world = new SimWorld(1);
-  private final Tally tally = new Tally();
+  final Tally tally = new Tally();
   private final SimCluster cluster;
   private final Clients clients;
+  private final WideSearches wide;
+  private MessageMeter meter = new MessageMeter(world);
+  private boolean searching;
   private final Consumer<String> report;
   private Ledger ledger;
   private boolean loading = true;
@@ -39,6 +45,7 @@ public final class Scale {
     var shape = new SimCluster.Shape(3, servers, 1, 4 * servers, 3, Math.max(2, servers / 40));
     cluster = new SimCluster(world, shape, TUNING);
     clients = new Clients(cluster, tally);
+    wide = new WideSearches(cluster, tally);
     world.invariant(cluster.maps::check);
   }
 
@@ -49,13 +56,20 @@ public final class Scale {
   void run() {
     phase("start", this::start);
     world.runFor(PHASE);
+    Violation.unless(wide.everyRouterHasStatistics(ledger.indexId), () -> "no statistics");
+    meter = new MessageMeter(world);
     phase("idle", () -> world.runFor(PHASE));
     startLoad();
     phase("writes", () -> world.runFor(PHASE));
+    searching = true;
+    phase("searches", () -> world.runFor(PHASE));
     moveChance = 0.5;
     phase("moves", () -> world.runFor(PHASE));
     moveChance = 0;
+    phase("frozen relay", this::freezeARelay);
     loseServers();
+    searching = false;
+    world.runFor(Duration.ofSeconds(1));
     phase("power cut", this::cutAllPower);
     loading = false;
     new FinalAudit(cluster, clients, ledger).run();
@@ -63,9 +77,11 @@ public final class Scale {
   }
 
   private void phase(String name, Runnable body) {
-    var meter = new MessageMeter(world);
+    meter.restart();
     body.run();
-    report.accept("%s: %.1f s".formatted(name, meter.seconds()));
+    report.accept(
+        "%s: %.1f s, slowest search %d ms"
+            .formatted(name, meter.seconds(), wide.takeSlowest().toMillis()));
     for (String role : List.of("server", "router", "coordinator")) {
       loads.computeIfAbsent(name, _ -> new LinkedHashMap<>()).put(role, meter.of(role));
       report.accept("  %-12s %s".formatted(role, meter.of(role)));
@@ -78,7 +94,7 @@ public final class Scale {
     cluster.awaitRest(LIMIT);
   }
 
-  /** About one write and one read a second for each server. */
+  /** About one write and one read a second for each server, and 20 searches a second in all. */
   private void startLoad() {
     var searches = new Searches(cluster, tally);
     var shuffler = new Shuffler(cluster, tally);
@@ -91,7 +107,25 @@ public final class Scale {
           }
         });
     cluster.repeat(50, () -> searches.search(ledger));
+    cluster.repeat(
+        50,
+        () -> {
+          if (searching) {
+            wide.search();
+          }
+        });
     cluster.repeat(500, () -> shuffler.moveSome(moveChance));
+  }
+
+  /** It is a forwarder too, and is frozen for long enough to be evicted. */
+  private void freezeARelay() {
+    ClusterMap map = cluster.map();
+    int relay = Ranges.of(map).relays(map, 1, cluster.routers.getFirst().address).getFirst();
+    SimNode node = cluster.at(map.server(relay)).node;
+    node.pause();
+    world.runFor(Duration.ofSeconds(3));
+    node.resume();
+    cluster.awaitRest(LIMIT);
   }
 
   /** They are all in one zone, and come back as spare servers only for the power cut. */

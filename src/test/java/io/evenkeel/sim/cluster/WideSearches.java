@@ -1,0 +1,179 @@
+package io.evenkeel.sim.cluster;
+
+import io.evenkeel.fanout.Answer;
+import io.evenkeel.fanout.FanOut;
+import io.evenkeel.fanout.Job;
+import io.evenkeel.fanout.Relay;
+import io.evenkeel.fanout.ShareIndex;
+import io.evenkeel.fanout.ShareServer;
+import io.evenkeel.fanout.Tuning;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.Partial;
+import io.evenkeel.replication.SimServer;
+import io.evenkeel.sim.SimNode;
+import io.evenkeel.statistics.Publisher;
+import io.evenkeel.statistics.StatisticsClient;
+import io.evenkeel.tree.MapBarrier;
+import io.evenkeel.tree.Tree;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.StringField;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.store.ByteBuffersDirectory;
+
+/**
+ * Adds what spans the whole cluster: the real fan-out under the real leases, the tree, and term
+ * statistics. Each share counts as a random number of matches, so a search's total is right only if
+ * every share was answered exactly once.
+ */
+final class WideSearches {
+  static final String COMPLETE = "wide searches complete";
+  static final String INCOMPLETE = "wide searches incomplete";
+
+  private static final IndexReader ONE_LISTING = oneListing();
+  private static final Duration SETTLING = Duration.ofMillis(700);
+
+  private final SimCluster cluster;
+  private final Tally tally;
+  private final Tuning tuning = Tuning.fromSystemProperties();
+  private final Map<ServerProcess, SimServer> served = new HashMap<>();
+  private final List<Router> routers = new ArrayList<>();
+  private final Map<Long, Long> totalsByVersion = new HashMap<>();
+  private long slowestNanos;
+
+  WideSearches(SimCluster cluster, Tally tally) {
+    this.cluster = cluster;
+    this.tally = tally;
+    cluster.routers.forEach(process -> routers.add(new Router(process)));
+    cluster.repeat(20, () -> cluster.servers.forEach(this::serveIfNew));
+  }
+
+  void search() {
+    cluster.any(routers).search();
+  }
+
+  /** The longest that a search has taken since the last call. */
+  Duration takeSlowest() {
+    var slowest = Duration.ofNanos(slowestNanos);
+    slowestNanos = 0;
+    return slowest;
+  }
+
+  boolean everyRouterHasStatistics(long indexId) {
+    return routers.stream().allMatch(router -> router.statistics.newest(indexId).version() != 0);
+  }
+
+  private void serveIfNew(ServerProcess server) {
+    SimServer run = server.run();
+    if (run == null || run.equals(served.put(server, run))) {
+      return;
+    }
+    SimNode node = run.node();
+    var tree = new Tree(node.self(), server.maps, node.calls());
+    MapBarrier.serve(tree, server.maps);
+    Publisher.start(node, node.calls(), tree, server.maps, WideSearches::read, node);
+    Relay.serve(node, node.calls(), server.maps, tuning);
+    ShareServer.serve(
+        node,
+        node.calls(),
+        server.maps,
+        (_, owner, groups) -> new Shares(owner, groups),
+        run.replication(),
+        new ShareServer.Threads(node, node));
+  }
+
+  private static long matches(int group, int owner) {
+    return new SplittableRandom((long) group << 32 | owner).nextInt(1 << 16);
+  }
+
+  private long total(ClusterMap map) {
+    return totalsByVersion.computeIfAbsent(
+        map.version(), _ -> map.groups().stream().mapToLong(WideSearches::total).sum());
+  }
+
+  private static long total(Group group) {
+    return group.owners().stream().mapToLong(owner -> matches(group.id(), owner)).sum();
+  }
+
+  private static <T> T read(Function<IndexReader, T> reading) {
+    return reading.apply(ONE_LISTING);
+  }
+
+  private static IndexReader oneListing() {
+    try (var writer = new IndexWriter(new ByteBuffersDirectory(), new IndexWriterConfig())) {
+      writer.addDocument(List.of(new StringField("title", "nurse", Field.Store.NO)));
+      return DirectoryReader.open(writer);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private record Shares(int owner, List<Integer> groups) implements ShareIndex.Snapshot {
+    @Override
+    public List<Integer> refused() {
+      return List.of();
+    }
+
+    @Override
+    public Partial search(Plan plan) {
+      long total = groups.stream().mapToLong(group -> matches(group, owner)).sum();
+      return new Partial(total, List.of(), List.of());
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private final class Router {
+    private final SimNode node;
+    private final FanOut fanOut;
+    private final StatisticsClient statistics;
+    private ClusterMap settled = ClusterMap.EMPTY;
+
+    Router(RouterProcess process) {
+      node = process.node;
+      fanOut = new FanOut(node, node.calls(), process.maps, tuning);
+      var tree = new Tree(node.self(), process.maps, node.calls());
+      statistics = new StatisticsClient(node, node.calls(), tree, node);
+      process.maps.subscribe(node, map -> node.schedule(SETTLING, () -> settled = map));
+    }
+
+    void search() {
+      ClusterMap asOf = settled;
+      long startNanos = cluster.world.nowNanos();
+      Job job = Job.inFull(Plan.of(Node.ALL, 0));
+      node.execute(
+          () ->
+              fanOut
+                  .search(job, asOf, 0, Integer.MAX_VALUE)
+                  .thenAccept(
+                      // In an event of its own, because a future would swallow the violation.
+                      answer ->
+                          cluster.world.after(
+                              Duration.ZERO, () -> check(answer, asOf, startNanos))));
+    }
+
+    private void check(Answer answer, ClusterMap asOf, long startNanos) {
+      slowestNanos = Math.max(slowestNanos, cluster.world.nowNanos() - startNanos);
+      boolean complete = answer.missing().isEmpty();
+      tally.count(complete ? COMPLETE : INCOMPLETE);
+      Violation.unless(
+          !complete || answer.partial().total() == total(asOf),
+          () -> "a search at map " + asOf.version() + " did not count each share once");
+    }
+  }
+}
