@@ -2,6 +2,7 @@ package io.evenkeel.replication;
 
 import io.evenkeel.map.Group;
 import io.evenkeel.map.Replica;
+import io.evenkeel.replication.Neighbour.LeaseEnd;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * enough, since commits need it too. Otherwise the extended leases must be waited out.
  */
 final class Fence {
-  private record Removed(Replica replica, long mapVersion, long promiseEndsNanos) {}
+  private record Removed(Replica replica, long mapVersion, LeaseEnd promised) {}
 
   private final Host host;
   private final List<Removed> removed = new ArrayList<>();
@@ -52,8 +53,7 @@ final class Fence {
     before.removeAll(next.inSync());
     before.remove(host.self);
     for (Replica replica : before) {
-      removed.add(
-          new Removed(replica, host.map.version(), host.neighbours.promiseEndsNanos(replica)));
+      removed.add(new Removed(replica, host.map.version(), host.neighbours.promised(replica)));
     }
     earlierSets.add(previous.inSync());
     missedASet |= skipped;
@@ -91,12 +91,23 @@ final class Fence {
     }
     boolean extended = earlierSets.stream().anyMatch(this::missesAMajority) || missedASet;
     for (Removed each : removed) {
-      boolean longWait = extended && !restarted(each.replica);
-      long endsNanos = each.promiseEndsNanos + (longWait ? Timing.promise(Timing.EXTENSION) : 0);
-      if (host.now() - endsNanos < 0 && !host.neighbours.knows(each.replica, each.mapVersion)) {
+      if (host.now() - endsNanos(each, extended) < 0
+          && !host.neighbours.knows(each.replica, each.mapVersion)) {
         return true;
       }
     }
     return false;
+  }
+
+  private long endsNanos(Removed each, boolean extended) {
+    if (restarted(each.replica)) {
+      return each.promised.nanos();
+    }
+    if (extended) {
+      return each.promised.nanos() + Timing.promise(Timing.EXTENSION);
+    }
+    boolean paired =
+        earlierSets.stream().anyMatch(set -> set.size() == 2 && set.contains(each.replica));
+    return paired ? each.promised.pairNanos() : each.promised.nanos();
   }
 }

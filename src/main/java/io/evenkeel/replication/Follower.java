@@ -69,7 +69,7 @@ final class Follower {
       }
     }
     matched = Math.max(matched, after + entries.size());
-    log.commit(Math.min(append.committed(), matched));
+    member.witnesses().learn(Math.min(append.committed(), matched));
     log.apply(member.host.map.version());
     consider(append.pledge());
     wantsSearchable = append.wantsSearchable();

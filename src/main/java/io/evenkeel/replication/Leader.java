@@ -177,7 +177,20 @@ final class Leader {
       log.commit(durable);
       flushSoon();
     }
+    countWitnesses();
     acknowledge();
+  }
+
+  /** A joiner is no witness, since a member that has yet to take its pledge would not ask it. */
+  private void countWitnesses() {
+    for (Link link : needed) {
+      if (member.group().inSync().contains(link.replica)) {
+        member.witnesses().share(link.applied);
+      }
+    }
+    if (needed.isEmpty() && !member.fence.holds()) {
+      member.witnesses().share(log.committed());
+    }
   }
 
   private void acknowledge() {

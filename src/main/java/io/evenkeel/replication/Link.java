@@ -24,6 +24,7 @@ final class Link {
   private final Host host;
   private final StallWatch watch;
 
+  private final long madeNanos;
   private long sent;
   private long sentCommitted;
   private long round;
@@ -45,6 +46,7 @@ final class Link {
     this.member = member;
     this.replica = replica;
     host = member.host;
+    madeNanos = host.now();
     watch = new StallWatch(host.loop, Timing.STALL);
     sent = member.log().last().position();
     beginEpoch();
@@ -224,12 +226,20 @@ final class Link {
     GroupLog log = member.log();
     boolean unsynced = durable < log.last().position();
     boolean unreleased = released < log.committed();
-    stalled = watch.stalled(unsynced || applied < log.committed(), durable + applied);
+    stalled =
+        watch.stalled(unsynced || applied < log.committed(), durable + applied) && !connecting();
     boolean unpledged = member.pledge() != null && !pledged;
     if ((unsynced || unreleased || fenced || unpledged || wantsSearchable)
         && host.now() - activeNanos >= PROBE) {
       probe();
     }
+  }
+
+  /** Entries have a connection of their own, which is slow to open when a whole cluster starts. */
+  private boolean connecting() {
+    return durable < 0
+        && member.group().epoch() == 1
+        && host.now() - madeNanos < Timing.FIRST_CONTACT;
   }
 
   void close() {

@@ -44,12 +44,13 @@ final class Member implements GroupLog.Observer {
   private Group group;
   private GroupLog log;
   private Releases releases;
+  private Witnesses witnesses;
   private @Nullable Pledge pledge;
   private volatile @Nullable Leader leader;
   private Follower follower;
   private volatile @Nullable Standing standing;
 
-  @SuppressWarnings("NullAway.Init") // The log and its releases are set by use().
+  @SuppressWarnings("NullAway.Init") // The log and what goes with it are set by use().
   Member(Host host, Group group, boolean stored) {
     this.host = host;
     this.group = group;
@@ -72,6 +73,7 @@ final class Member implements GroupLog.Observer {
             ? GroupLog.open(host.store, id, host.loop, this)
             : GroupLog.empty(host.store, id, host.loop, this);
     releases = new Releases(host, id, log.applied());
+    witnesses = new Witnesses(this, log);
     follower = new Follower(this);
   }
 
@@ -85,6 +87,10 @@ final class Member implements GroupLog.Observer {
 
   Releases releases() {
     return releases;
+  }
+
+  Witnesses witnesses() {
+    return witnesses;
   }
 
   @Nullable Leader leader() {
@@ -136,6 +142,7 @@ final class Member implements GroupLog.Observer {
     boolean newEpoch = next.epoch() != previous.epoch();
     if (newEpoch) {
       fence.moved(previous, pledge == null ? null : pledge.joiner(), next);
+      witnesses.moved(previous, next);
       pledge = null;
       follower = new Follower(this);
       LOG.debug("Group {} is at epoch {} with {}", id, next.epoch(), next.inSyncServers());
@@ -176,7 +183,7 @@ final class Member implements GroupLog.Observer {
     long until = host.neighbours.answerUntilNanos(group.inSync(), peers());
     long reign = leader == null ? 0 : leader.reign;
     long doubtful = leader == null ? Long.MAX_VALUE : leader.inherited;
-    standing = new Standing(log, releases, group.epoch(), until, reign, doubtful);
+    standing = new Standing(log, releases, witnesses, group.epoch(), until, reign, doubtful);
   }
 
   void receive(GroupMessage message) {
@@ -269,6 +276,7 @@ final class Member implements GroupLog.Observer {
     }
     if (log.state().applied().epoch() == group.epoch()) {
       fence.established();
+      witnesses.established();
     }
     releases.update(log.applied());
     if (leader != null) {

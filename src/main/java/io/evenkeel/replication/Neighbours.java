@@ -2,18 +2,18 @@ package io.evenkeel.replication;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Replica;
+import io.evenkeel.replication.Neighbour.LeaseEnd;
 import io.evenkeel.replication.PeerMessage.Health;
 import io.evenkeel.replication.PeerMessage.Heartbeat;
+import io.evenkeel.replication.PeerMessage.LeaseRequest;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Network;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,54 +25,27 @@ import org.slf4j.LoggerFactory;
 final class Neighbours {
   private static final Logger LOG = LoggerFactory.getLogger(Neighbours.class);
 
-  /** Time for a peer that has never answered to finish starting. */
-  private static final long FIRST_CONTACT = 3 * Timing.SECOND;
-
   /** A longer gap between ticks means that this server stalled, so silence proves nothing. */
   private static final long OWN_STALL = 500 * Timing.MILLI;
-
-  private record Grant(long mapVersion, long askedNanos) {}
-
-  private static final class Peer {
-    final Address address;
-    final ArrayDeque<Grant> awaitingMap = new ArrayDeque<>();
-    long answeredNanos;
-    long leaseEndsNanos;
-    long promiseEndsNanos;
-    long receivedNanos;
-    @Nullable Long theirRequest;
-    long mapVersion;
-    boolean answeredEarly;
-    Health health = Health.WELL;
-
-    Peer(Address address, long now) {
-      this.address = address;
-      answeredNanos = now + FIRST_CONTACT;
-      leaseEndsNanos = longAgo(now);
-      promiseEndsNanos = longAgo(now);
-    }
-  }
 
   private final Replica self;
   private final Clock clock;
   private final Patience patience;
   private final Network network;
-  private final Map<Replica, Peer> peers = new LinkedHashMap<>();
+  private final Map<Replica, Neighbour> peers = new LinkedHashMap<>();
   private Set<Replica> wanted = Set.of();
   private long mapVersion;
   private Health health = Health.WELL;
   private long tickedNanos;
   private long beatNanos;
-  private long resumedNanos;
 
   Neighbours(Replica self, Clock clock, Network network) {
     this.self = self;
     this.clock = clock;
-    patience = new Patience(clock, self);
+    patience = new Patience(clock);
     this.network = network;
     tickedNanos = clock.nowNanos();
     beatNanos = tickedNanos;
-    resumedNanos = tickedNanos;
   }
 
   /** Moves to a newer map. Every group must already act on it, since heartbeats will say so. */
@@ -81,12 +54,12 @@ final class Neighbours {
     wanted = neighbours;
     for (Replica replica : neighbours) {
       if (!peers.containsKey(replica)) {
-        var peer = new Peer(map.server(replica.server()).address(), clock.nowNanos());
+        var peer = new Neighbour(map.server(replica.server()), clock.nowNanos());
         peers.put(replica, peer);
         beat(replica, peer);
       }
     }
-    peers.values().forEach(this::useGrants);
+    peers.values().forEach(peer -> peer.useGrants(mapVersion));
   }
 
   void ailing(boolean ailing) {
@@ -96,28 +69,25 @@ final class Neighbours {
   /** Sends the heartbeats that are due. Call it at least once a tick. */
   void pulse() {
     long now = clock.nowNanos();
-    if (now - tickedNanos > OWN_STALL) {
-      LOG.warn(
-          "This server's heartbeats were held up for {} ms", (now - tickedNanos) / Timing.MILLI);
-      resumedNanos = now;
-    }
-    patience.late(self, now - tickedNanos);
+    long gap = now - tickedNanos;
     tickedNanos = now;
+    patience.stalled(gap);
+    if (gap > OWN_STALL) {
+      LOG.warn("This server's heartbeats were held up for {} ms", gap / Timing.MILLI);
+      peers.values().forEach(peer -> peer.excuse(gap, now));
+    }
     if (now - beatNanos >= Timing.HEARTBEAT - Timing.TICK.toNanos() / 2) {
       beatNanos = now;
       peers.entrySet().removeIf(each -> forgettable(each.getKey(), each.getValue(), now));
       peers.values().forEach(peer -> peer.answeredEarly = false);
+      patience.review(peers.values());
       beatAll();
     }
   }
 
-  private boolean forgettable(Replica replica, Peer peer, long now) {
-    return !wanted.contains(replica) && longAgo(now) - peer.promiseEndsNanos > 0;
-  }
-
-  /** A lease that ended at this time is over, extension and all. */
-  private static long longAgo(long now) {
-    return now - Timing.promise(Timing.EXTENSION);
+  private boolean forgettable(Replica replica, Neighbour peer, long now) {
+    return !wanted.contains(replica)
+        && LeaseEnd.longBefore(now).nanos() - peer.promised.nanos() > 0;
   }
 
   void beatAll() {
@@ -130,32 +100,27 @@ final class Neighbours {
     beatAll();
   }
 
-  private void beat(Replica replica, Peer peer) {
-    Long grant = wanted.contains(replica) ? peer.theirRequest : null;
-    if (grant != null) {
-      peer.promiseEndsNanos = peer.receivedNanos + Timing.promise(Timing.LEASE);
-    }
-    boolean lacks = wanted.contains(replica) && !leased(replica);
+  private void beat(Replica replica, Neighbour peer) {
+    long now = clock.nowNanos();
+    boolean shares = wanted.contains(replica);
+    var request = new LeaseRequest(now, Timing.PAIR_LEASE + patience.extraNanos());
+    LeaseRequest grant = shares ? peer.grant() : null;
+    boolean lacks = shares && peer.held.nanos() - now <= 0;
     network.send(
-        peer.address,
-        new Heartbeat(self, replica.bootId(), mapVersion, clock.nowNanos(), grant, lacks, health));
+        peer.server.address(),
+        new Heartbeat(self, replica.bootId(), mapVersion, request, grant, lacks, health));
   }
 
   void receive(Heartbeat beat) {
-    Peer peer = peers.get(beat.from());
+    Neighbour peer = peers.get(beat.from());
     if (peer == null || beat.toBoot() != self.bootId() || peer.health == Health.STOPPED) {
       return;
     }
-    boolean newest = peer.theirRequest == null || beat.askedNanos() - peer.theirRequest >= 0;
-    if (newest) {
-      peer.theirRequest = beat.askedNanos();
-      peer.receivedNanos = clock.nowNanos();
-      peer.health = beat.health();
-      peer.mapVersion = Math.max(peer.mapVersion, beat.mapVersion());
-    }
-    Long asked = beat.grantedNanos();
-    if (asked != null) {
-      granted(beat.from(), peer, new Grant(beat.mapVersion(), asked));
+    peer.heard(beat, clock.nowNanos());
+    LeaseRequest granted = beat.granted();
+    if (granted != null) {
+      patience.late(peer, peer.granted(granted, beat.mapVersion(), clock.nowNanos()));
+      peer.useGrants(mapVersion);
     }
     // A new pair of neighbours need not wait two rounds for their first leases.
     if (beat.wantsAnswer() && !peer.answeredEarly) {
@@ -164,20 +129,12 @@ final class Neighbours {
     }
   }
 
-  private void granted(Replica replica, Peer peer, Grant grant) {
-    boolean first = peer.answeredNanos - clock.nowNanos() > 0;
-    if (first || grant.askedNanos - peer.answeredNanos > 0) {
-      patience.late(replica, clock.nowNanos() - peer.answeredNanos - 2 * Timing.HEARTBEAT);
-      peer.answeredNanos = grant.askedNanos;
-      peer.awaitingMap.add(grant);
-      peer.awaitingMap.removeIf(old -> grant.askedNanos - old.askedNanos > Timing.LEASE);
-      useGrants(peer);
-    }
-  }
-
-  private void useGrants(Peer peer) {
-    while (!peer.awaitingMap.isEmpty() && peer.awaitingMap.getFirst().mapVersion <= mapVersion) {
-      peer.leaseEndsNanos = peer.awaitingMap.removeFirst().askedNanos + Timing.LEASE;
+  /** A connection that breaks after a silence may only have timed out, and so says nothing. */
+  void unreachable(Address address) {
+    for (Neighbour peer : peers.values()) {
+      if (peer.server.address().equals(address) && peer.hasAnswered()) {
+        peer.hungUp |= clock.nowNanos() - peer.answeredNanos < Timing.SILENCE;
+      }
     }
   }
 
@@ -188,58 +145,62 @@ final class Neighbours {
   long answerUntilNanos(List<Replica> inSync, List<Replica> peers) {
     long now = clock.nowNanos();
     long[] left = new long[inSync.size()];
-    Arrays.setAll(
-        left, i -> inSync.get(i).equals(self) ? Timing.LEASE : leaseEndsNanos(inSync.get(i)) - now);
+    Arrays.setAll(left, i -> freshFor(inSync.get(i), inSync.size(), now));
     Arrays.sort(left);
     long shortest = left[(left.length - 1) / 2];
     for (Replica peer : peers) {
-      shortest = Math.min(shortest, leaseEndsNanos(peer) - now + Timing.EXTENSION);
+      shortest = Math.min(shortest, held(peer).nanos() - now + Timing.EXTENSION);
     }
     return now + shortest;
   }
 
-  private long leaseEndsNanos(Replica replica) {
-    Peer peer = peers.get(replica);
-    return peer == null ? longAgo(clock.nowNanos()) : peer.leaseEndsNanos;
+  private long freshFor(Replica grantor, int setSize, long now) {
+    if (grantor.equals(self)) {
+      return Timing.LEASE + Timing.EXTENSION;
+    }
+    return (setSize == 2 ? held(grantor).pairNanos() : held(grantor).nanos()) - now;
   }
 
-  private boolean leased(Replica replica) {
-    return leaseEndsNanos(replica) - clock.nowNanos() > 0;
+  private LeaseEnd held(Replica replica) {
+    Neighbour peer = peers.get(replica);
+    return peer == null ? LeaseEnd.longBefore(clock.nowNanos()) : peer.held;
   }
 
   /** Whether messages get through both ways, with a fresh lease to show for it. */
   boolean inTouch(Replica replica) {
-    long spent = Timing.LEASE - (leaseEndsNanos(replica) - clock.nowNanos());
+    long spent = Timing.LEASE - (held(replica).nanos() - clock.nowNanos());
     return spent < Timing.SILENCE / 2 && health(replica) == Health.WELL;
   }
 
   /** When the peer's lease from this server ends, as things stand. */
-  long promiseEndsNanos(Replica replica) {
-    Peer peer = peers.get(replica);
-    return peer == null ? longAgo(clock.nowNanos()) : peer.promiseEndsNanos;
+  LeaseEnd promised(Replica replica) {
+    Neighbour peer = peers.get(replica);
+    return peer == null ? LeaseEnd.longBefore(clock.nowNanos()) : peer.promised;
   }
 
   /** Whether the peer has said that it acts on that map version, or on none any more. */
   boolean knows(Replica replica, long version) {
-    Peer peer = peers.get(replica);
+    Neighbour peer = peers.get(replica);
     return peer != null && (peer.mapVersion >= version || peer.health == Health.STOPPED);
   }
 
   /**
-   * How long the peer has left this server unanswered while this server was running, less patience.
+   * How long the peer has left this server unanswered, less this server's own stalls or its
+   * patience, whichever is more. They are not added up, so that a server which stalls again and
+   * again still evicts a dead peer before the lease from it ends.
    */
   long silenceNanos(Replica replica) {
-    Peer peer = peers.get(replica);
+    Neighbour peer = peers.get(replica);
     long now = clock.nowNanos();
     if (peer == null || now - tickedNanos > OWN_STALL) {
       return 0;
     }
-    long silence = Math.min(now - peer.answeredNanos, now - resumedNanos + Timing.SILENCE / 2);
-    return silence > Timing.HEARTBEAT * 2 ? silence - patience.extraNanos() : silence;
+    long allowed = Math.max(peer.excusedNanos, peer.hungUp ? 0 : patience.extraNanos());
+    return now - peer.answeredNanos - allowed;
   }
 
   Health health(Replica replica) {
-    Peer peer = peers.get(replica);
+    Neighbour peer = peers.get(replica);
     return replica.equals(self) ? health : peer == null ? Health.WELL : peer.health;
   }
 

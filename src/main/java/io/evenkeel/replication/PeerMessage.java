@@ -2,6 +2,7 @@ package io.evenkeel.replication;
 
 import io.evenkeel.map.Replica;
 import io.evenkeel.runtime.Message;
+import io.evenkeel.runtime.Request;
 import io.evenkeel.store.Disk;
 import io.evenkeel.store.Entry;
 import io.evenkeel.store.GroupState;
@@ -15,19 +16,34 @@ sealed interface PeerMessage extends Message {
    * Asks a neighbour for a lease, and grants it the one that it last asked for.
    *
    * @param mapVersion the sender acts on this map. A grant counts only once its holder does too
-   * @param askedNanos the sender's clock, to be echoed
-   * @param grantedNanos the echo of the receiver's last request, if there was one
+   * @param granted the echo of the receiver's last request, if there was one
    * @param wantsAnswer the sender has no lease, and would like one at once
    */
   record Heartbeat(
       Replica from,
       long toBoot,
       long mapVersion,
-      long askedNanos,
-      @Nullable Long grantedNanos,
+      LeaseRequest asked,
+      @Nullable LeaseRequest granted,
       boolean wantsAnswer,
       Health health)
       implements PeerMessage {}
+
+  /**
+   * A request for a lease, which is granted by echoing it.
+   *
+   * @param nanos the asker's clock
+   * @param pairNanos how long the lease is to last in an in-sync set of two
+   */
+  record LeaseRequest(long nanos, long pairNanos) {}
+
+  /** Asks one run of a server how much of a group's log it knows to be committed. */
+  record AskCommit(int group, long toBoot) implements PeerMessage, Request<KnownCommit> {}
+
+  /** The last committed point, or null if the server cannot vouch for what it has known. */
+  record KnownCommit(@Nullable LogPoint point) {
+    static final KnownCommit UNKNOWN = new KnownCommit(null);
+  }
 
   /** What a server says of itself. */
   enum Health {

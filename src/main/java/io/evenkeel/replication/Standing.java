@@ -11,9 +11,20 @@ import io.evenkeel.store.GroupLog;
  *     knowledge: all of them for a follower, and for a leader those that it inherited
  */
 record Standing(
-    GroupLog log, Releases releases, long epoch, long leaseEndsNanos, long reign, long doubtful) {
+    GroupLog log,
+    Releases releases,
+    Witnesses witnesses,
+    long epoch,
+    long leaseEndsNanos,
+    long reign,
+    long doubtful) {
   boolean leased(long nowNanos) {
     return leaseEndsNanos - nowNanos > 0;
+  }
+
+  /** Whether a write to the id may have been committed past that commit, and shown elsewhere. */
+  boolean doubts(String id, long committed) {
+    return committed < doubtful && log.writtenBetween(id, committed, doubtful);
   }
 
   /** Whether what was read under an earlier standing can be shown, now that the read is over. */

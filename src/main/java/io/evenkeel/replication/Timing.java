@@ -20,6 +20,15 @@ final class Timing {
    */
   static final long EXTENSION = 7500 * MILLI;
 
+  /**
+   * The least lease in an in-sync set of two, which has no majority to outlive a member. Its holder
+   * adds its patience, so that the lease always outlasts the eviction of a dead grantor.
+   */
+  static final long PAIR_LEASE = 4 * SECOND;
+
+  /** How long a peer has to answer for the first time. A cold cluster makes many connections. */
+  static final long FIRST_CONTACT = 30 * SECOND;
+
   /** A peer is evicted when the last request that it answered is this old. */
   static final long SILENCE = 1500 * MILLI;
 

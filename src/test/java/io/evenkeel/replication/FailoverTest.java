@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.replication.PeerMessage.Append;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,32 @@ class FailoverTest {
             });
 
     assertThat(stall).isLessThan(Duration.ofSeconds(3));
+  }
+
+  /** The failure comes at each half millisecond of a write, so at every step of its commit. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void anIdWithAWriteInFlightStaysReadableAndNeverGoesBackWhoeverFreezes(int frozen) {
+    for (int step = 0; step < 12; step++) {
+      var each = new Rig(3, 1, step);
+      each.put("a", "1");
+      var write = each.send(each.op("a", "2"));
+      each.run(step * 0.0005);
+      var seen = new ArrayList<String>();
+      each.otherRouter
+          .read(each.indexId(), List.of("a"), Duration.ofMillis(1))
+          .thenAccept(results -> seen.add(Rig.text(results.getFirst())));
+      each.server(frozen).node().pause();
+      each.run(0.02);
+      seen.remove("unconfirmed");
+
+      do {
+        assertThat(each.time(() -> seen.add(each.get("a")))).isLessThan(Duration.ofMillis(100));
+        each.run(0.03);
+      } while (!write.isDone());
+
+      assertThat(seen).isSubsetOf("1", "2").isSorted();
+    }
   }
 
   @Test

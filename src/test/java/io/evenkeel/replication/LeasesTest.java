@@ -101,7 +101,7 @@ class LeasesTest {
   }
 
   @Test
-  void aFollowerDoesNotAnswerForAnIdWhoseWriteMayHaveBeenShown() {
+  void aWriteThatWasShownStaysShownWhenTheLeaderFreezesBeforeTellingOfItsCommit() {
     rig.put("a", "one");
     rig.put("b", "one");
     rig.world.filter(
@@ -111,7 +111,7 @@ class LeasesTest {
     assertThat(rig.get("a")).as("the leader has committed it").isEqualTo("two");
     rig.server(rig.leader()).node().pause();
 
-    assertThat(rig.get(rig.otherRouter, "a")).isEqualTo("unconfirmed");
+    assertThat(rig.get(rig.otherRouter, "a")).isEqualTo("two");
     assertThat(rig.get("b")).isEqualTo("one");
     rig.heal();
     rig.run(3);

@@ -54,6 +54,7 @@ public final class SimWorld {
   private final List<Link> cuts = new ArrayList<>();
   private final List<Address> isolated = new ArrayList<>();
   private final List<Runnable> invariants = new ArrayList<>();
+  private final Map<Address, Long> bulkHeldUntilNanos = new HashMap<>();
   private Filter filter = (_, _, _) -> false;
   private Weather weather = Weather.CALM;
   private boolean encodes = true;
@@ -120,6 +121,11 @@ public final class SimWorld {
   /** Loses everything to and from the address. */
   public void isolate(Address address) {
     isolated.add(address);
+  }
+
+  /** Holds the bulky messages that the address sends in that time until its end. */
+  public void holdBulk(Address from, Duration time) {
+    bulkHeldUntilNanos.put(from, nowNanos + time.toNanos());
   }
 
   /** Undoes one {@link #cut}. */
@@ -200,8 +206,12 @@ public final class SimWorld {
       return;
     }
     byte[] bytes = encodes ? MESSAGES.encode(message) : null;
+    long heldNanos =
+        message.bulky()
+            ? Math.max(0, bulkHeldUntilNanos.getOrDefault(sender.self(), 0L) - nowNanos)
+            : 0;
     for (int copies = random.nextDouble() < weather.repeatRate ? 2 : 1; copies > 0; copies--) {
-      afterNanos(delayNanos(), () -> arrive(sender, to, message, bytes));
+      afterNanos(heldNanos + delayNanos(), () -> arrive(sender, to, message, bytes));
     }
   }
 

@@ -1,9 +1,11 @@
 package io.evenkeel.sim.cluster;
 
+import io.evenkeel.map.Group;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
+import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +20,8 @@ final class Clients {
   /** A dead router's write may still be admitted for two seconds, so its id rests for longer. */
   private static final Duration AFTER_A_DEATH = Duration.ofSeconds(3);
 
+  private static final int CHASING_READS = 6;
+
   private final SimCluster cluster;
   private final RandomGenerator random;
   private final Tally tally;
@@ -28,10 +32,33 @@ final class Clients {
     random = cluster.random();
   }
 
-  /** Writes a few ids that have no write in flight, through a random router. */
-  void writeSome(Ledger ledger) {
+  /** Writes a few ids that have no write in flight, through a random router, and returns them. */
+  List<IdHistory> writeSome(Ledger ledger) {
     List<IdHistory> ids = some(ledger).filter(id -> !id.busy()).toList();
     write(ledger, ids, ids.stream().map(id -> nextWrite(ledger, id)).toList());
+    return ids;
+  }
+
+  /** As {@link #writeSome}, and some of the writes are chased by reads. */
+  void writeAndChaseSome(Ledger ledger) {
+    List<IdHistory> ids = writeSome(ledger);
+    if (!ids.isEmpty() && random.nextInt(4) == 0) {
+      chase(ledger, ids, CHASING_READS);
+    }
+  }
+
+  /** Reads the ids again and again while their writes are in flight, when members disagree most. */
+  private void chase(Ledger ledger, List<IdHistory> ids, int reads) {
+    Runnable next =
+        () ->
+            read(ledger, ids)
+                .thenRun(
+                    () -> {
+                      if (reads > 1 && ids.stream().anyMatch(IdHistory::busy)) {
+                        chase(ledger, ids, reads - 1);
+                      }
+                    });
+    cluster.world.after(cluster.upTo(Duration.ofMillis(2)), next);
   }
 
   /** Writes a new version of each id, with no condition that could fail. */
@@ -54,16 +81,30 @@ final class Clients {
             cluster.world.after(AFTER_A_DEATH, () -> ids.forEach(IdHistory::abandoned));
           }
         });
-    then(ledger, reply, results -> written(ids, results));
+    then(ledger, reply, results -> written(ledger, ids, results));
   }
 
-  private void written(List<IdHistory> ids, List<WriteResult> results) {
+  private void written(Ledger ledger, List<IdHistory> ids, List<WriteResult> results) {
     for (int i = 0; i < ids.size(); i++) {
       ids.get(i).answered(results.get(i), cluster.world.nowNanos());
+      if (results.get(i) instanceof WriteResult.Written) {
+        checkCopies(ledger, ids.get(i));
+      }
       tally.count(
           results.get(i) instanceof WriteResult.Failed failed
               ? "writes failed with " + failed.status()
               : Tally.ACKNOWLEDGED);
+    }
+  }
+
+  /** Whoever would answer for the id has what was just acknowledged, or a removed lease is live. */
+  private void checkCopies(Ledger ledger, IdHistory id) {
+    long hash = Hashes.of(id.id);
+    Group group = cluster.map().groupOf(hash);
+    for (ServerProcess server : cluster.servers) {
+      if (server.answers(ledger, group.id(), server.maps.current().version())) {
+        id.stored(server.run().store().get(group.id(), ledger.indexId, hash, id.id), server);
+      }
     }
   }
 

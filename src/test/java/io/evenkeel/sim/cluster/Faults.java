@@ -1,5 +1,6 @@
 package io.evenkeel.sim.cluster;
 
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.replication.SimServer;
@@ -38,6 +39,8 @@ final class Faults {
     ONE_WAY_CUT,
     DEAF_OR_MUTE,
     PARTITION,
+    MAJORITY_CUT_OFF,
+    WRITES_HELD,
     BAD_WEATHER,
     COORDINATOR_KILLED,
     COORDINATOR_PAUSED,
@@ -54,6 +57,7 @@ final class Faults {
 
   static final Duration LONGEST = Duration.ofSeconds(12);
 
+  private static final Duration PAST_GIVING_UP = Duration.ofSeconds(23);
   private static final int MOST_SERVERS = 10;
 
   private final SimCluster cluster;
@@ -66,6 +70,7 @@ final class Faults {
   private final Map<ServerProcess, MemoryDisk> serverBackups = new HashMap<>();
   private final Map<Integer, byte[]> coordinatorBackups = new HashMap<>();
   private int active;
+  private boolean writesWereHeld;
 
   Faults(SimCluster cluster, Operator operator, Runnable recreateIndex, Consumer<String> trace) {
     this.cluster = cluster;
@@ -107,6 +112,8 @@ final class Faults {
       case ONE_WAY_CUT -> cut(kind, List.of(server.address), someAddresses(0.25));
       case DEAF_OR_MUTE -> cutOneSide(kind, List.of(cluster.any(cluster.addresses())));
       case PARTITION -> partition(kind, someAddresses(0.4));
+      case MAJORITY_CUT_OFF -> partition(kind, majorityOfAGroup());
+      case WRITES_HELD -> holdWrites(kind, router);
       case BAD_WEATHER -> badWeather(kind);
       case COORDINATOR_KILLED -> stopCoordinator(kind, coordinator, () -> {});
       case COORDINATOR_PAUSED -> pause(kind, coordinators.node(coordinator));
@@ -123,7 +130,10 @@ final class Faults {
   }
 
   private void during(Kind kind, Object target, Runnable start, Runnable undo) {
-    Duration length = cluster.upTo(LONGEST);
+    during(kind, target, cluster.upTo(LONGEST), start, undo);
+  }
+
+  private void during(Kind kind, Object target, Duration length, Runnable start, Runnable undo) {
     trace.accept(kind + " " + target + " for " + length.toMillis() + " ms");
     active++;
     start.run();
@@ -201,6 +211,26 @@ final class Faults {
 
   private List<Address> someAddresses(double share) {
     return cluster.addresses().stream().filter(_ -> cluster.random().nextDouble() < share).toList();
+  }
+
+  /** They keep each other's leases fresh, while the member that is left has the coordinators. */
+  private List<Address> majorityOfAGroup() {
+    ClusterMap map = cluster.map();
+    List<Integer> servers = cluster.any(map.groups()).inSyncServers();
+    Integer left = cluster.any(servers);
+    return servers.stream()
+        .filter(id -> !id.equals(left))
+        .map(id -> map.server(id).address())
+        .toList();
+  }
+
+  /** They arrive after the router has given up on them, and their ids have been written again. */
+  private void holdWrites(Kind kind, RouterProcess router) {
+    Duration length = PAST_GIVING_UP.plus(cluster.upTo(LONGEST));
+    if (!writesWereHeld) {
+      writesWereHeld = true;
+      during(kind, router, length, () -> world.holdBulk(router.address, length), () -> {});
+    }
   }
 
   private void cutOneSide(Kind kind, List<Address> one) {

@@ -165,6 +165,11 @@ final class IdHistory {
     floor = Math.max(floor, write.number);
   }
 
+  /** Checks what a leased server's store holds, which may be a tombstone. */
+  void stored(@Nullable Listing listing, Object where) {
+    origin(listing == null || listing.deleted() ? null : listing, floor, where);
+  }
+
   /** Checks what an index shows, which may lack only writes acknowledged after that time. */
   void searched(@Nullable Listing listing, long dueNanos, Object where) {
     int due = writes.size() - 1;

@@ -2,73 +2,146 @@ package io.evenkeel.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.coordinator.Tuning;
-import io.evenkeel.sim.SimWorld;
+import io.evenkeel.runtime.Address;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** What must go on without a pause while coordinators are lost. Times are simulated ones. */
+/** What must go on through one failure, also when the cluster is slow or has just had another. */
 class OutageTest {
-  private static final Duration LIMIT = Duration.ofSeconds(60);
+  private static final int SEEDS = 4;
+  private static final Duration THROUGHOUT = Duration.ofHours(1);
 
-  private final Tally tally = new Tally();
-  private SimCluster cluster;
-  private Ledger ledger;
+  private static List<Long> overSeeds(int seeds, LongUnaryOperator scenario) {
+    return LongStream.range(0, seeds).parallel().map(scenario).boxed().toList();
+  }
 
   @Test
   void losingAZoneWithTheLeadingCoordinatorLeavesNoGroupUnanswered() {
-    assertThat(IntStream.range(0, 40).mapToLong(this::unansweredMillisAfterZoneLoss))
-        .containsOnly(0L);
+    assertThat(overSeeds(40, OutageTest::zoneLost)).containsOnly(0L);
   }
 
-  private long unansweredMillisAfterZoneLoss(int seed) {
-    start(seed);
-    cluster.world.runFor(Duration.ofMillis(4_000 + cluster.random().nextInt(1_000)));
-    cluster.coordinators.cutPower(cluster.coordinators.leader());
-    cluster.servers.stream().filter(server -> server.zone() == 0).forEach(ServerProcess::cutPower);
-    long unanswered = 0;
-    for (int millis = 0; millis < 6_000; millis += 10) {
-      cluster.world.runFor(Duration.ofMillis(10));
-      unanswered += everyGroupAnswers() ? 0 : 10;
+  private static long zoneLost(long seed) {
+    var run = new Outages(seed, 6, 1, 8).settle();
+    run.runMillis(4_000 + run.cluster.random().nextInt(1_000));
+    loseZoneAndLeader(run);
+    return run.unansweredMillisOf(6_000);
+  }
+
+  private static void loseZoneAndLeader(Outages run) {
+    run.cluster.coordinators.cutPower(run.cluster.coordinators.leader());
+    run.servers(server -> server.zone() == 0).forEach(ServerProcess::cutPower);
+  }
+
+  @Test
+  void norDoesItWhileAColdServerOfAnotherZoneIsStillCatchingUp() {
+    assertThat(overSeeds(SEEDS, OutageTest::zoneLostDuringARejoin)).containsOnly(0L);
+  }
+
+  private static long zoneLostDuringARejoin(long seed) {
+    var run = new Outages(seed, 6, 1, 12).settle();
+    ServerProcess cold = run.cluster.servers.get(1);
+    cold.start();
+    run.world.runUntil(() -> cold.run() != null, Duration.ofSeconds(5));
+    cold.run().index().crawl();
+    run.cluster.servers.forEach(each -> run.starve(each, Duration.ofSeconds(1), 2_000, THROUGHOUT));
+    run.runMillis(15_000);
+    loseZoneAndLeader(run);
+    return run.unansweredMillisOf(15_000);
+  }
+
+  @Test
+  void serversThatKeepStallingStillEvictTheDeadBeforeTheirLeasesEnd() {
+    assertThat(overSeeds(SEEDS, OutageTest::fifthLostWhileStarved)).containsOnly(0L);
+  }
+
+  private static long fifthLostWhileStarved(long seed) {
+    var run = new Outages(seed, 30, 2, 120).settle();
+    run.cluster.servers.forEach(each -> run.starve(each, Duration.ofSeconds(1), 1_000, THROUGHOUT));
+    run.runMillis(10_000);
+    run.servers(server -> server.zone() == 0).subList(0, 6).forEach(ServerProcess::kill);
+    return run.unansweredMillisOf(25_000);
+  }
+
+  @Test
+  void oneColdMachineDoesNotSlowTheEvictionOfAnother() {
+    assertThat(overSeeds(SEEDS, OutageTest::cutAfterAColdStart)).allMatch(millis -> millis < 3_000);
+  }
+
+  /** The cut machine is in the cold one's zone, so no group has both. */
+  private static long cutAfterAColdStart(long seed) {
+    var run = new Outages(seed, 12, 2, 48).settle();
+    List<ServerProcess> cold = run.servers(server -> server.machine == 0);
+    cold.forEach(ServerProcess::start);
+    cold.forEach(each -> run.starve(each, Duration.ofMillis(2_500), 500, Duration.ofSeconds(12)));
+    run.runMillis(27_000);
+    run.servers(server -> server.machine == 3).forEach(each -> run.world.isolate(each.address));
+    return run.writeStallMillis();
+  }
+
+  @Test
+  void slowFirstConnectionsEvictNobody() {
+    assertThat(overSeeds(SEEDS, OutageTest::slowStart)).containsOnly(0L);
+  }
+
+  private static long slowStart(long seed) {
+    var run = new Outages(seed, 30, 2, 120);
+    var opensNanos = new HashMap<List<Object>, Long>();
+    run.world.filter(
+        (from, to, message) ->
+            isServer(from)
+                && isServer(to)
+                && run.world.nowNanos()
+                    < opensNanos.computeIfAbsent(
+                        List.of(Set.copyOf(List.of(from, to)), message.bulky()),
+                        _ ->
+                            run.world.nowNanos()
+                                + run.cluster.upTo(Duration.ofSeconds(12)).toNanos()));
+    run.settle().runMillis(5_000);
+    return run.changesOfSet();
+  }
+
+  private static boolean isServer(Address address) {
+    return address.host().startsWith("server");
+  }
+
+  /** A server is in 12 groups, each of which changes twice or so when it is evicted and returns. */
+  @Test
+  void aSuddenLoadThatSilencesManyServersForSecondsEvictsOneAtMost() {
+    assertThat(overSeeds(SEEDS, OutageTest::suddenLoad)).allMatch(changes -> changes < 30);
+  }
+
+  /** Their loops run on, as when only the network thread is held up. */
+  private static long suddenLoad(long seed) {
+    var run = new Outages(seed, 30, 2, 120).settle();
+    run.runMillis(25_000);
+    for (ServerProcess server : run.cluster.servers) {
+      run.world.isolate(server.address);
+      run.world.after(
+          run.cluster.upTo(Duration.ofSeconds(5)), () -> run.world.reconnect(server.address));
     }
-    return unanswered;
+    run.runMillis(15_000);
+    return run.changesOfSet();
   }
 
   @Test
   void writesAndReadsGoOnWithNoCoordinatorEvenThroughARestartedRouter() {
-    start(1);
-    IntStream.range(0, 3).forEach(cluster.coordinators::cutPower);
-    cluster.routers.forEach(RouterProcess::kill);
-    cluster.routers.forEach(RouterProcess::startIfDown);
-    cluster.world.runFor(Duration.ofSeconds(90));
+    var run = new Outages(1, 6, 1, 8).settle();
+    IntStream.range(0, 3).forEach(run.cluster.coordinators::cutPower);
+    run.cluster.routers.forEach(RouterProcess::kill);
+    run.cluster.routers.forEach(RouterProcess::startIfDown);
+    run.runMillis(90_000);
 
-    var clients = new Clients(cluster, tally);
-    clients.overwrite(ledger, ledger.ids);
-    cluster.world.runFor(Duration.ofMillis(100));
-    var _ = clients.read(ledger, ledger.ids);
-    cluster.world.runFor(Duration.ofMillis(100));
+    assertThat(run.writeStallMillis()).isLessThan(100);
+    var _ = run.clients.read(run.ledger, run.ledger.ids);
+    run.runMillis(100);
 
-    assertThat(tally.of(Tally.ACKNOWLEDGED)).isEqualTo(ledger.ids.size());
-    assertThat(tally.of(Tally.READ)).isEqualTo(ledger.ids.size());
-    assertThat(everyGroupAnswers()).isTrue();
-  }
-
-  private void start(long seed) {
-    var shape = new SimCluster.Shape(3, 6, 1, 8, 3, 2);
-    cluster = new SimCluster(new SimWorld(seed), shape, Tuning.DEFAULT);
-    var operator = new Operator(cluster);
-    operator.createIndex(id -> ledger = new Ledger(id, 40, shape.groups()));
-    cluster.await(() -> operator.idle() && cluster.unrest().isEmpty(), LIMIT, () -> "no start");
-  }
-
-  private boolean everyGroupAnswers() {
-    return IntStream.range(0, cluster.shape.groups())
-        .allMatch(group -> cluster.servers.stream().anyMatch(server -> answers(server, group)));
-  }
-
-  private static boolean answers(ServerProcess server, int group) {
-    return server.run() != null
-        && server.run().replication().canAnswer(group, server.maps.current().version());
+    assertThat(run.tally.of(Tally.READ)).isEqualTo(run.ledger.ids.size());
+    assertThat(run.everyGroupAnswers()).isTrue();
   }
 }

@@ -109,7 +109,7 @@ final class Run {
   private void startLoad() {
     var shuffler = new Shuffler(cluster, tally);
     double moveChance = pick(0, 5, 30) / 100.0;
-    cluster.repeat(pick(30, 100, 500), () -> loaded(() -> clients.writeSome(ledger)));
+    cluster.repeat(pick(30, 100, 500), () -> loaded(() -> clients.writeAndChaseSome(ledger)));
     cluster.repeat(pick(30, 100), () -> loaded(() -> clients.readSome(ledger)));
     cluster.repeat(100, () -> loaded(() -> searches.search(ledger)));
     cluster.repeat(500, () -> shuffler.moveSome(loading ? moveChance : 0));

@@ -2,7 +2,6 @@ package io.evenkeel.sim.cluster;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
-import io.evenkeel.replication.SimServer;
 import io.evenkeel.store.Listing;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -70,13 +69,9 @@ final class Searches {
 
   private static @Nullable List<Listing> answer(
       ServerProcess server, Ledger ledger, int group, long mapVersion) {
-    SimServer run = server.run();
-    boolean answers =
-        run != null
-            && ledger.isCurrentIn(server.maps.current())
-            && run.replication().canAnswer(group, mapVersion)
-            && server.maps.current().version() >= mapVersion;
-    return answers ? run.index().searchable(group) : null;
+    return server.answers(ledger, group, mapVersion)
+        ? server.run().index().searchable(group)
+        : null;
   }
 
   private final class Search {

@@ -78,6 +78,14 @@ final class ServerProcess {
     return node.isAlive() ? run : null;
   }
 
+  /** Whether its guard would let it answer a search of the group as of that map version. */
+  boolean answers(Ledger ledger, int group, long mapVersion) {
+    return run() != null
+        && ledger.isCurrentIn(maps.current())
+        && run().replication().canAnswer(group, mapVersion)
+        && maps.current().version() >= mapVersion;
+  }
+
   boolean ready() {
     return run() != null && run().replication().ready();
   }
