@@ -23,7 +23,8 @@ final class HashBaseline {
     for (long number = 0; number < corpus.size(); number++) {
       Job job = corpus.job(number);
       int server = (int) Math.unsignedMultiplyHigh(Hashes.of(job.id()), servers);
-      schema.words(job.json(), Integer.MAX_VALUE, (_, word) -> counts(word)[server]++);
+      schema.words(
+          job.json(), Integer.MAX_VALUE, (_, word) -> counts(word.utf8ToString())[server]++);
     }
   }
 

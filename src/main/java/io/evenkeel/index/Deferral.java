@@ -10,11 +10,11 @@ import java.time.Duration;
 final class Deferral {
   private static final int HEAVY_CHANGES = 300;
   private static final long HEAVY_WITHIN_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final long LONG_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long LONG_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long UNSEARCHED_NANOS = Duration.ofSeconds(30).toNanos();
 
   /** Term statistics are read from the last refresh, so that should not grow too old. */
-  private static final long LONGEST_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final long LONGEST_NANOS = Duration.ofMinutes(2).toNanos();
 
   private volatile long searchedNanos;
   private long heavySinceNanos;

@@ -71,10 +71,11 @@ final class Follower implements AutoCloseable {
       reconciling.skip(id);
     }
     for (IndexPair.Side side : indexes.sides()) {
-      if (after != null && !after.deleted() && side.holds(after.owner(), floor)) {
-        side.put(schema, group, after);
-      } else if (unchecked || (before != null && mayHold(side, before, after))) {
+      if (unchecked || (before != null && mayHold(side, before, after))) {
         side.folder().remove(id);
+      }
+      if (after != null && !after.deleted() && side.holds(after.owner(), floor)) {
+        side.add(schema, group, after);
       }
     }
   }

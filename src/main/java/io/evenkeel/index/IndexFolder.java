@@ -34,21 +34,33 @@ import org.slf4j.LoggerFactory;
 /** One Lucene index on disk. Any thread may commit; the rest is the indexer's. */
 final class IndexFolder implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(IndexFolder.class);
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
   private static final double BUFFER_MIB = 24;
+
+  /** With 1 GB, a batch is about 10,000 listings of 400 words. */
+  private static final int BATCHES_IN_HEAP = 22;
 
   /** Lucene's default of 16 would rewrite that much for every few small refreshes. */
   private static final double SMALLEST_TIER_MIB = 1;
 
   /** What an index is for, which decides what it is worth spending on it. */
   enum Duty {
-    SERVING(8, 33, 9),
-    STANDBY(12, 50, 16);
+    SERVING(8, 33, 9, 100),
+    STANDBY(12, 50, 16, 2);
 
     private final int segmentsPerTier;
     private final int deletedPercent;
     private final int cachePercentOfHeap;
 
-    Duty(int segmentsPerTier, int deletedPercent, int cachePercentOfHeap) {
+    /** Standby leaves a full batch's segment as it is: merging costs half as much as indexing. */
+    private final int largestSegmentPercentOfHeap;
+
+    Duty(
+        int segmentsPerTier,
+        int deletedPercent,
+        int cachePercentOfHeap,
+        int largestSegmentPercentOfHeap) {
+      this.largestSegmentPercentOfHeap = largestSegmentPercentOfHeap;
       this.segmentsPerTier = segmentsPerTier;
       this.deletedPercent = deletedPercent;
       this.cachePercentOfHeap = cachePercentOfHeap;
@@ -63,11 +75,10 @@ final class IndexFolder implements Closeable {
   private long nextSerial;
 
   private IndexFolder(Directory directory, IndexWriter writer, Duty duty, Clock clock) {
-    long heap = Runtime.getRuntime().maxMemory();
-    this.kernel = new Kernel(heap * duty.cachePercentOfHeap / 100, clock);
+    this.kernel = new Kernel(HEAP_BYTES * duty.cachePercentOfHeap / 100, clock);
     this.directory = directory;
     this.writer = writer;
-    this.documents = new BatchingWriter(writer);
+    this.documents = new BatchingWriter(writer, HEAP_BYTES / BATCHES_IN_HEAP);
   }
 
   /** Opens what the folder holds if it is intact and of that index, and otherwise empties it. */
@@ -120,6 +131,7 @@ final class IndexFolder implements Closeable {
             .setFloorSegmentMB(SMALLEST_TIER_MIB)
             .setSegmentsPerTier(duty.segmentsPerTier)
             .setMaxMergeAtOnce(duty.segmentsPerTier)
+            .setMaxMergedSegmentMB((HEAP_BYTES >> 20) * duty.largestSegmentPercentOfHeap / 100d)
             .setDeletesPctAllowed(duty.deletedPercent);
     var merges =
         new ConcurrentMergeScheduler() {
@@ -149,8 +161,14 @@ final class IndexFolder implements Closeable {
   }
 
   void put(String id, List<IndexableField> fields) throws IOException {
+    remove(id);
+    add(fields);
+  }
+
+  /** Adds a listing that is not here, which spares looking for its id in every segment. */
+  void add(List<IndexableField> fields) throws IOException {
     fields.add(new NumericDocValuesField(ListingFields.SERIAL, nextSerial++));
-    documents.put(ListingFields.idTerm(id), fields);
+    documents.add(fields);
   }
 
   void remove(String id) throws IOException {
@@ -205,6 +223,7 @@ final class IndexFolder implements Closeable {
   /** Drops what was not committed. Readers that searches still hold stay usable. */
   @Override
   public void close() {
-    IOUtils.closeWhileHandlingException(writer::rollback, segments.reader()::decRef, directory);
+    IOUtils.closeWhileHandlingException(
+        documents::finishWriting, writer::rollback, segments.reader()::decRef, directory);
   }
 }

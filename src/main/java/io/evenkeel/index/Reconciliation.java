@@ -76,16 +76,24 @@ final class Reconciliation implements AutoCloseable {
     }
     generation = Math.max(generation, listing.owner().generation());
     if (!listing.deleted() && !changedSinceScan.contains(listing.id())) {
-      long stamp = ListingFields.stamp(listing);
       for (Unchecked unchecked : sides) {
-        if (unchecked.side().holds(listing.owner(), floor)
-            && unchecked.stamps().remove(listing.id()) != stamp) {
-          unchecked.side().put(schema, group, listing);
+        if (unchecked.side().holds(listing.owner(), floor)) {
+          update(unchecked, schema, listing);
         }
       }
     }
     next = scan.next();
     return true;
+  }
+
+  private void update(Unchecked unchecked, Schema schema, Listing listing) throws IOException {
+    if (unchecked.stamps().containsKey(listing.id())) {
+      if (unchecked.stamps().remove(listing.id()) == ListingFields.stamp(listing)) {
+        return;
+      }
+      unchecked.side().folder().remove(listing.id());
+    }
+    unchecked.side().add(schema, group, listing);
   }
 
   /** Removes the documents that no scanned listing accounted for. */

@@ -18,7 +18,7 @@ import org.apache.lucene.index.IndexReader;
 /** One server's search index. It knows a group from the first time that the group is reset. */
 public final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable {
   private static final long BACKLOG_LIMIT_BYTES = 48L << 20;
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(10);
 
   private final int self;
   private final Clock clock;

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.datasketches.frequencies.FrequentLongsSketch;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -241,7 +242,7 @@ final class ShareCounter {
   private void read(@Nullable Listing listing, Schema schema, WordSink sink) {
     byte[] source = listing == null ? null : listing.source();
     if (listing != null && source != null && serves(listing)) {
-      sink.accept(SteeredWords.EVERY_LISTING, "");
+      sink.accept(SteeredWords.EVERY_LISTING, new BytesRef());
       schema.words(source, listing.mappingVersion(), sink);
     }
   }

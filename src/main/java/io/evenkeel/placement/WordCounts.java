@@ -1,88 +1,151 @@
 package io.evenkeel.placement;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.IntIntHashMap;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.LongIntHashMap;
-import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One server's exact count of every word, so that a word can join the steered list with no recount.
- * Counts are also kept by group, so that one group can be recounted alone.
+ * Counts are also kept by group, so that one group can be recounted alone. While it is, a count may
+ * be negative.
+ *
+ * <p>Words are numbered as they first come, so the common ones share a few cache lines.
  */
 final class WordCounts {
   /** Only a word this common on some server can be tracked, and so be named in a report. */
   private static final int NAMED_FROM = Means.FLOOR;
 
-  private final LongIntHashMap total = new LongIntHashMap();
-  private final IntObjectHashMap<LongIntHashMap> byGroup = new IntObjectHashMap<>();
-  private final LongObjectHashMap<String> names = new LongObjectHashMap<>();
+  /** No word has this number, and its count is always 0. */
+  private static final int UNKNOWN = 0;
 
-  void add(int group, long word, String name) {
-    of(group).addTo(word, 1);
-    if (total.addTo(word, 1) == NAMED_FROM) {
-      names.put(word, name);
+  /** One group's counts by word number. Nearly all are small, so they take a byte each. */
+  private static final class GroupCounts {
+    private final IntIntHashMap carried = new IntIntHashMap();
+    private byte[] lowBytes = new byte[0];
+
+    void add(int number, int amount) {
+      if (number >= lowBytes.length) {
+        lowBytes = ArrayUtil.grow(lowBytes, number + 1);
+      }
+      int sum = Byte.toUnsignedInt(lowBytes[number]) + amount;
+      lowBytes[number] = (byte) sum;
+      if (sum >> Byte.SIZE != 0 && carried.addTo(number, sum & ~0xFF) == 0) {
+        carried.remove(number);
+      }
+    }
+
+    int get(int number) {
+      return number < lowBytes.length
+          ? carried.get(number) + Byte.toUnsignedInt(lowBytes[number])
+          : 0;
+    }
+  }
+
+  private final LongIntHashMap numbers = new LongIntHashMap();
+  private final IntArrayList freeNumbers = new IntArrayList();
+  private final IntObjectHashMap<GroupCounts> byGroup = new IntObjectHashMap<>();
+  private int[] totals = new int[1];
+  private byte[] @Nullable [] names = new byte[1][];
+
+  void add(int group, long word, BytesRef name) {
+    int number = numberOf(word);
+    if (change(group, word, number, 1) == NAMED_FROM) {
+      names[number] = BytesRef.deepCopyOf(name).bytes;
     }
   }
 
   void remove(int group, long word) {
-    subtract(of(group), word, 1);
-    subtractFromTotal(word, 1);
+    change(group, word, numberOf(word), -1);
   }
 
   /** Forgets a group, and returns the number of listings that were counted for it. */
   int clear(int group) {
-    int listings = of(group).get(SteeredWords.EVERY_LISTING);
-    for (var entry : of(group)) {
-      subtractFromTotal(entry.key, entry.value);
+    GroupCounts counts = byGroup.get(group);
+    if (counts == null) {
+      return 0;
+    }
+    int listings = counts.get(numbers.get(SteeredWords.EVERY_LISTING));
+    for (long word : numbers.keys().toArray()) {
+      int number = numbers.get(word);
+      if (counts.get(number) != 0) {
+        change(group, word, number, -counts.get(number));
+      }
     }
     byGroup.remove(group);
     return listings;
   }
 
   int count(long word) {
-    return total.get(word);
+    return totals[numbers.get(word)];
   }
 
   int[] counts(long[] words) {
-    return IntStream.range(0, words.length).map(i -> total.get(words[i])).toArray();
+    return IntStream.range(0, words.length).map(i -> count(words[i])).toArray();
   }
 
   @Nullable String name(long word) {
-    return names.get(word);
+    byte[] name = names[numbers.get(word)];
+    return name == null ? null : new String(name, UTF_8);
   }
 
   /** The words that reach the count here and are not among the ascending {@code known}. */
   Sketch nominees(int fromCount, long[] known) {
     var sketch = Sketch.open();
-    for (var entry : total) {
-      if (entry.value >= fromCount && Arrays.binarySearch(known, entry.key) < 0) {
-        sketch.update(entry.key, entry.value);
+    for (var entry : numbers) {
+      if (totals[entry.value] >= fromCount && Arrays.binarySearch(known, entry.key) < 0) {
+        sketch.update(entry.key, totals[entry.value]);
       }
     }
     return Sketch.of(sketch);
   }
 
-  private void subtractFromTotal(long word, int amount) {
-    int left = subtract(total, word, amount);
-    if (left < NAMED_FROM && left + amount >= NAMED_FROM) {
-      names.remove(word);
+  private int numberOf(long word) {
+    int number = numbers.get(word);
+    if (number == UNKNOWN) {
+      number = freeNumbers.isEmpty() ? numbers.size() + 1 : freeNumbers.removeLast();
+      numbers.put(word, number);
+      totals = ArrayUtil.grow(totals, number + 1);
+      names = names.length < totals.length ? Arrays.copyOf(names, totals.length) : names;
     }
+    return number;
   }
 
-  private static int subtract(LongIntHashMap counts, long word, int amount) {
-    int left = counts.addTo(word, -amount);
-    if (left == 0) {
-      counts.remove(word);
+  /** Returns the word's new total. */
+  private int change(int group, long word, int number, int amount) {
+    of(group).add(number, amount);
+    totals[number] += amount;
+    int total = totals[number];
+    if (total < NAMED_FROM && total - amount >= NAMED_FROM) {
+      names[number] = null;
     }
-    return left;
+    if (total == 0 && isUnused(number)) {
+      numbers.remove(word);
+      freeNumbers.add(number);
+    }
+    return total;
   }
 
-  private LongIntHashMap of(int group) {
-    LongIntHashMap counts = byGroup.get(group);
+  private boolean isUnused(int number) {
+    for (var group : byGroup) {
+      if (group.value.get(number) != 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private GroupCounts of(int group) {
+    GroupCounts counts = byGroup.get(group);
     if (counts == null) {
-      counts = new LongIntHashMap();
+      counts = new GroupCounts();
       byGroup.put(group, counts);
     }
     return counts;

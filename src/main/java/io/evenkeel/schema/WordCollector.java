@@ -39,7 +39,7 @@ final class WordCollector implements ValueSink {
     if (seen.add(hash)) {
       hashes.add(hash);
       if (sink != null) {
-        sink.accept(hash, word.utf8ToString());
+        sink.accept(hash, word);
       }
     }
   }

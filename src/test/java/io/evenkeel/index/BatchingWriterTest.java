@@ -53,7 +53,7 @@ class BatchingWriterTest {
     var random = new Random(seed);
     try (IndexWriter plain = writer();
         IndexWriter batched = writer()) {
-      var batching = new BatchingWriter(batched);
+      var batching = new BatchingWriter(batched, 1 << (18 + random.nextInt(4)));
       for (int i = 1; i <= 4_000; i++) {
         String id = "id" + random.nextInt(1_500);
         Term key = ListingFields.idTerm(id);
@@ -63,7 +63,8 @@ class BatchingWriterTest {
           batching.remove(key);
         } else {
           plain.updateDocument(key, ListingFields.of(SCHEMA, 0, listing));
-          batching.put(key, ListingFields.of(SCHEMA, 0, listing));
+          batching.remove(key);
+          batching.add(ListingFields.of(SCHEMA, 0, listing));
         }
         if (i % 800 == 0) {
           batching.flush();

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
 
 /** One server stands for the cluster. Word n starts with a count of 250 - n / 50. */
@@ -83,7 +84,7 @@ class WordListTest {
 
   private void add(long word, int times) {
     for (int i = 0; i < times; i++) {
-      counts.add(0, word, "word");
+      counts.add(0, word, new BytesRef("word"));
     }
   }
 

@@ -186,7 +186,7 @@ class SchemaTest {
     byte[] listing =
         bytes("{'title':'Night nurse','body':'nurse, NURSE, café','city':'Austin','remote':true}");
     List<String> words = new ArrayList<>();
-    JOBS.words(listing, 0, (_, word) -> words.add(word));
+    JOBS.words(listing, 0, (_, word) -> words.add(word.utf8ToString()));
 
     assertThat(words).containsExactly("night", "nurse", "café", "city=Austin");
     assertThat(JOBS.check(listing).words())

@@ -13,12 +13,14 @@ final class InvertedTerms extends Terms {
   private final TermNumbers terms;
   private final int[] sorted;
   private final int[] starts;
-  private final long[] places;
+  private final int[] places;
+  private final Runs runs;
 
-  /** Term {@code n} has the places from {@code starts[n]} up to {@code starts[n + 1]}. */
-  InvertedTerms(TermNumbers terms, int[] starts, long[] places) {
+  /** Term {@code sorted[n]} has the places from {@code starts[n]} up to {@code starts[n + 1]}. */
+  InvertedTerms(TermNumbers terms, int[] sorted, int[] starts, int[] places, Runs runs) {
+    this.runs = runs;
     this.terms = terms;
-    this.sorted = terms.sorted();
+    this.sorted = sorted;
     this.starts = starts;
     this.places = places;
   }
@@ -70,7 +72,7 @@ final class InvertedTerms extends Terms {
 
   private final class InOrder extends BaseTermsEnum {
     private final BytesRef term = new BytesRef();
-    private final TermPlaces postings = new TermPlaces(places);
+    private final TermPlaces postings = new TermPlaces(places, runs);
     private int index = -1;
 
     @Override
@@ -85,7 +87,7 @@ final class InvertedTerms extends Terms {
 
     @Override
     public PostingsEnum postings(PostingsEnum reuse, int flags) {
-      return postings.over(starts[sorted[index]], starts[sorted[index] + 1]);
+      return postings.over(starts[index], starts[index + 1]);
     }
 
     @Override
@@ -95,7 +97,7 @@ final class InvertedTerms extends Terms {
 
     @Override
     public long totalTermFreq() {
-      return (long) starts[sorted[index] + 1] - starts[sorted[index]];
+      return (long) starts[index + 1] - starts[index];
     }
 
     @Override

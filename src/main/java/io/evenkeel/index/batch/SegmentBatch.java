@@ -31,16 +31,14 @@ import org.jspecify.annotations.Nullable;
  * Documents on their way to becoming one segment. Their text goes to token logs. The rest goes to a
  * Lucene index on the heap, with a blank for each text, which so numbers and deletes the documents.
  */
-public final class SegmentBatch implements Closeable {
-  private static final int MAX_TOKENS = 1_000_000;
-  private static final long MAX_OTHER_BYTES = 8 << 20;
-
+final class SegmentBatch implements Closeable {
   private final Analyzer analyzer;
   private final IndexWriter rest;
   private final Map<String, TokenLog> texts = new HashMap<>();
-  private int tokens;
+  private long textBytes;
+  private @Nullable TokenStream lastStream;
 
-  public SegmentBatch(Analyzer analyzer) throws IOException {
+  SegmentBatch(Analyzer analyzer) throws IOException {
     this.analyzer = analyzer;
     var oneSegment =
         new IndexWriterConfig(analyzer)
@@ -52,20 +50,21 @@ public final class SegmentBatch implements Closeable {
     rest = new IndexWriter(new ByteBuffersDirectory(), oneSegment);
   }
 
-  /** Adds a document in place of any with that key. If this throws, remove the key. */
-  public void put(Term key, List<IndexableField> fields) throws IOException {
+  /** Adds a document. If this throws, remove its key. */
+  void add(List<IndexableField> fields) throws IOException {
     List<IndexableField> blanked = new ArrayList<>(fields);
     blanked.replaceAll(f -> isText(f) ? new TextField(f.name(), "", Field.Store.NO) : f);
-    rest.updateDocument(key, blanked);
+    rest.addDocument(blanked);
     int doc = rest.getDocStats().maxDoc - 1;
     for (IndexableField field : fields) {
       if (isText(field)) {
         TokenLog log = texts.computeIfAbsent(field.name(), _ -> new TokenLog());
-        int before = log.size();
-        try (TokenStream stream = field.tokenStream(analyzer, null)) {
+        long before = log.bytes();
+        try (TokenStream stream = field.tokenStream(analyzer, lastStream)) {
+          lastStream = stream;
           log.add(doc, stream, analyzer.getPositionIncrementGap(field.name()));
         }
-        tokens += log.size() - before;
+        textBytes += log.bytes() - before;
       }
     }
   }
@@ -74,17 +73,17 @@ public final class SegmentBatch implements Closeable {
     return TextField.TYPE_NOT_STORED.equals(field.fieldType());
   }
 
-  public void remove(Term key) throws IOException {
+  void remove(Term key) throws IOException {
     rest.deleteDocuments(key);
   }
 
-  /** Whether it takes as much memory as it should, which is about 30 MiB while it is written. */
-  public boolean isFull() {
-    return tokens >= MAX_TOKENS || rest.ramBytesUsed() >= MAX_OTHER_BYTES;
+  /** About the memory that it will take while it is written. */
+  long bytes() {
+    return textBytes + rest.ramBytesUsed();
   }
 
   /** Adds the documents to an index. Its earlier deletes do not apply to them. */
-  public void addTo(IndexWriter index) throws IOException {
+  void addTo(IndexWriter index) throws IOException {
     try (DirectoryReader reader = DirectoryReader.open(rest)) {
       if (reader.leaves().size() > 1) {
         throw new IllegalStateException("the batch was split, so its numbers are off");

@@ -3,6 +3,7 @@ package io.evenkeel.index.batch;
 import com.carrotsearch.hppc.BitMixer;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.BytesRefComparator;
@@ -23,6 +24,10 @@ final class TermNumbers {
 
   int size() {
     return size;
+  }
+
+  long bytes() {
+    return (long) Long.BYTES * cells.length + bytes.length + 2L * Integer.BYTES * starts.length;
   }
 
   int numberOf(BytesRef term) {
@@ -47,9 +52,16 @@ final class TermNumbers {
   }
 
   private static long pack(BytesRef term, int from, int to) {
+    int count = Math.clamp(term.length - from, 0, to - from);
+    int at = term.offset + from;
+    if (at + Long.BYTES <= term.bytes.length) {
+      // Two shifts, as one cannot be by 64. A loop would mispredict its end for most terms.
+      long beyond = (-1L << (4 * count)) << (4 * count);
+      return (long) BitUtil.VH_LE_LONG.get(term.bytes, at) & ~beyond;
+    }
     long packed = 0;
-    for (int i = from, end = Math.min(to, term.length); i < end; i++) {
-      packed = packed << 8 | (term.bytes[term.offset + i] & 0xFF);
+    for (int i = 0; i < count; i++) {
+      packed |= (term.bytes[at + i] & 0xFFL) << (Byte.SIZE * i);
     }
     return packed;
   }

@@ -7,14 +7,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One term's run of an inverted token log, read as Lucene's postings. */
 final class TermPlaces extends PostingsEnum {
-  private final long[] places;
+  private final int[] places;
+  private final Runs runs;
   private int doc;
   private int frequency;
   private int next;
   private int endOfDoc;
   private int end;
 
-  TermPlaces(long[] places) {
+  TermPlaces(int[] places, Runs runs) {
+    this.runs = runs;
     this.places = places;
   }
 
@@ -28,8 +30,8 @@ final class TermPlaces extends PostingsEnum {
   @Override
   public int nextDoc() {
     next = endOfDoc;
-    doc = next == end ? NO_MORE_DOCS : (int) (places[next] >>> Integer.SIZE);
-    while (endOfDoc < end && places[endOfDoc] >>> Integer.SIZE == doc) {
+    doc = next == end ? NO_MORE_DOCS : runs.docAt(places[next]);
+    while (endOfDoc < end && runs.docAt(places[endOfDoc]) == doc) {
       endOfDoc++;
     }
     frequency = endOfDoc - next;
@@ -48,7 +50,7 @@ final class TermPlaces extends PostingsEnum {
 
   @Override
   public int nextPosition() {
-    return (int) places[next++];
+    return runs.positionAt(places[next++]);
   }
 
   @Override

@@ -13,18 +13,16 @@ import org.apache.lucene.util.SmallFloat;
 /** One text field's tokens, in the order of their documents. */
 final class TokenLog {
   private final TermNumbers terms = new TermNumbers();
+  private final Runs runs = new Runs();
   private int[] termOfToken = new int[0];
-
-  /** By token: its document in the high half, and its position in the low half. */
-  private long[] places = new long[0];
-
   private int[] lengths = new int[0];
   private int size;
   private int lastDoc = -1;
   private int position;
 
-  int size() {
-    return size;
+  /** Its memory while it is being inverted. */
+  long bytes() {
+    return 2L * Integer.BYTES * size + runs.bytes() + terms.bytes();
   }
 
   /** Adds one value, with positions and length as an {@code IndexWriter} would reckon them. */
@@ -50,12 +48,11 @@ final class TokenLog {
     if (position < 0 || term.length > IndexWriter.MAX_TERM_LENGTH) {
       throw new IllegalArgumentException("a token that Lucene would refuse");
     }
-    if (size == places.length) {
-      termOfToken = ArrayUtil.growExact(termOfToken, 2 * size + 64);
-      places = ArrayUtil.growExact(places, termOfToken.length);
+    if (size == termOfToken.length) {
+      termOfToken = ArrayUtil.growExact(termOfToken, 2 * size + 63);
     }
-    termOfToken[size] = terms.numberOf(term);
-    places[size++] = (long) lastDoc << Integer.SIZE | position;
+    termOfToken[size++] = terms.numberOf(term);
+    runs.add(lastDoc, position);
   }
 
   /** The norm of a document that has the field. */
@@ -63,18 +60,24 @@ final class TokenLog {
     return doc < lengths.length ? SmallFloat.intToByte4(lengths[doc]) : 0;
   }
 
+  /** Lays the terms' places out in the terms' order, in which they will be read. */
   Terms invert() {
-    int[] starts = new int[terms.size() + 2];
+    int[] sorted = terms.sorted();
+    int[] next = new int[sorted.length];
     for (int token = 0; token < size; token++) {
-      starts[termOfToken[token] + 2]++;
+      next[termOfToken[token]]++;
     }
-    for (int term = 2; term < starts.length; term++) {
-      starts[term] += starts[term - 1];
+    int[] starts = new int[sorted.length + 1];
+    for (int rank = 0; rank < sorted.length; rank++) {
+      starts[rank + 1] = starts[rank] + next[sorted[rank]];
+      next[sorted[rank]] = starts[rank];
     }
-    long[] byTerm = new long[size];
-    for (int token = 0; token < size; token++) {
-      byTerm[starts[termOfToken[token] + 1]++] = places[token];
+    int[] places = new int[size];
+    for (int run = 0, token = 0; token < size; run++) {
+      for (int place = Runs.firstPlace(run), end = token + runs.length(run); token < end; ) {
+        places[next[termOfToken[token++]]++] = place++;
+      }
     }
-    return new InvertedTerms(terms, starts, byTerm);
+    return new InvertedTerms(terms, sorted, starts, places, runs);
   }
 }

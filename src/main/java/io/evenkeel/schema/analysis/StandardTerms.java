@@ -11,6 +11,7 @@ import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,9 @@ public final class StandardTerms {
 
   /** Part of a character beyond ASCII. */
   private static final int FOREIGN = 32;
+
+  /** Repeats a byte in each byte of a long. */
+  private static final long EACH = 0x0101_0101_0101_0101L;
 
   private static final byte[] KINDS = kinds();
 
@@ -69,10 +73,10 @@ public final class StandardTerms {
   /** Reads one word, lowering its case in place, and tells whether it is now in the slice. */
   private boolean scanWord() {
     int start = at;
-    int end = start;
-    int seen = 0;
+    int end = lowerLetters(start);
+    int seen = end > start ? LETTER : 0;
     int kind = kindAt(end);
-    int previous = 0;
+    int previous = seen;
     while ((kind & WORD) != 0
         || ((kind >> JOINS) & previous & kindAt(end + 1) & ~UNDERSCORE) != 0) {
       text[end] |= (byte) ((kind & LETTER) << 5);
@@ -89,6 +93,28 @@ public final class StandardTerms {
     slice.offset = start;
     slice.length = end - start;
     return (seen & (LETTER | DIGIT)) != 0;
+  }
+
+  /** Lowers the case of letters eight at a time, and returns where it stopped. */
+  private int lowerLetters(int start) {
+    int end = start;
+    while (end + Long.BYTES <= text.length) {
+      long bytes = (long) BitUtil.VH_LE_LONG.get(text, end);
+      long lowered = (bytes | (0x20 * EACH)) & (0x7F * EACH);
+      // A byte's top bit comes to say that it is before a, after z, or beyond ASCII.
+      long others =
+          (~(lowered + (0x80 - 'a') * EACH) | (lowered + (0x7F - 'z') * EACH) | bytes)
+              & (0x80 * EACH);
+      long letters = (Long.lowestOneBit(others) >>> 7) - 1;
+      if ((~bytes & letters & (0x20 * EACH)) != 0) {
+        BitUtil.VH_LE_LONG.set(text, end, bytes | (letters & (0x20 * EACH)));
+      }
+      end += Long.numberOfTrailingZeros(others) / Byte.SIZE;
+      if (others != 0) {
+        break;
+      }
+    }
+    return end;
   }
 
   /** Analyses up to a space that is followed by ASCII. No word spans a space. */

@@ -1,0 +1,40 @@
+package io.evenkeel.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.Random;
+import org.apache.lucene.util.BytesRef;
+import org.junit.jupiter.api.Test;
+
+class WordCountsTest {
+  private static final int GROUPS = 3;
+  private static final int WORDS = 12;
+
+  @Test
+  void countsEqualPlainSumsWhateverTheOrderOfAddingRemovingAndClearing() {
+    var random = new Random(1);
+    var counts = new WordCounts();
+    int[][] plain = new int[WORDS][GROUPS];
+    for (int step = 0; step < 20_000; step++) {
+      int group = random.nextInt(GROUPS);
+      int word = random.nextInt(WORDS);
+      int times = word % 2 == 0 ? 1 : random.nextInt(300);
+      if (random.nextInt(50) == 0) {
+        counts.clear(group);
+        Arrays.stream(plain).forEach(byGroup -> byGroup[group] = 0);
+      } else if (random.nextBoolean()) {
+        for (int i = 0; i < times; i++, plain[word][group]++) {
+          counts.add(group, word, new BytesRef("w" + word));
+        }
+      } else {
+        for (int i = 0; i < times; i++, plain[word][group]--) {
+          counts.remove(group, word);
+        }
+      }
+
+      assertThat(counts.count(word)).isEqualTo(Arrays.stream(plain[word]).sum());
+      assertThat(counts.name(word)).isIn(null, "w" + word);
+    }
+  }
+}
