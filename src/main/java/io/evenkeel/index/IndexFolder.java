@@ -87,7 +87,7 @@ final class IndexFolder implements Closeable {
     if (!holds(path, label)) {
       IOUtils.rm(path);
     }
-    var directory = FSDirectory.open(path);
+    var directory = new StagingDirectory(path);
     var writer = new IndexWriter(directory, config(duty));
     writer.setLiveCommitData(label.entrySet());
     var folder = new IndexFolder(directory, writer, duty, clock);

@@ -27,7 +27,11 @@ final class RocksSettings implements AutoCloseable {
   private final LRUCache cache = new LRUCache(32 * MIB, 2);
   private final BloomFilter filter = new BloomFilter(10);
   private final ColumnFamilyOptions records =
-      table().setBlobCompressionType(CompressionType.LZ4_COMPRESSION);
+      table()
+          .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
+          // Spares nearly every read a walk through the write buffer.
+          .setMemtablePrefixBloomSizeRatio(0.005)
+          .setMemtableWholeKeyFiltering(true);
   private final ColumnFamilyOptions log = table();
   private final DBOptions database =
       new DBOptions()

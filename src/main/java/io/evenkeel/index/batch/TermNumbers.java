@@ -2,6 +2,7 @@ package io.evenkeel.index.batch;
 
 import com.carrotsearch.hppc.BitMixer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
@@ -12,7 +13,14 @@ import org.apache.lucene.util.StringSorter;
 
 /** Numbers distinct terms from 0. A cell holds a short term whole, so finding it reads one line. */
 final class TermNumbers {
+  /** How many terms are looked up together. */
+  static final int QUEUE = 64;
+
   private static final int INLINE_BYTES = 11;
+
+  /** Stands for the length of a term that a cell holds only the start and a hash of. */
+  private static final int LONG_TERM = 0xFF;
+
   private static final long NUMBER = 0xFFFF_FFFFL;
 
   /** Two longs a cell: eight bytes of the term; then three more, its length, and its number + 1. */
@@ -22,6 +30,16 @@ final class TermNumbers {
   private int[] starts = new int[1];
   private int size;
 
+  private final long[] heads = new long[QUEUE];
+  private final long[] tails = new long[QUEUE];
+  private final BytesRefBuilder[] longTerms =
+      Stream.generate(BytesRefBuilder::new).limit(QUEUE).toArray(BytesRefBuilder[]::new);
+  private final byte[] unpacked = new byte[Long.BYTES + Integer.BYTES];
+  private int queued;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads.
+  private long lastTouched;
+
   int size() {
     return size;
   }
@@ -30,25 +48,57 @@ final class TermNumbers {
     return (long) Long.BYTES * cells.length + bytes.length + 2L * Integer.BYTES * starts.length;
   }
 
-  int numberOf(BytesRef term) {
-    long head = pack(term, 0, Long.BYTES);
-    long rest =
-        term.length <= INLINE_BYTES
-            ? pack(term, Long.BYTES, INLINE_BYTES) << 8 | term.length
-            : StringHelper.murmurhash3_x86_32(term, 0) | 0xFF;
-    long tail = rest << Integer.SIZE;
+  /**
+   * Queues a term. Returns whether the queue is full, and must now be {@linkplain #drain drained}.
+   */
+  boolean enqueue(BytesRef term) {
+    long rest;
+    if (term.length <= INLINE_BYTES) {
+      rest = pack(term, Long.BYTES, INLINE_BYTES) << 8 | term.length;
+    } else {
+      rest = StringHelper.murmurhash3_x86_32(term, 0) | LONG_TERM;
+      longTerms[queued].copyBytes(term);
+    }
+    heads[queued] = pack(term, 0, Long.BYTES);
+    tails[queued] = rest << Integer.SIZE;
+    return ++queued == QUEUE;
+  }
+
+  /** Puts the queued terms' numbers into the array, and returns the index after them. */
+  int drain(int[] numbers, int from) {
+    // With no branch to wait for, the processor fetches all the cells from memory at once.
+    long touched = 0;
+    for (int i = 0; i < queued; i++) {
+      touched += cells[home(heads[i], tails[i], cells)];
+    }
+    lastTouched = touched;
+    for (int i = 0; i < queued; i++) {
+      numbers[from + i] = numberOf(heads[i], tails[i], longTerms[i].get());
+    }
+    int end = from + queued;
+    queued = 0;
+    return end;
+  }
+
+  private int numberOf(long head, long tail, BytesRef ifLong) {
+    int length = (int) (tail >>> Integer.SIZE) & 0xFF;
     int cell = home(head, tail, cells);
     for (; cells[cell + 1] != 0; cell = (cell + 2) & (cells.length - 1)) {
       if (cells[cell] == head && (cells[cell + 1] & ~NUMBER) == tail) {
         int number = (int) cells[cell + 1] - 1;
-        if (term.length <= INLINE_BYTES || term.bytesEquals(get(number, new BytesRef()))) {
+        if (length != LONG_TERM || ifLong.bytesEquals(get(number, new BytesRef()))) {
           return number;
         }
       }
     }
     cells[cell] = head;
     cells[cell + 1] = tail | (size + 1);
-    return add(term);
+    if (length == LONG_TERM) {
+      return add(ifLong);
+    }
+    BitUtil.VH_LE_LONG.set(unpacked, 0, head);
+    BitUtil.VH_LE_INT.set(unpacked, Long.BYTES, (int) (tail >>> (Integer.SIZE + 8)));
+    return add(new BytesRef(unpacked, 0, length));
   }
 
   private static long pack(BytesRef term, int from, int to) {

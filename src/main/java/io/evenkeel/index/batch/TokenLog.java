@@ -48,11 +48,17 @@ final class TokenLog {
     if (position < 0 || term.length > IndexWriter.MAX_TERM_LENGTH) {
       throw new IllegalArgumentException("a token that Lucene would refuse");
     }
-    if (size == termOfToken.length) {
-      termOfToken = ArrayUtil.growExact(termOfToken, 2 * size + 63);
-    }
-    termOfToken[size++] = terms.numberOf(term);
     runs.add(lastDoc, position);
+    if (terms.enqueue(term)) {
+      drain();
+    }
+  }
+
+  private void drain() {
+    if (size + TermNumbers.QUEUE > termOfToken.length) {
+      termOfToken = ArrayUtil.growExact(termOfToken, 2 * termOfToken.length + TermNumbers.QUEUE);
+    }
+    size = terms.drain(termOfToken, size);
   }
 
   /** The norm of a document that has the field. */
@@ -62,6 +68,7 @@ final class TokenLog {
 
   /** Lays the terms' places out in the terms' order, in which they will be read. */
   Terms invert() {
+    drain();
     int[] sorted = terms.sorted();
     int[] next = new int[sorted.length];
     for (int token = 0; token < size; token++) {

@@ -104,7 +104,7 @@ public final class StandardTerms {
       // A byte's top bit comes to say that it is before a, after z, or beyond ASCII.
       long others =
           (~(lowered + (0x80 - 'a') * EACH) | (lowered + (0x7F - 'z') * EACH) | bytes)
-              & (0x80 * EACH);
+              & (EACH << 7);
       long letters = (Long.lowestOneBit(others) >>> 7) - 1;
       if ((~bytes & letters & (0x20 * EACH)) != 0) {
         BitUtil.VH_LE_LONG.set(text, end, bytes | (letters & (0x20 * EACH)));

@@ -1,0 +1,32 @@
+package io.evenkeel.index;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import org.apache.lucene.store.FSDirectory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.NRTCachingDirectory;
+
+/**
+ * Puts a small segment together on the heap. Lucene writes some twenty files, copies them into one
+ * compound file and deletes them, which on disk is a third of a refresh's cost. The compound file
+ * does go to disk, because a mapped file is faster to search. A commit writes out the rest.
+ */
+final class StagingDirectory extends NRTCachingDirectory {
+  private static final double SMALL_MIB = 4;
+  private static final double ALL_MIB = 16;
+
+  /** A segment's bare name starts that of a temporary file. */
+  private static final Pattern STORED_FIELDS = Pattern.compile("_\\w+(\\.fd[tmx])?");
+
+  StagingDirectory(Path path) throws IOException {
+    super(FSDirectory.open(path), SMALL_MIB, ALL_MIB);
+  }
+
+  @Override
+  protected boolean doCacheWrite(String name, IOContext context) {
+    // Stored fields are opened before their segment's size is known, but no listing has any.
+    return STORED_FIELDS.matcher(name).matches()
+        || (!name.endsWith(".cfs") && super.doCacheWrite(name, context));
+  }
+}
