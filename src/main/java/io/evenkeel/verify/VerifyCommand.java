@@ -49,6 +49,10 @@ public final class VerifyCommand implements Callable<Integer> {
   private static final int ROUTERS = 3;
   private static final int FEWEST_SERVERS = 4;
 
+  /** Makes a router send its searches, reads and writes through relays. */
+  private static final String AS_IN_A_LARGE_CLUSTER =
+      "-Devenkeel.directOwners=1 -Devenkeel.directServers=1";
+
   /** What goes on while the clients work. */
   private interface Meanwhile {
     void run(Session session, Workload workload) throws IOException;
@@ -141,8 +145,7 @@ public final class VerifyCommand implements Callable<Integer> {
           LocalCluster.create(folder, layout, Placement.TWO_CHOICE, false, Lifetime.BRIEF, host);
       try (var network = new Switchboard(cluster)) {
         network.connectAll();
-        // A cluster this small would never use relays.
-        Stage.addJvmOption(cluster.node("router-" + (ROUTERS - 1)), "-Devenkeel.directOwners=1");
+        Stage.addJvmOption(cluster.node("router-" + (ROUTERS - 1)), AS_IN_A_LARGE_CLUSTER);
         cluster.up();
         record(
             cluster.endpoint(),
