@@ -15,6 +15,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Laying out the record store](record-store.md)
 - [When a write is acknowledged](acknowledging-writes.md)
 - [Leases, and evicting without storms](leases-and-eviction.md)
+- [Reading an id whose write is in flight](reading-writes-in-flight.md)
 - [Rejoining the coordinators with an old or empty disk](coordinator-rejoin.md)
 - [Getting the map to 2,000 servers](map-spread.md)
 - [The fault simulator](fault-simulator.md)

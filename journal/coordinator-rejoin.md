@@ -25,8 +25,32 @@ current would be left in a unit file one day.
 **Servers mend the map.** After an override the map can be older than the one the servers hold, and
 version numbers would be used twice. The leader adopts the servers' newest map and skips a billion.
 
-Keeping the old identity under a working leader, by raising the term, would save the replacement. It
-costs an election on every restart, and the trial had shown the other way to work, so it was not built.
+## Three coordinators keep their identity
+
+At first every restart under a working leader was a replacement: removed, emptied, caught up, promoted.
+The trial had shown that to work, and the alternative seemed to cost an election each time. But it leaves
+two voters for a while, and if either dies then, the map stands still. `verify` met that at seed 300, and
+the newcomer had thrown away the very store that would have made a quorum.
+
+| Option | Cost |
+|---|---|
+| Shorten the replacement (a log cut every 100 entries, not 1,000) | Built first. The window shrinks, but a partition can hold it open. |
+| Resume a term higher | An election on every restart. Not built. |
+| Let the survivor of two voters go on with the learner | The learner's disk decides which survivor wins, and it can be old. Not built. |
+| Resume in the leader's term | Chosen (09aea04). |
+
+With three, a lead that is confirmed without this member is confirmed by both others. So no later term
+exists, and the leader's log holds whatever this disk acknowledged. The member records a vote for itself
+in that term, and takes the leader's log as its vote floor. In the simulator either other coordinator can
+lose power 10 ms after the restart, and the map goes on.
+
+An old disk would stay stuck, since MicroRaft never resends what was acknowledged. The leader notices a
+refusal of such entries and starts a new term, so only that case costs an election. Five coordinators
+still replace the member: a silent fifth may be a candidate that holds a forgotten vote, and they have a
+voter to spare.
+
+What remains is a restart while another is down. The survivor cannot know that the two did not commit
+something without it, so it waits.
 
 ## What broke
 
@@ -39,12 +63,6 @@ costs an election on every restart, and the trial had shown the other way to wor
 The first fix for the second fault was wrong. It only put a timeout on the read, which was all that the first two seeds showed.
 Three more then showed the learner still believing in that leader and never acting. The simulated tests
 of the override had all waited 15 s before giving it, which is why they missed the third.
-
-A rejoin leaves three coordinators with no voter to spare. On real processes one with 800 log entries
-to fetch had not caught up after 2.4 s, a second died just then, and the map stood still until it
-returned. MicroRaft finds a new member's place by walking back one entry per round trip, the likely
-cause. The log is now cut every 100 entries, not 1,000. That should shorten the window and does not
-close it; the new length has not been measured.
 
 ## Failover must beat the lease
 

@@ -36,9 +36,21 @@ were removed from the product, one at a time, and 400 seeds were run on each.
 
 The old map's check was hidden, because searches only named versions that servers still kept. They now
 name older ones too. The removed member's lease needs a client on the wrong side of a partition, so that
-became a fault of its own; the row is from before. Removing the expiry still goes unseen: it takes a
-write that is given up on while its leader could still admit it. The last four rows show that 400 seeds
+became a fault of its own; the row is from before. The last four rows show that 400 seeds
 are thin cover for the rare faults, and that their directed tests are needed.
+
+The lease bugs hid because a stale member was noticed only if a client happened to read from it. So at
+each acknowledgement every server that would answer must now hold the write. The expiry hid because no
+fault outlasted a router's 20 s of retries. Two faults were added: a router's writes held for 23 to 35 s,
+and a group's majority cut off from the coordinators. At a70af4d:
+
+| Removed | Seeds of 400 that failed |
+|---|---|
+| Waiting out a removed member's lease | 58 |
+| The expiry of a delayed write | 46 |
+| Waiting out the extended lease, which `verify` had missed too | 4 |
+| Waiting out the longer lease of a set of two | 4 |
+| The vote floor of a coordinator that resumes under a leader | 0; `RejoinTest` has a case for it |
 
 ## What it found
 

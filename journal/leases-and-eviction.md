@@ -73,6 +73,36 @@ each row. These are the eviction proposals that they logged.
 The second row showed that a starved index can spend more than 8 s on one step. In none of the
 runs did `bench` finish, so this shows stability and not throughput.
 
+## Incomplete answers after one failure
+
+Three runs on real machines gave incomplete answers where one failure should give none, and left too few
+logs to say why. We had blamed overload, which the simulator cannot show. But it can hold a server's loop
+up at random, and that reproduced a likely cause of each. The rows are `OutageTest`'s scenarios, on 12
+seeds, before and after a70af4d.
+
+| Seen on machines | Scenario | Before | After |
+|---|---|---|---|
+| 690 of 3,577 incomplete after 20 of 102 servers were killed | 6 of 30 killed while all stall for up to 1 s | A group unanswered for 0 to 14.2 s, median 6.8 | 0 |
+| 6 incomplete when a zone died after a restart | The same, with a set of two | 0.9 to 6.3 s | 0 |
+| A 6.9 s write stall 27 s after a machine restarted | A machine cut off after another was cold | Writes waited over 3 s in 5 seeds, and some failed in 2 more | 2.4 to 2.6 s |
+| Evictions at a large first start | First connections take up to 12 s | 228 to 271 changes of set | 0 |
+| Evictions at the first searches | Every server is silent for up to 5 s | 171 to 350 | 0 in 9 seeds, 14 in 3 |
+
+1. **Every stall of its own made a server start counting silence afresh**, and raised its patience too.
+   One that stalled every few seconds never evicted anyone, and after 10 s its lease from the dead peer
+   ended. Now it deducts its stalls or its patience, whichever is more.
+2. **The extended lease did nothing for a set of two**, whose majority is both. Patience then delayed the
+   eviction past the lease's end. We first let such a set answer on the extended lease alone. That made
+   writes wait 10 s when a leader died just after a replica's restart, and a test with a limit of 5 s
+   failed. Now the holder asks for 4 s plus its own patience, and the grantor promises that.
+3. **Two late servers on one machine counted as slowness all round.** Patience now counts machines, and a
+   peer whose connection broke while it was answering gets none.
+4. **Patience was learnt from late answers, which come too late when load arrives at once.** Now three
+   machines in two zones that are late at the same moment are enough. The price is that two zones which
+   really fall silent together are evicted after 8 s and not 2.
+
+The 14 changes that remain are one server whose neighbours were hardly late, which looks like any freeze.
+
 ## One-way partitions
 
 Silence means no *round trip*, so a one-way cut looks the same from both ends. Each end proposes to

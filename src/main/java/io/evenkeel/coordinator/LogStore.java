@@ -144,7 +144,7 @@ final class LogStore implements RaftStore {
     var rosters = new ArrayList<>(List.of(checkpoint == null ? founders() : checkpoint.roster()));
     for (Entry entry : entries) {
       if (entry.operation() instanceof Operation.Enrol change) {
-        rosters.add(new Roster(entry.index(), change.members(), change.voters()));
+        rosters.add(change.roster(entry.index()));
       }
     }
     return rosters;

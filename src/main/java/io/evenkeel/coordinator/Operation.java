@@ -22,14 +22,19 @@ sealed interface Operation {
   record Enrol(List<Member> members, List<Member> voters, Member subject, MembershipChangeMode mode)
       implements Operation, UpdateRaftGroupMembersOp {
 
+    /** The roster that it makes, as the entry of that index. */
+    Roster roster(long logIndex) {
+      return new Roster(logIndex, members, voters);
+    }
+
     @Override
     public Collection<RaftEndpoint> getMembers() {
-      return List.copyOf(members);
+      return roster(0).getMembers();
     }
 
     @Override
     public Collection<RaftEndpoint> getVotingMembers() {
-      return List.copyOf(voters);
+      return roster(0).getVotingMembers();
     }
 
     @Override

@@ -30,7 +30,13 @@ final class Prober {
   /** A server that its peers have evicted needs less proof than one that only we cannot reach. */
   private static final long EVICTED_SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final long SILENCE_NANOS = Duration.ofSeconds(4).toNanos();
+  private static final long REFUSING_NANOS = Duration.ofSeconds(4).toNanos();
+
+  /** By then its peers, however patient, would have evicted it if they could not hear it either. */
+  private static final long SILENCE_NANOS = Duration.ofSeconds(8).toNanos();
+
+  /** Any answer shows that a server is up again, and nothing waits for one that is down. */
+  private static final Duration TIMEOUT_WHEN_DOWN = Duration.ofSeconds(5);
 
   private final Loop loop;
   private final Calls calls;
@@ -82,17 +88,25 @@ final class Prober {
 
   private void probe(ServerInfo server, Census census) {
     if (server.state() != ServerInfo.State.GONE && asked.add(server.id())) {
-      long patience = census.isBehind(server.id()) ? EVICTED_SILENCE_NANOS : SILENCE_NANOS;
+      long patience = patienceNanos(server.id(), census);
       long askedNanos = loop.nowNanos();
       boolean routine = server.live() && !isSuspect(server, census);
       Replies.onLoop(
           calls
-              .call(server.address(), new Probe(routine), TIMEOUT)
+              .call(
+                  server.address(), new Probe(routine), server.live() ? TIMEOUT : TIMEOUT_WHEN_DOWN)
               .whenCompleteAsync(
                   (_, failure) -> unreachable.set(server.id(), isRefusal(failure)), loop),
           loop,
           reply -> answered(server, reply, askedNanos, patience));
     }
+  }
+
+  private long patienceNanos(int server, Census census) {
+    if (census.isBehind(server)) {
+      return EVICTED_SILENCE_NANOS;
+    }
+    return isUnreachable(server) ? REFUSING_NANOS : SILENCE_NANOS;
   }
 
   private void answered(

@@ -11,8 +11,8 @@ import java.time.Duration;
 public record Tuning(Duration grace, int checkpointEntries) {
   /**
    * The grace period outlasts a process restart, and leaves four minutes of five for copying. The
-   * log is kept short because MicroRaft walks it back one round trip an entry for a new member, and
-   * until that member has caught up the coordinators have no voter to spare.
+   * log is kept short because MicroRaft walks it back one round trip an entry for a member with an
+   * old or empty disk, and until that one has caught up the coordinators have no voter to spare.
    */
   public static final Tuning DEFAULT = new Tuning(Duration.ofSeconds(60), 100);
 }

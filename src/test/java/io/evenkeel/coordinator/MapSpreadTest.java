@@ -68,6 +68,17 @@ class MapSpreadTest {
   }
 
   @Test
+  void aServerThatItsPeersKeepInSyncIsNotMarkedDownForAFewSilentSeconds() {
+    long version = rig.leadersMap().version();
+    servers.forEach(server -> server.node().pause());
+    rig.world.runFor(Duration.ofSeconds(7));
+    servers.forEach(server -> server.node().resume());
+    rig.world.runFor(Duration.ofSeconds(3));
+
+    assertThat(rig.leadersMap().version()).isEqualTo(version);
+  }
+
+  @Test
   void anOldVersionIsKeptForAFewSecondsOnly() {
     MapSource maps = servers.getFirst().maps();
     ClusterMap old = maps.current();

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Hit;
+import io.evenkeel.query.result.Partial;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
+import io.evenkeel.wire.Codec;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -157,6 +159,27 @@ class FanOutTest {
       hedged += rig.world.nowNanos() - startNanos < Duration.ofMillis(100).toNanos() ? 1 : 0;
     }
     assertThat(hedged).as("5% of 1,200 requests").isBetween(55, 60);
+  }
+
+  @Test
+  void aCoverIsNeverHedged() {
+    rig.servers.get(0).crash(false);
+    int waitedFor = 0;
+    for (int slow = 1; slow < 12; slow++) {
+      rig.searchTimes.clear();
+      IntStream.range(0, 20).forEach(_ -> rig.search(Duration.ofMillis(300)));
+      rig.searchTimes.put(slow, Duration.ofMillis(200));
+      long startNanos = rig.world.nowNanos();
+      rig.assertComplete(rig.search(Duration.ofMillis(300)));
+      waitedFor += rig.world.nowNanos() - startNanos > Duration.ofMillis(150).toNanos() ? 1 : 0;
+    }
+    assertThat(waitedFor).as("the neighbours that cover; the others are hedged").isBetween(1, 8);
+  }
+
+  @Test
+  void anEmptyAnswerIsAFewBytes() {
+    Answer empty = Answer.of(Plan.of(Node.ALL, 10), Partial.EMPTY);
+    assertThat(Codec.of(Answer.class).encode(empty)).hasSizeLessThan(10);
   }
 
   @Test
