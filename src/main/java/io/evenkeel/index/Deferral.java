@@ -3,13 +3,13 @@ package io.evenkeel.index;
 import java.time.Duration;
 
 /**
- * Decides when refreshing can wait for the next search. That is during a long, heavy load that
- * nobody searches, where it makes for fewer and larger segments. Searches call {@link #searched},
- * and the indexer's thread the rest.
+ * Decides when refreshing can wait for the next search. That is during a load that nobody searches,
+ * where it makes for fewer and larger segments. Searches call {@link #searched}, and the indexer's
+ * thread the rest.
  */
 final class Deferral {
-  private static final int HEAVY_CHANGES = 300;
-  private static final long HEAVY_WITHIN_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final int HEAVY_CHANGES = 100;
+  private static final long HEAVY_WITHIN_NANOS = Duration.ofSeconds(4).toNanos();
   private static final long LONG_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long UNSEARCHED_NANOS = Duration.ofSeconds(30).toNanos();
 

@@ -57,7 +57,7 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
    * The wanted shares as of that map, with everything that is searchable now. Whether this server
    * is in sync is not checked here. Opening the same shares again is cheap.
    */
-  public View open(ClusterMap asOf, Shares wanted) {
+  public View open(ClusterMap asOf, List<Share> wanted) {
     Snapshot acquired = acquireFor(Snapshot.indexIdOf(asOf));
     try {
       return new View(acquired, acquired.scope(asOf, wanted, self, backlog), indexer::suspect);
@@ -104,8 +104,19 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
 
   @Override
   public void hurry() {
+    indexer.searched();
+    publishSoon();
+  }
+
+  /** Asks for the next snapshot at once, be it a deferred one. */
+  void publishSoon() {
     pace.hurry();
     indexer.wake();
+  }
+
+  @Override
+  public boolean defersRefresh() {
+    return snapshot.deferred();
   }
 
   @Override

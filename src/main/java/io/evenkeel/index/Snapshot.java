@@ -21,7 +21,7 @@ final class Snapshot {
 
   private static final int SCOPES_KEPT = 64;
 
-  private record ScopeKey(long mapVersion, Shares shares, long backlogRevision) {}
+  private record ScopeKey(long mapVersion, List<Share> shares, long backlogRevision) {}
 
   private final long indexId;
   private final boolean deferred;
@@ -79,28 +79,17 @@ final class Snapshot {
     return mark != null && mark.resets() == backlog.heard(group).resets() ? mark : null;
   }
 
-  View.Scope scope(ClusterMap asOf, Shares wanted, int self, Backlog backlog) {
+  View.Scope scope(ClusterMap asOf, List<Share> wanted, int self, Backlog backlog) {
     var key = new ScopeKey(asOf.version(), wanted, backlog.revision());
     View.Scope scope = scopes.get(key);
     if (scope == null) {
-      scope = newScope(asOf, list(asOf, wanted, self), self, backlog);
+      scope = newScope(asOf, wanted, self, backlog);
       if (scopes.size() >= SCOPES_KEPT) {
         scopes.clear();
       }
       scopes.put(key, scope);
     }
     return scope;
-  }
-
-  private static List<Share> list(ClusterMap asOf, Shares wanted, int self) {
-    return switch (wanted) {
-      case Shares.Cover(List<Share> shares) -> shares;
-      case Shares.Own(List<Integer> except) ->
-          asOf.groupsOf(self).stream()
-              .filter(group -> group.owners().contains(self) && !except.contains(group.id()))
-              .map(group -> new Share(group.id(), self))
-              .toList();
-    };
   }
 
   private View.Scope newScope(ClusterMap asOf, List<Share> shares, int self, Backlog backlog) {

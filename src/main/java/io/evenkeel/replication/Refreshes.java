@@ -16,7 +16,8 @@ final class Refreshes {
     }
   }
 
-  private record Waiter(List<Goal> goals, long sinceNanos, CompletableFuture<Searchable> done) {}
+  private record Waiter(
+      List<Goal> goals, boolean hurried, long sinceNanos, CompletableFuture<Searchable> done) {}
 
   /** How long a router waits for the reply. */
   static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -32,7 +33,7 @@ final class Refreshes {
 
   CompletableFuture<Searchable> await(AwaitSearchable request) {
     List<Goal> goals = members.stream().map(each -> new Goal(each, each.log().applied())).toList();
-    var waiter = new Waiter(goals, host.now(), new CompletableFuture<>());
+    var waiter = new Waiter(goals, request.hurry(), host.now(), new CompletableFuture<>());
     waiters.add(waiter);
     check();
     if (request.hurry() && !waiter.done.isDone()) {
@@ -44,8 +45,13 @@ final class Refreshes {
   void check() {
     waiters.removeIf(
         waiter ->
-            waiter.goals.stream().allMatch(Goal::met)
+            isMet(waiter)
                 ? waiter.done.complete(new Searchable())
                 : host.now() - waiter.sinceNanos > TIMEOUT.toNanos());
+  }
+
+  private boolean isMet(Waiter waiter) {
+    return waiter.goals.stream().allMatch(Goal::met)
+        && !(waiter.hurried && host.index.defersRefresh());
   }
 }

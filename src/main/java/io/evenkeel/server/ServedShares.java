@@ -3,7 +3,6 @@ package io.evenkeel.server;
 import io.evenkeel.fanout.ShareIndex;
 import io.evenkeel.index.ServerIndex;
 import io.evenkeel.index.Share;
-import io.evenkeel.index.Shares;
 import io.evenkeel.index.View;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.query.plan.Plan;
@@ -38,6 +37,6 @@ final class ServedShares implements ShareIndex {
   @Override
   public Snapshot open(ClusterMap asOf, int owner, List<Integer> groups) {
     List<Share> shares = groups.stream().map(group -> new Share(group, owner)).toList();
-    return new Opened(index.open(asOf, new Shares.Cover(shares)));
+    return new Opened(index.open(asOf, shares));
   }
 }

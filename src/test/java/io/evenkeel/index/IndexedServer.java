@@ -35,6 +35,8 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   static final int GROUPS = 4;
   static final List<Integer> SERVERS = List.of(0, 1, 2);
 
+  static final List<Share> OWN = sharesOf(List.of(0));
+
   private final Path folder;
   private final Map<String, Listing> listings = new HashMap<>();
   private final long[] positions = new long[GROUPS];
@@ -165,14 +167,14 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   /** Moves the index's clock forward. */
   synchronized void skip(Duration time) {
     skippedNanos += time.toNanos();
-    index.hurry();
+    index.publishSoon();
   }
 
   /** Makes every write so far searchable. */
   void refresh() {
     await(
         () -> {
-          index.hurry();
+          index.publishSoon();
           return allSearchable();
         });
   }
@@ -191,18 +193,18 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
     }
   }
 
-  static Shares sharesOf(List<Integer> owners) {
+  static List<Share> sharesOf(List<Integer> owners) {
     List<Share> shares = new ArrayList<>();
     for (int group = 0; group < GROUPS; group++) {
       for (int owner : owners) {
         shares.add(new Share(group, owner));
       }
     }
-    return new Shares.Cover(shares);
+    return shares;
   }
 
   /** Searches the current map, and fails if a group is refused. */
-  Partial search(Shares shares, Plan plan) {
+  Partial search(List<Share> shares, Plan plan) {
     try (View view = index.open(map, shares)) {
       if (!view.refused().isEmpty()) {
         throw new AssertionError("refused " + view.refused());

@@ -31,8 +31,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Holds the kernel to Lucene's answers, to the last bit of every score. */
 class KernelAgreementTest {
   private static final int IDS = 9_000;
-  private static final List<Shares> SHARES =
-      List.of(Shares.OWN, new Shares.Own(List.of(1)), IndexedServer.sharesOf(List.of(2)));
+  private static final List<List<Share>> SHARES =
+      List.of(
+          IndexedServer.OWN,
+          IndexedServer.OWN.stream().filter(share -> share.group() != 1).toList(),
+          IndexedServer.sharesOf(List.of(2)));
 
   @TempDir Path folder;
   private final AtomicInteger compared = new AtomicInteger();
@@ -74,7 +77,7 @@ class KernelAgreementTest {
       Runnable searching =
           () -> {
             do {
-              try (View view = server.index().open(server.current(), Shares.OWN)) {
+              try (View view = server.index().open(server.current(), IndexedServer.OWN)) {
                 plans.forEach(plan -> compare(view, plan));
               }
             } while (!done.get());
@@ -99,7 +102,7 @@ class KernelAgreementTest {
     Plan plan = Plan.of(new Node.PhrasePrefix(new Node.Phrase("body", words, 0, 2, 20)), 10);
     try (var server = new IndexedServer(folder, Sample.MAPPINGS).start()) {
       write(server, new Random(1), 200);
-      try (View view = server.index().open(server.current(), Shares.OWN)) {
+      try (View view = server.index().open(server.current(), IndexedServer.OWN)) {
         compare(view, plan);
         assertThat(view.search(plan).hits().getFirst().score()).isPositive();
       }

@@ -29,7 +29,7 @@ class MoveVisibilityTest {
   private static final int IDS = 120;
   private static final byte[] SOURCE = "{\"title\":\"nurse\"}".getBytes(UTF_8);
   private static final Plan ALL = Plan.of(Node.ALL, 2 * IDS);
-  private static final Shares EVERYTHING = IndexedServer.sharesOf(IndexedServer.SERVERS);
+  private static final List<Share> EVERYTHING = IndexedServer.sharesOf(IndexedServer.SERVERS);
 
   @TempDir Path folder;
   private IndexedServer server;
@@ -117,7 +117,7 @@ class MoveVisibilityTest {
     IndexedServer.await(
         () -> {
           server.skip(Duration.ofSeconds(7));
-          try (View view = server.index().open(before, Shares.OWN)) {
+          try (View view = server.index().open(before, IndexedServer.OWN)) {
             return view.refused().equals(List.of(group));
           }
         });

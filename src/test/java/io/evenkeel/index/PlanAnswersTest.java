@@ -49,7 +49,7 @@ class PlanAnswersTest {
       for (int search = 0; search < 150; search++) {
         Plan plan = plans.plan();
         if (plan.topN() > 0) {
-          Shares all = IndexedServer.sharesOf(IndexedServer.SERVERS);
+          List<Share> all = IndexedServer.sharesOf(IndexedServer.SERVERS);
           assertThat(server.live().stream().map(each -> Recheck.hit(server.schema(), plan, each)))
               .as("%s", plan)
               .filteredOn(hit -> hit != null)
@@ -69,7 +69,7 @@ class PlanAnswersTest {
   }
 
   private void check(IndexedServer server, List<Integer> owners, Plan plan) {
-    Shares shares = IndexedServer.sharesOf(owners);
+    List<Share> shares = IndexedServer.sharesOf(owners);
     List<Listing> matches =
         server.live().stream()
             .filter(listing -> owners.contains(listing.owner().server()))

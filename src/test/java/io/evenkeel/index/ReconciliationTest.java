@@ -53,7 +53,7 @@ class ReconciliationTest {
   }
 
   private void assertAgrees(Snapshot snapshot, IndexedServer store) {
-    Shares all = IndexedServer.sharesOf(IndexedServer.SERVERS);
+    List<Share> all = IndexedServer.sharesOf(IndexedServer.SERVERS);
     try (var view =
         new View(snapshot, snapshot.scope(store.current(), all, 0, backlog), () -> {})) {
       assertThat(view.search(Plan.of(Node.ALL, 2 * IDS)).hits())

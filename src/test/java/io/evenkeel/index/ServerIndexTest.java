@@ -49,11 +49,28 @@ class ServerIndexTest {
 
     IndexedServer.await(server::allSearchable);
 
-    assertThat(ids(Shares.OWN, "nurse")).containsExactly("a");
+    assertThat(ids(IndexedServer.OWN, "nurse")).containsExactly("a");
   }
 
   @Test
   void aSearchSeesAllThatWasCalledSearchableWhileRefreshesWereDeferred() {
+    int written = loadUntilDeferred();
+
+    assertThat(server.search(IndexedServer.OWN, Plan.of(Node.ALL, 0)).total()).isEqualTo(written);
+  }
+
+  @Test
+  void hurryingBringsTheTermStatisticsUpToDateWhileRefreshesAreDeferred() {
+    int written = loadUntilDeferred();
+    assertThat(server.index().defersRefresh()).isTrue();
+
+    server.index().hurry();
+    IndexedServer.await(() -> !server.index().defersRefresh());
+
+    assertThat(server.index().readServing(IndexReader::numDocs)).isEqualTo(written);
+  }
+
+  private int loadUntilDeferred() {
     server.start().refresh();
     int written = 0;
     int refreshed;
@@ -66,8 +83,7 @@ class ServerIndexTest {
       server.refresh();
       refreshed = server.index().readServing(IndexReader::numDocs);
     } while (refreshed == written);
-
-    assertThat(server.search(Shares.OWN, Plan.of(Node.ALL, 0)).total()).isEqualTo(written);
+    return written;
   }
 
   @Test
@@ -75,7 +91,7 @@ class ServerIndexTest {
     server.start();
     write("a", "nurse", 0);
     server.refresh();
-    try (View view = server.index().open(server.current(), Shares.OWN)) {
+    try (View view = server.index().open(server.current(), IndexedServer.OWN)) {
       server.write("a", null, 0);
       write("b", "nurse", 0);
       server.refresh();
@@ -85,12 +101,12 @@ class ServerIndexTest {
   }
 
   @Test
-  void ownSharesLeaveOutTheExceptedGroups() {
+  void aViewHasOnlyTheWantedShares() {
     server.start();
     writeMany(100, "nurse");
     server.refresh();
 
-    assertThat(ids(new Shares.Own(List.of(1, 3)), "nurse"))
+    assertThat(ids(List.of(new Share(0, 0), new Share(2, 0)), "nurse"))
         .containsExactlyInAnyOrderElementsOf(
             server.live().stream()
                 .filter(listing -> listing.owner().server() == 0)
@@ -174,8 +190,8 @@ class ServerIndexTest {
     server.replaceGroup(group, List.of(other), 1);
     server.refresh();
 
-    assertThat(ids(Shares.OWN, "nurse")).isEmpty();
-    assertThat(ids(Shares.OWN, "cook")).containsExactly("a");
+    assertThat(ids(IndexedServer.OWN, "nurse")).isEmpty();
+    assertThat(ids(IndexedServer.OWN, "cook")).containsExactly("a");
   }
 
   @Test
@@ -197,7 +213,7 @@ class ServerIndexTest {
       server.index().reset(2);
 
       assertThat(server.index().searchablePosition(2)).isEqualTo(ServerIndex.NOT_READY);
-      try (View view = server.index().open(server.current(), Shares.OWN)) {
+      try (View view = server.index().open(server.current(), IndexedServer.OWN)) {
         assertThat(view.refused()).containsExactly(2);
       }
     }
@@ -226,8 +242,8 @@ class ServerIndexTest {
     write("a", "Night Nurse", 0);
 
     assertAgreesWithStore();
-    assertThat(ids(Shares.OWN, "Night Nurse")).containsExactly("a");
-    try (View view = server.index().open(old, Shares.OWN)) {
+    assertThat(ids(IndexedServer.OWN, "Night Nurse")).containsExactly("a");
+    try (View view = server.index().open(old, IndexedServer.OWN)) {
       assertThat(view.refused()).hasSize(IndexedServer.GROUPS);
     }
   }
@@ -270,11 +286,11 @@ class ServerIndexTest {
                 .toList());
   }
 
-  private static Shares everything() {
+  private static List<Share> everything() {
     return IndexedServer.sharesOf(IndexedServer.SERVERS);
   }
 
-  private List<String> ids(Shares shares, String word) {
+  private List<String> ids(List<Share> shares, String word) {
     Plan plan = Plan.of(new Node.Term("title", word, 1, 1), 10_000);
     return server.search(shares, plan).hits().stream().map(Hit::id).toList();
   }

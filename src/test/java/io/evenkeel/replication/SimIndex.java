@@ -131,6 +131,11 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   }
 
   @Override
+  public boolean defersRefresh() {
+    return false;
+  }
+
+  @Override
   public void hurry() {
     loop.schedule(Duration.ofMillis(10), this::refresh);
   }
