@@ -34,6 +34,7 @@ final class Answers {
   private final Loop loop;
   private final MapSource maps;
   private final Loads loads;
+  private final Floor floor;
   private final ShareCounter counter;
   private final LongSupplier moved;
   private final Runnable listChanged;
@@ -51,6 +52,7 @@ final class Answers {
       Loop loop,
       MapSource maps,
       Loads loads,
+      Floor floor,
       ShareCounter counter,
       LongSupplier moved,
       Runnable listChanged) {
@@ -58,6 +60,7 @@ final class Answers {
     this.loop = loop;
     this.maps = maps;
     this.loads = loads;
+    this.floor = floor;
     this.counter = counter;
     this.moved = moved;
     this.listChanged = listChanged;
@@ -98,6 +101,7 @@ final class Answers {
     }
     steered = true;
     steeredAtNanos = loop.nowNanos();
+    floor.note(steer.means()[SteeredWords.TOTAL], steeredAtNanos);
     history.add(steer.worstRatio(), steer.moved(), steeredAtNanos);
     return completedFuture(1);
   }
@@ -105,7 +109,8 @@ final class Answers {
   private Description describe() {
     long now = loop.nowNanos();
     long ageMillis = steered ? Duration.ofNanos(now - steeredAtNanos).toMillis() : NEVER_MILLIS;
-    return new Description(loads.words().hashes(), history.samples(now), ageMillis);
+    return new Description(
+        loads.words().hashes(), floor.settled(now), history.samples(now), ageMillis);
   }
 
   /** A draining server is left out: it would pull the mean down and make the rest look full. */

@@ -7,6 +7,8 @@ import java.util.List;
  * servers that are up and not draining.
  *
  * @param tracked the number of words that carry the promise
+ * @param floor the mean from which a word is tracked now
+ * @param ratioFrom32 the worst ratio if the floor were 32, or 0 if no word would be tracked
  * @param steered the number of words that placement looks at
  * @param moved the listings moved so far
  * @param words the least level tracked words, worst first; empty while none is tracked
@@ -16,6 +18,8 @@ import java.util.List;
  */
 public record Balance(
     int tracked,
+    double floor,
+    double ratioFrom32,
     int steered,
     long moved,
     List<Word> words,

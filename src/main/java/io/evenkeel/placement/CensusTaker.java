@@ -38,18 +38,20 @@ final class CensusTaker {
   private final MapSource maps;
   private final CoordinatorClient coordinators;
   private final Loads loads;
+  private final Floor floor;
   private final Fills fills = new Fills();
   private @Nullable WordList list;
   private @Nullable Steer spread;
   private long spreadAtNanos;
   private boolean hurriedForWords;
 
-  CensusTaker(Loop loop, PlacementService.Host host, Loads loads) {
+  CensusTaker(Loop loop, PlacementService.Host host, Loads loads, Floor floor) {
     this.loop = loop;
     this.tree = host.tree();
     this.maps = host.maps();
     this.coordinators = host.coordinators();
     this.loads = loads;
+    this.floor = floor;
   }
 
   static Set<Long> pinnedIn(ClusterMap map) {
@@ -103,7 +105,8 @@ final class CensusTaker {
     }
     Tally tally = answer.counted().tally();
     Means means = current.update(asked, tally, answer.news(), pinned, loop.nowNanos());
-    float worst = (float) tally.worstRatio(tally.tracked(asked.words(), pinned));
+    double least = Floor.of(tally.mean(SteeredWords.TOTAL), floor.settled(loop.nowNanos()));
+    float worst = (float) tally.worstRatio(tally.tracked(asked.words(), pinned, least));
     spread(new Steer(means.words().hashes(), means.mean, worst, answer.counted().moved()));
 
     endFillings(answer.counted());

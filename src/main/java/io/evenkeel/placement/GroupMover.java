@@ -24,6 +24,14 @@ public final class GroupMover {
   /** Moves a second for a word near the promise's limit, and for a lost server's listings. */
   private static final int URGENT_PACE = 200;
 
+  /**
+   * A batch relieves hot words with one in this many of a server's listings at most. Other leaders
+   * cannot see those moves yet, and more of them make new hot words faster than they cure the old.
+   */
+  private static final int RELIEF_ONE_IN = 600;
+
+  private static final int LEAST_RELIEF = 8;
+
   /** Listings analysed a second in the search for ones worth moving, per move of the pace. */
   private static final int LOOKS_PER_MOVE = 4;
 
@@ -176,6 +184,7 @@ public final class GroupMover {
     private final int[] candidates;
     private final double seconds;
     private final Excess excess;
+    private int reliefLeft;
     int[] sources = {};
     float worst;
 
@@ -184,6 +193,7 @@ public final class GroupMover {
       this.seconds = seconds;
       synchronized (loads) {
         excess = new Excess(loads, candidates, bulkLoad);
+        reliefLeft = Math.max(LEAST_RELIEF, (int) loads.meanTotal() / RELIEF_ONE_IN);
         findSources();
       }
     }
@@ -192,7 +202,7 @@ public final class GroupMover {
       worst = 0;
       IntStream.Builder found = IntStream.builder();
       for (int server : candidates) {
-        float load = excess.worstOn(server);
+        float load = reliefLeft > 0 ? excess.worstOn(server) : 0;
         worst = Math.max(worst, load);
         if (loads.growth() < BULK_GROWTH && (load > 0 || excess.isFuller(server))) {
           found.add(server);
@@ -227,7 +237,7 @@ public final class GroupMover {
       long[] words = listing.words();
       synchronized (loads) {
         int[] slots = loads.words().slotsOf(words);
-        float heat = excess.worstOf(owner, slots);
+        float heat = reliefLeft > 0 ? excess.worstOf(owner, slots) : 0;
         boolean wanted = heat > 0 || (!onlyIfHot && excess.isFuller(owner));
         if (wanted && batch.size() < seconds * (heat > Excess.URGENT ? URGENT_PACE : GENTLE_PACE)) {
           add(listing, excess.relocate(owner, slots), heat > 0);
@@ -241,7 +251,7 @@ public final class GroupMover {
         batch.add(new Planned<>(listing, target));
         planned.add(listing.idHash());
         // The usual excess is a few listings. Once they are found, the search can stop.
-        if (wasHot && batch.size() <= 4) {
+        if (wasHot && (--reliefLeft == 0 || batch.size() <= 4)) {
           findSources();
         }
       }

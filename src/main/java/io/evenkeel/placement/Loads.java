@@ -5,7 +5,8 @@ import java.util.Arrays;
 
 /**
  * One leader's picture of its neighbours' loads, and the rule that chooses among them: take the
- * candidate whose largest load over the listing's steered words is smallest.
+ * candidate whose largest load over the listing's steered words is smallest. A tie goes to the one
+ * with the least smooth load, which weighs the listing's other words too.
  *
  * <p>The methods are synchronized. A caller that turns words into slots holds the lock from {@link
  * #words} to the use of those slots, because the list can change.
@@ -13,6 +14,9 @@ import java.util.Arrays;
 public final class Loads {
   /** How sharply the smooth form of the worst load favours the worst word. */
   private static final double SHARPNESS = 30;
+
+  /** A load this far below the worst adds under 1% as much to the smooth form. */
+  private static final float NEGLIGIBLE_BELOW = 0.16f;
 
   /** The groups that a server is in. Each may be correcting the same excess with a move. */
   private static final int MOVE_WEIGHT = 12;
@@ -76,15 +80,7 @@ public final class Loads {
 
   /** Chooses the server for a listing, and counts the choice. */
   public synchronized int place(int[] candidates, int[] slots) {
-    int best = candidates[0];
-    float least = Float.POSITIVE_INFINITY;
-    for (int candidate : candidates) {
-      float load = worstLoad(view(candidate).estimate, slots);
-      if (load < least) {
-        least = load;
-        best = candidate;
-      }
-    }
+    int best = choose(candidates, slots);
     int others = rule.herdingWeight() / candidates.length;
     for (int candidate : candidates) {
       int inBurst = candidate == best ? rule.herdingWeight() - others : -others;
@@ -96,6 +92,37 @@ public final class Loads {
     }
     bursts.note(slots);
     return best;
+  }
+
+  private int choose(int[] candidates, int[] slots) {
+    float[] worst = new float[candidates.length];
+    int best = 0;
+    for (int i = 0; i < candidates.length; i++) {
+      worst[i] = worstLoad(view(candidates[i]).estimate, slots);
+      best = worst[i] < worst[best] ? i : best;
+    }
+    int first = best;
+    double least = Double.NaN;
+    for (int i = 0; i < candidates.length; i++) {
+      if (i != first && worst[i] - worst[first] <= means.tie) {
+        least = Double.isNaN(least) ? smoothLoad(candidates[first], slots, worst[first]) : least;
+        double smooth = smoothLoad(candidates[i], slots, worst[first]);
+        best = smooth < least ? i : best;
+        least = Math.min(least, smooth);
+      }
+    }
+    return candidates[best];
+  }
+
+  private double smoothLoad(int server, int[] slots, float worst) {
+    int[] counts = view(server).estimate;
+    double sum = 0;
+    for (int slot : slots) {
+      if (load(counts[slot], slot) > worst - NEGLIGIBLE_BELOW) {
+        sum += cost(counts[slot], slot);
+      }
+    }
+    return sum;
   }
 
   private float worstLoad(int[] counts, int[] slots) {

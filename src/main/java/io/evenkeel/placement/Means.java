@@ -40,6 +40,9 @@ public final class Means {
    */
   final float hot;
 
+  /** Worst loads this close are a tie: one listing of the rarest tracked word. */
+  final float tie;
+
   /** The highest count that is not hot. */
   final int[] coolUpTo;
 
@@ -52,6 +55,7 @@ public final class Means {
     rounded = IntStream.range(0, mean.length).map(slot -> Math.round(mean[slot])).toArray();
     int rarest = rarestTracked(rounded);
     hot = Math.clamp(USUAL_EXCESS / rarest, LEAST_HOT, MOST_HOT);
+    tie = 1f / rarest;
     level = new float[mean.length];
     step = new float[mean.length];
     coolUpTo = new int[mean.length];

@@ -33,9 +33,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
       Tree tree,
       RecordReader records) {}
 
-  /** {@code -Devenkeel.placement.naive=true} gives the baseline that the docs compare with. */
-  private static final Rule RULE =
-      Boolean.getBoolean("evenkeel.placement.naive") ? Rule.NAIVE : Rule.DEFAULT;
+  private static final Rule RULE = Naive.ENABLED ? Naive.RULE : Rule.DEFAULT;
 
   private final Host host;
   private final boolean steers;
@@ -43,6 +41,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private final Loop planning;
   private final List<ThreadLoop> threads = new ArrayList<>();
   private final Loads loads = new Loads(RULE);
+  private final Naive naive = new Naive();
   private final ShareCounter counter;
   private final Neighbours neighbours;
   private final OwnGroups ownGroups;
@@ -76,16 +75,18 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   }
 
   private void begin() {
+    var floor = new Floor();
     new Answers(
             host.server(),
             counting,
             host.maps(),
             loads,
+            floor,
             counter,
             this::moved,
             neighbours::listChanged)
         .registerWith(host.tree());
-    new CensusTaker(counting, host, loads).start();
+    new CensusTaker(counting, host, loads, floor).start();
     if (steers) {
       neighbours.start();
     }
@@ -94,7 +95,10 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
 
   /** Starts to plan moves for the groups that this server leads. */
   public void moveWith(Mover mover) {
-    var tools = new LedGroup.Tools(planning, host.records(), mover, this, steers && RULE.levels());
+    Placer replacer =
+        Naive.ENABLED ? (_, _, candidates, _) -> Naive.wholeShare(host.server(), candidates) : this;
+    var tools =
+        new LedGroup.Tools(planning, host.records(), mover, replacer, steers && RULE.levels());
     var started = new MoveDriver(host.maps(), loads, tools);
     driver = started;
     counting.execute(() -> mapChanged(host.maps().current()));
@@ -107,7 +111,9 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
       return BY_HASH.place(group, idHash, candidates, words);
     }
     synchronized (loads) {
-      return loads.place(candidates, loads.words().slotsOf(words));
+      SteeredWords list = loads.words();
+      return loads.place(
+          candidates, list.slotsOf(Naive.ENABLED ? naive.fixedWords(list, words) : words));
     }
   }
 

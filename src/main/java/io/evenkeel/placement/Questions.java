@@ -76,9 +76,10 @@ final class Questions {
   /**
    * What one server was last told.
    *
+   * @param settled the mean number of listings a server that sets the {@link Floor}
    * @param ageMillis how long ago that was
    */
-  record Description(long[] words, List<Balance.Sample> history, long ageMillis) {
+  record Description(long[] words, double settled, List<Balance.Sample> history, long ageMillis) {
     private static final long SAME_ROUND_MILLIS = 500;
 
     /** The newer list and, of two that are as new, the longer history. */

@@ -11,9 +11,6 @@ package io.evenkeel.placement;
 public record Rule(int herdingWeight, boolean levels) {
   public static final Rule DEFAULT = new Rule(6, true);
 
-  /** Two choices alone, for live comparisons: no herding weight, and no moves for balance. */
-  static final Rule NAIVE = new Rule(0, false);
-
   public Rule withHerdingWeight(int weight) {
     return new Rule(weight, levels);
   }

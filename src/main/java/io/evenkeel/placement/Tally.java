@@ -57,15 +57,19 @@ public record Tally(int servers, long[] sums, int[] max, int[] busiest) {
     return IntStream.range(1, sums.length).filter(i -> (sums[i] << 20 | i) >= least).toArray();
   }
 
-  /** The positions of the tracked words. That depends on frequency alone, never on balance. */
-  public int[] tracked(long[] words, Set<Long> pinned) {
+  /**
+   * The positions of the tracked words. That depends on frequency alone, never on balance.
+   *
+   * @param floor the least mean of one, from {@link Floor}
+   */
+  public int[] tracked(long[] words, Set<Long> pinned, double floor) {
     IntStream ofPinned =
         pinned.isEmpty()
             ? IntStream.empty()
             : IntStream.range(1, sums.length).filter(i -> pinned.contains(words[i]));
     IntStream all = Arrays.stream(commonest(TRACKED_WORDS));
     return (pinned.isEmpty() ? all : IntStream.concat(all, ofPinned).distinct())
-        .filter(i -> mean(i) >= Means.FLOOR)
+        .filter(i -> mean(i) >= floor)
         .toArray();
   }
 

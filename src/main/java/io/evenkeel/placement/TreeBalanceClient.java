@@ -31,7 +31,8 @@ public final class TreeBalanceClient implements BalanceClient {
   private static final int MAX_HEAT_WORDS = 100;
 
   /** The steered words as counted just now, and which of them are tracked, worst first. */
-  private record Survey(Description about, Counted counted, int[] tracked, List<Integer> missing) {
+  private record Survey(
+      Description about, Counted counted, double floor, int[] tracked, List<Integer> missing) {
     long[] worstWords(int limit) {
       return Arrays.stream(tracked).limit(limit).mapToLong(i -> about.words()[i]).toArray();
     }
@@ -63,6 +64,10 @@ public final class TreeBalanceClient implements BalanceClient {
     }
     return new Balance(
         survey.tracked().length,
+        survey.floor(),
+        tally.worstRatio(
+            tally.tracked(
+                survey.about().words(), CensusTaker.pinnedIn(maps.current()), Means.FLOOR)),
         survey.about().words().length - 1,
         survey.counted().moved(),
         words,
@@ -143,13 +148,15 @@ public final class TreeBalanceClient implements BalanceClient {
   private Survey survey(Description about, Gathered<Counted> gathered) {
     Counted counted = answerOf(gathered);
     Tally tally = counted.tally();
+    double listings = tally.servers() == 0 ? 0 : tally.mean(SteeredWords.TOTAL);
+    double floor = Floor.of(listings, about.settled());
     int[] tracked =
-        Arrays.stream(tally.tracked(about.words(), CensusTaker.pinnedIn(maps.current())))
+        Arrays.stream(tally.tracked(about.words(), CensusTaker.pinnedIn(maps.current()), floor))
             .boxed()
             .sorted(Comparator.comparingDouble(i -> -tally.ratio(i)))
             .mapToInt(Integer::intValue)
             .toArray();
-    return new Survey(about, counted, tracked, gathered.missing());
+    return new Survey(about, counted, floor, tracked, gathered.missing());
   }
 
   /** The words' text. One that has just become too rare for any server to know it is in hex. */

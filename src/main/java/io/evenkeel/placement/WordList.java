@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
  */
 public final class WordList {
   /** The tracked words, and those near enough that a burst could make them so within seconds. */
-  private static final int ADMITTED_RANKS = 9_000;
+  static final int ADMITTED_RANKS = 9_000;
 
   /**
    * A word leaves a little below the rank and mean that admit one, so the list does not flutter.

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /** What the live scenarios ask a cluster about itself. */
 record LiveCluster(ClusterClient client) {
   private static final int AUDIT_TRIES = 10;
-  private static final int QUIET_PATIENCE_SECONDS = 120;
+  private static final int QUIET_PATIENCE_SECONDS = 60;
   private static final int MOST_WORDS = 10_000;
 
   JsonNode get(String path) {
@@ -39,6 +39,24 @@ record LiveCluster(ClusterClient client) {
         .filter(server -> server.path("state").asText().equalsIgnoreCase(state))
         .map(server -> server.path("name").asText())
         .toList();
+  }
+
+  /** How many listings there are, or the most possible if the answer is not whole. */
+  long listings() {
+    JsonNode answer = client.send(Request.get(LiveListings.INDEX + "/_count")).json();
+    return answer.at("/_shards/failed").asInt(1) > 0
+        ? Long.MAX_VALUE
+        : answer.path("count").asLong();
+  }
+
+  /** The highest number of a listing, or 0 if there is none. */
+  long highestNumber() {
+    var last = Map.of("size", 1, "sort", List.of(Map.of("number", "desc")));
+    return client
+        .send(Request.post(LiveListings.INDEX + "/_search", last))
+        .json()
+        .at("/hits/hits/0/_id")
+        .asLong();
   }
 
   void refresh() {
@@ -81,7 +99,8 @@ record LiveCluster(ClusterClient client) {
 
   private boolean agreesSoon(String word) {
     for (int tries = 0; tries < AUDIT_TRIES; tries++) {
-      if (word(word).path("counts").propertyStream().allMatch(count -> agrees(word, count))) {
+      if (word(word).path("counts").propertyStream().toList().parallelStream()
+          .allMatch(count -> agrees(word, count))) {
         return true;
       }
       LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());

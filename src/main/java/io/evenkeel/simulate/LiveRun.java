@@ -5,6 +5,7 @@ import io.evenkeel.client.CommandException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -15,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** One scenario on a real cluster: keeps up its writes and searches, and watches the balance. */
 final class LiveRun implements AutoCloseable {
@@ -30,6 +32,7 @@ final class LiveRun implements AutoCloseable {
   private final ScheduledExecutorService timers = Executors.newScheduledThreadPool(3);
   private final long startNanos = System.nanoTime();
   private final List<Double> ratios = new ArrayList<>();
+  private final List<Double> ratiosFrom32 = new ArrayList<>();
   private final Set<Integer> filling = new HashSet<>();
   private final long movedBefore;
   private JsonNode balance;
@@ -38,7 +41,9 @@ final class LiveRun implements AutoCloseable {
   LiveRun(LiveCluster cluster, LiveListings listings, PrintWriter log) {
     this.cluster = cluster;
     this.log = log;
-    writes = new LiveWrites(cluster.client(), listings);
+    writes =
+        new LiveWrites(
+            cluster.client(), listings, Math.max(listings.loaded(), cluster.highestNumber() + 1));
     searches = new LiveSearches(cluster.client(), listings);
     balance = cluster.balance();
     movedBefore = balance.path("moved").asLong();
@@ -50,6 +55,20 @@ final class LiveRun implements AutoCloseable {
 
   double secondsSinceLastMove() {
     return seconds() - lastMoveSeconds;
+  }
+
+  /** How the words fared if the floor is held at 32, whatever the growth. */
+  String describeFrom32() {
+    int[] above =
+        IntStream.range(0, ratios.size())
+            .filter(second -> ratiosFrom32.get(second) > Outcome.PROMISE)
+            .toArray();
+    return String.format(
+        Locale.ROOT,
+        "with a floor of 32, peak %.3f, %d s above 1.3x, none from %d s",
+        Collections.max(ratiosFrom32),
+        above.length,
+        above.length == 0 ? 0 : above[above.length - 1] + 1);
   }
 
   void every(Duration period, Runnable task) {
@@ -74,6 +93,7 @@ final class LiveRun implements AutoCloseable {
         if (!balance.path("filling").isEmpty()) {
           filling.add(ratios.size());
         }
+        ratiosFrom32.add(balance.path("ratio_from_32").asDouble());
         ratios.add(balance.at("/worst/ratio").asDouble());
       } while (ratios.size() < seconds());
       LockSupport.parkNanos((long) ((ratios.size() - seconds()) * 1e9));
@@ -89,9 +109,10 @@ final class LiveRun implements AutoCloseable {
       balance = next;
       log.printf(
           Locale.ROOT,
-          "%.0f s: worst %s, tracked %s, moved %s, missing %d, filling %d, written %d, %s%n",
+          "%.0f s: worst %s, from 32 %.3f, tracked %s, moved %s, missing %d, filling %d, written %d, %s%n",
           seconds(),
           next.path("worst"),
+          next.path("ratio_from_32").asDouble(),
           next.path("tracked"),
           next.path("moved"),
           next.path("missing").size(),

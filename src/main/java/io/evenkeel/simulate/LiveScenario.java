@@ -34,6 +34,7 @@ enum LiveScenario {
 
   private static final int LOAD_BULK = 500;
   private static final int LOAD_CONNECTIONS = 32;
+  private static final int AFTER_LOAD_SECONDS = 20;
   private static final int STEADY_SECONDS = 45;
   private static final int QUIET_SECONDS = 15;
   private static final int PATIENCE_SECONDS = 1_800;
@@ -58,7 +59,9 @@ enum LiveScenario {
   String play(LiveRun run, Setting setting) {
     LiveWrites writes = run.writes;
     switch (this) {
-      case LOAD -> load(run, setting);
+      case LOAD -> {
+        return load(run, setting);
+      }
       case STEADY -> {
         run.keepWriting(setting.writesPerSecond(), writes::mixed);
         run.watchFor(STEADY_SECONDS);
@@ -71,10 +74,7 @@ enum LiveScenario {
         return rise(run, setting, writes::edit);
       }
       case HOLLOWING -> hollow(run, setting);
-      case EXPIRY -> {
-        run.keepWriting(setting.writesPerSecond(), writes::expire);
-        run.watchFor(setting.secondsFor(0.6));
-      }
+      case EXPIRY -> expire(run, setting);
       case HOT_WORD -> {
         return HotWord.play(run, setting);
       }
@@ -85,7 +85,7 @@ enum LiveScenario {
     return "";
   }
 
-  private static void load(LiveRun run, Setting setting) {
+  private static String load(LiveRun run, Setting setting) {
     run.cluster.client().send(Request.put(LiveListings.INDEX, LiveListings.DEFINITION)).orThrow();
     try (var threads = Executors.newFixedThreadPool(LOAD_CONNECTIONS)) {
       var all =
@@ -102,7 +102,15 @@ enum LiveScenario {
       run.watchUntil(all::isDone);
       all.join();
     }
-    run.watchFor(2);
+    double loaded = run.seconds();
+    run.watchFor(AFTER_LOAD_SECONDS);
+    return String.format(Locale.ROOT, "loaded in %.0f s; %s", loaded, run.describeFrom32());
+  }
+
+  private static void expire(LiveRun run, Setting setting) {
+    double left = 0.4 * run.cluster.get(LiveListings.INDEX + "/_count").path("count").asLong();
+    run.keepWriting(setting.writesPerSecond(), run.writes::expire);
+    run.watchUntil(() -> run.writes.allExpired() || run.cluster.listings() <= left);
   }
 
   private static void bursts(LiveRun run, Setting setting) {

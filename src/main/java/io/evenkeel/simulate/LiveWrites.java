@@ -26,12 +26,13 @@ final class LiveWrites {
   private final Semaphore inFlight = new Semaphore(MAX_IN_FLIGHT);
   private final LongAdder done = new LongAdder();
 
-  /** Added listings are numbered from the time, so that no run repeats an earlier one's. */
-  private long nextNumber = System.currentTimeMillis() << 20;
+  private long nextNumber;
 
-  private long nextToExpire;
+  private volatile long nextToExpire;
 
-  LiveWrites(ClusterClient client, LiveListings listings) {
+  /** Added listings are numbered from {@code nextNumber}. */
+  LiveWrites(ClusterClient client, LiveListings listings, long nextNumber) {
+    this.nextNumber = nextNumber;
     this.client = client;
     this.listings = listings;
   }
@@ -61,8 +62,18 @@ final class LiveWrites {
     }
   }
 
+  /** Deletes the oldest listing that is not kept. */
   void expire(StringBuilder bulk) {
-    LiveListings.delete(bulk, LiveListings.changeable(nextToExpire++ % listings.changeableCount()));
+    long number = nextToExpire;
+    while (listings.isKept(number)) {
+      number++;
+    }
+    LiveListings.delete(bulk, number);
+    nextToExpire = number + 1;
+  }
+
+  boolean allExpired() {
+    return nextToExpire >= nextNumber;
   }
 
   private long anyChangeable() {

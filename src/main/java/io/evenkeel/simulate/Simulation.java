@@ -2,6 +2,7 @@ package io.evenkeel.simulate;
 
 import static java.util.stream.Collectors.joining;
 
+import io.evenkeel.placement.Floor;
 import io.evenkeel.placement.Means;
 import io.evenkeel.placement.News;
 import io.evenkeel.placement.Rule;
@@ -46,6 +47,7 @@ final class Simulation {
   private final WordList list = new WordList(SteeredWords.NONE);
   private final List<Double> ratios = new ArrayList<>();
   private final Set<Integer> fillingTicks = new HashSet<>();
+  private final Floor floor = new Floor();
   private Means means = Means.NONE;
   private News news = News.NONE;
   private int tick;
@@ -104,7 +106,10 @@ final class Simulation {
   /** Measures from the true counts of all words, whether or not the method steers them. */
   private void observe(Tally truth) {
     Tally all = select(truth, ALL_WORDS);
-    int[] positions = all.tracked(ALL_WORDS, Set.of());
+    double listings = truth.mean(Texts.EVERY);
+    floor.note(listings, nowNanos());
+    int[] positions =
+        all.tracked(ALL_WORDS, Set.of(), Floor.of(listings, floor.settled(nowNanos())));
     tracked = positions.length;
     if (membership.anyFilling()) {
       fillingTicks.add(ratios.size());

@@ -95,6 +95,21 @@ class GroupMoverTest {
   }
 
   @Test
+  void oneBatchRelievesHotWordsWithFewOfAServersListings() {
+    stock(0, 500, 1);
+    Means means = means(12_000, 5_000);
+    Loads loads =
+        loads(
+            Rule.DEFAULT,
+            means,
+            counts(12_000, 9_000),
+            counts(12_000, 3_000),
+            counts(12_000, 3_000));
+
+    assertThat(level(new GroupMover(loads, 0))).hasSize(12_000 / 600);
+  }
+
+  @Test
   void anEmptyServerFillsAtABoundedRate() {
     stock(0, 1_000, 1);
     var mover =

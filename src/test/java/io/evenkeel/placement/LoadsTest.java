@@ -28,8 +28,26 @@ class LoadsTest {
   }
 
   @Test
+  void otherWordsDecideOnlyBetweenWorstLoadsWithinOneListing() {
+    Means means = means(10_000, 64, 64, 64);
+    int[] words = {0, 1, 2, 3};
+    int[] highInAll = counts(10_000, 74, 74, 74);
+
+    Loads tied = loads(Rule.DEFAULT, means, highInAll, counts(10_000, 75, 60, 60));
+    Loads apart =
+        loads(
+            Rule.DEFAULT,
+            means(10_000, 640, 640, 640),
+            counts(10_000, 740, 740, 740),
+            counts(10_000, 761, 600, 600));
+
+    assertThat(tied.place(PAIR, words)).isEqualTo(1);
+    assertThat(apart.place(PAIR, words)).isEqualTo(0);
+  }
+
+  @Test
   void aBurstOnOldViewsIsSpreadOnlyWithTheHerdingWeight() {
-    assertThat(burst(Rule.NAIVE)).containsExactly(30, 0, 0);
+    assertThat(burst(Naive.RULE)).containsExactly(30, 0, 0);
     assertThat(burst(Rule.DEFAULT)[0]).isBetween(10, 14);
   }
 

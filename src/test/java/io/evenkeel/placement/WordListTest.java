@@ -42,7 +42,7 @@ class WordListTest {
     census(0, 0);
 
     long[] words = steered.hashes();
-    int[] tracked = Tally.of(0, counts.counts(words)).tracked(words, pinned);
+    int[] tracked = Tally.of(0, counts.counts(words)).tracked(words, pinned, Means.FLOOR);
 
     assertThat(steered.slotOf(RARE + 1)).isPositive();
     assertThat(tracked).hasSize(5_001).contains(steered.slotOf(1), steered.slotOf(RARE));

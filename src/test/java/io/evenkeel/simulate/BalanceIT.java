@@ -18,7 +18,8 @@ class BalanceIT {
   void countsMatchTheIndexesThroughDriftMovesAndARestart() {
     try (TestCluster real = TestCluster.start(3, 1)) {
       var cluster = new LiveCluster(real.client());
-      var writes = new LiveWrites(real.client(), new LiveListings(new Texts(1), LISTINGS));
+      var writes =
+          new LiveWrites(real.client(), new LiveListings(new Texts(1), LISTINGS), LISTINGS);
       real.client().send(Request.put(LiveListings.INDEX, LiveListings.DEFINITION)).orThrow();
       for (int from = 0; from < LISTINGS; from += 100) {
         writes.load(from, from + 100);

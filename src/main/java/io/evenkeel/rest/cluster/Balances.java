@@ -46,6 +46,8 @@ public final class Balances {
     ObjectNode body =
         Json.object()
             .put("tracked", balance.tracked())
+            .put("floor", balance.floor())
+            .put("ratio_from_32", balance.ratioFrom32())
             .put("steered", balance.steered())
             .put("moved", balance.moved());
     body.set(
