@@ -107,7 +107,7 @@ public final class BenchCommand implements Callable<Integer> {
     var measured = new ArrayList<Result.Measurement>();
     try (var driver = new Driver(target, loading.corpus(), part, cpu, sampleSize)) {
       for (Workload workload : workloads) {
-        measured.add(running.measure(driver, workload, report()));
+        measured.addAll(running.measure(driver, workload, report()));
       }
     }
     return measured;

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -15,6 +16,9 @@ import picocli.CommandLine.Option;
 final class RunOptions {
   /** The share of the flat-out rate at which the search for the peak starts. */
   private static final double FIRST_GUESS = 0.7;
+
+  /** Between timed steps, for the last searches and probes to end. */
+  private static final int GAP_SECONDS = 5;
 
   @Option(
       names = "--workload",
@@ -42,9 +46,12 @@ final class RunOptions {
 
   @Option(
       names = "--rate",
+      split = ",",
       paramLabel = "N",
-      description = "Send this many searches a second, over all parts, and report each second.")
-  @Nullable Double rate;
+      description =
+          "Send this many searches a second, over all parts, and report each second. Several rates"
+              + " are run in turn.")
+  List<Double> rates = new ArrayList<>();
 
   @Option(
       names = "--flat-out",
@@ -74,38 +81,54 @@ final class RunOptions {
   @Option(
       names = "--start-at",
       paramLabel = "UNIX_SECONDS",
-      description = "With --rate: when to start the reported step, after the warm-up.")
+      description =
+          "With --rate: when to start, after the warm-up. Steps are then "
+              + GAP_SECONDS
+              + " s apart.")
   long startAt;
 
   List<Workload> workloads(long listings, Part part) {
     if (loadOnly) {
       return List.of();
     }
-    if (flatOut && (rate != null || !(warmUpSeconds > 0))) {
+    if (flatOut && (!rates.isEmpty() || !(warmUpSeconds > 0))) {
       throw new CommandException("--flat-out needs a warm-up, and no --rate.");
     }
-    if (rate == null && !flatOut && !part.whole()) {
+    if (rates.isEmpty() && !flatOut && !part.whole()) {
       throw new CommandException("--part needs --rate, --flat-out or --load-only.");
     }
-    if (!(seconds > 0 && requireNonNullElse(rate, 1.0) > 0)
-        || !guesses.stream().allMatch(guess -> guess > 0)) {
+    if (!(seconds > 0) || !Stream.concat(rates.stream(), guesses.stream()).allMatch(n -> n > 0)) {
       throw new CommandException("--rate, --guess and --seconds must be above 0.");
     }
     return names.stream().map(name -> withWrites(Workload.named(name, listings))).toList();
   }
 
-  Result.Measurement measure(Driver driver, Workload workload, Report report) {
-    List<Step> steps = warmUp(driver, workload, report);
+  List<Result.Measurement> measure(Driver driver, Workload workload, Report report) {
+    List<Step> warmUp = warmUp(driver, workload, report);
     if (flatOut) {
-      return new Result.Measurement(workload, steps.removeLast(), steps);
+      return List.of(new Result.Measurement(workload, warmUp.removeLast(), warmUp));
     }
-    if (rate != null) {
-      Waits.pause(Duration.between(Instant.now(), Instant.ofEpochSecond(startAt)));
+    return rates.isEmpty()
+        ? List.of(findPeak(driver, workload, warmUp, report))
+        : atEachRate(driver, workload, warmUp, report);
+  }
+
+  private List<Result.Measurement> atEachRate(
+      Driver driver, Workload workload, List<Step> warmUp, Report report) {
+    var measured = new ArrayList<Result.Measurement>();
+    for (double rate : rates) {
+      long at = startAt + measured.size() * (Math.round(seconds) + GAP_SECONDS);
+      Waits.pause(Duration.between(Instant.now(), Instant.ofEpochSecond(at)));
       report.line("measuring from %s", Instant.now());
       Step step = run(driver, workload, new Pace.Open(rate, seconds, false), report);
       report.timeline(step);
-      return new Result.Measurement(workload, step, steps);
+      measured.add(new Result.Measurement(workload, step, measured.isEmpty() ? warmUp : List.of()));
     }
+    return measured;
+  }
+
+  private Result.Measurement findPeak(
+      Driver driver, Workload workload, List<Step> steps, Report report) {
     PeakFinder.Trial trial =
         pace -> {
           steps.add(run(driver, workload, pace, report));
@@ -141,8 +164,9 @@ final class RunOptions {
   private List<Step> warmUp(Driver driver, Workload workload, Report report) {
     var rounds = new ArrayList<Step>();
     double each = warmUpSeconds / 3;
-    Pace pace = rate == null ? new Pace.Flat(each) : new Pace.Open(rate, each, false);
-    while (each > 0 && (rounds.size() < 3 || (rate == null && stillClimbing(rounds)))) {
+    Pace pace =
+        rates.isEmpty() ? new Pace.Flat(each) : new Pace.Open(rates.getFirst(), each, false);
+    while (each > 0 && (rounds.size() < 3 || (rates.isEmpty() && stillClimbing(rounds)))) {
       rounds.add(run(driver, workload, pace, report));
     }
     return rounds;

@@ -60,16 +60,17 @@ class BenchIT {
     assertThat(cluster.send("GET", "/bench/_count", "").json().get("count").asInt())
         .isEqualTo(2_000);
 
-    Result first = bench(SHORT_RUN + "--writes-per-second 30 --part 0/2");
-    Result second = bench(SHORT_RUN + "--writes-per-second 30 --part 1/2");
-    Step both = first.merge(second).measurements().getFirst().result();
+    String run =
+        "--skip-load --warm-up 0 --seconds 1.5 --rate 40,60 --writes-per-second 30 --part ";
+    List<Step> steps = bench(run + "0/2").merge(bench(run + "1/2")).steps().toList();
 
-    assertThat(both.offered()).isEqualTo(40);
-    assertThat(both.count(Outcome.WRONG)).as("%s", both.problems()).isZero();
-    assertThat(both.latency().count())
-        .isPositive()
-        .isEqualTo(
-            first.merge(second).steps().mapToLong(Step::searches).sum() - both.count(Outcome.SHED));
+    assertThat(steps).extracting(Step::offered).containsExactly(40.0, 60.0);
+    for (Step both : steps) {
+      assertThat(both.count(Outcome.WRONG)).as("%s", both.problems()).isZero();
+      assertThat(both.latency().count())
+          .isPositive()
+          .isEqualTo(both.searches() - both.count(Outcome.SHED));
+    }
   }
 
   private Result bench(String options) throws IOException {
