@@ -2,7 +2,10 @@ package io.evenkeel.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.coordinator.RaftPacket.Append;
 import io.evenkeel.map.Outcome;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Message;
 import io.evenkeel.sim.SimCoordinators;
 import java.time.Duration;
 import java.util.List;
@@ -35,6 +38,20 @@ class RejoinTest {
       all.kill(b);
       all.disk(b).replace(disk);
       all.start(b);
+    }
+
+    /**
+     * Sends A's entries on as a bare heartbeat, so that it keeps its lead and nobody catches up.
+     */
+    boolean stripEntries(Address to, Message message) {
+      if (message instanceof RaftPacket(Member from, Member member, int term, Append append)
+          && !append.entries().isEmpty()) {
+        var bare =
+            new Append(append.previous(), append.commitIndex(), List.of(), append.sequence());
+        all.node(a).send(to, new RaftPacket(from, member, term, bare));
+        return true;
+      }
+      return false;
     }
 
     void assertAllRecoverTheWrite() {
@@ -117,16 +134,13 @@ class RejoinTest {
   void anOldDiskThatResumedUnderALeaderElectsNobodyWhoLacksWhatItAcknowledged() {
     forEachSeed(
         split -> {
-          split.rig.world.filter(
-              (from, _, message) ->
-                  from.equals(split.all.address(split.a))
-                      && message instanceof RaftPacket packet
-                      && packet.body() instanceof RaftPacket.Append append
-                      && !append.entries().isEmpty());
+          split.rig.world.filter((_, to, message) -> split.stripEntries(to, message));
           split.rig.world.runFor(Duration.ofMillis(10));
           split.rig.world.heal();
+          split.rig.world.runFor(Duration.ofMillis(500));
           split.restartB(split.oldB);
-          split.rig.world.runFor(Duration.ofSeconds(1));
+          split.rig.world.runFor(Duration.ofMillis(20));
+          assertThat(split.all.get(split.b).standing().detail()).contains("catching up");
           split.all.kill(split.a);
           split.rig.world.filter((_, _, _) -> false);
 
