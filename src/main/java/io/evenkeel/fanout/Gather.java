@@ -10,6 +10,14 @@ final class Gather {
   /** Nobody is late before this. */
   private static final int PATIENCE_MILLIS = 25;
 
+  /**
+   * Nor before this, while most of many sources have not answered. That is overload and not a
+   * failure, and asking everybody's neighbours as well would feed it.
+   */
+  private static final int GENERAL_PATIENCE_MILLIS = 1000;
+
+  private static final int MANY_SOURCES = 8;
+
   /** A source is late once it has taken this many times as long as the median one. */
   private static final int LATE_FACTOR = 3;
 
@@ -56,7 +64,8 @@ final class Gather {
 
   void check(HedgeBudget budget) {
     long elapsedMillis = peers.watchedMillis() - startMillis;
-    if (elapsedMillis < PATIENCE_MILLIS) {
+    boolean mostAreLate = medianMillis < 0 && races.size() >= MANY_SOURCES;
+    if (elapsedMillis < (mostAreLate ? GENERAL_PATIENCE_MILLIS : PATIENCE_MILLIS)) {
       return;
     }
     boolean late = medianMillis >= 0 && elapsedMillis >= LATE_FACTOR * medianMillis;
