@@ -70,6 +70,9 @@ public final class Scale {
     loseServers();
     searching = false;
     world.runFor(Duration.ofSeconds(1));
+    Violation.unless(
+        tally.of(WideSearches.INCOMPLETE) + tally.of("reads unconfirmed") == 0,
+        () -> "a frozen relay or the lost servers cost answers: " + tally);
     phase("power cut", this::cutAllPower);
     loading = false;
     new FinalAudit(cluster, clients, ledger).run();

@@ -45,6 +45,5 @@ class ScaleTest {
   void searchesStayCompleteThroughAFrozenRelayAndTheLossOfServers() {
     assertThat(LARGE.tally.of(WideSearches.COMPLETE)).isGreaterThan(300);
     assertThat(LARGE.tally.of(WideSearches.INCOMPLETE)).isZero();
-    assertThat(LARGE.tally.of("reads unconfirmed")).isZero();
   }
 }
