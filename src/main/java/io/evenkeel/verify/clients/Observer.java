@@ -61,9 +61,9 @@ public final class Observer {
     green &= isGreen(router);
     double ratio = balance.at("/worst/ratio").asDouble();
     long moved = balance.path("moved").asLong();
-    session
-        .recorder()
-        .add(new Health(session.recorder().now(), green, word, ratio, counted, moved));
+    double from32 = balance.path("ratio_from_32").asDouble();
+    long now = session.recorder().now();
+    session.recorder().add(new Health(now, green, word, ratio, counted, from32, moved));
   }
 
   /** Run once writes have stopped. The reads that it makes are checked like any others. */

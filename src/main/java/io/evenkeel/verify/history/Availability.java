@@ -49,6 +49,8 @@ public final class Availability {
   private long looks;
   private double worstRatio;
   private double worstGreenRatio;
+  private double worstFrom32;
+  private long looksOverFrom32;
   private long moved;
 
   /** Adds a history, in which the given faults from outside also struck. */
@@ -81,6 +83,9 @@ public final class Availability {
     lines.add(
         "The worst word peaked at %.2fx in %d looks, and at %.2fx in the %d that were green."
             .formatted(worstRatio, looks, worstGreenRatio, greenLooks));
+    lines.add(
+        "With words too new to be tracked, those peaked at %.2fx, and %d were above 1.3x."
+            .formatted(worstFrom32, looksOverFrom32));
     return lines;
   }
 
@@ -119,6 +124,8 @@ public final class Availability {
     worstRatio = Math.max(worstRatio, health.ratio());
     if (health.green()) {
       greenLooks++;
+      worstFrom32 = Math.max(worstFrom32, health.from32());
+      looksOverFrom32 += health.from32() > Health.PROMISED_RATIO ? 1 : 0;
       worstGreenRatio = Math.max(worstGreenRatio, Math.max(health.ratio(), health.counted()));
     }
   }

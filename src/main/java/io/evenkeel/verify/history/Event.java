@@ -134,8 +134,16 @@ public sealed interface Event {
    * @param green whether health was green both before and after
    * @param ratio as reported
    * @param counted the same word's ratio in the servers' real indexes, or 0 if it was not counted
+   * @param from32 the worst ratio if a fast load did not delay the tracking of words
    */
-  record Health(long time, boolean green, String word, double ratio, double counted, long moved)
+  record Health(
+      long time,
+      boolean green,
+      String word,
+      double ratio,
+      double counted,
+      double from32,
+      long moved)
       implements Event {
     public static final double PROMISED_RATIO = 1.3;
   }

@@ -201,10 +201,11 @@ class CheckerTest {
 
   @Test
   void balanceIsJudgedWheneverTheClusterIsGreen() {
-    assertThat(broken(new Health(0, true, "a", 1.3, 1.3, 0), new Health(1, false, "a", 2, 0, 0)))
+    assertThat(
+            broken(new Health(0, true, "a", 1.3, 1.3, 0, 0), new Health(1, false, "a", 2, 0, 0, 0)))
         .isEmpty();
-    assertThat(broken(new Health(0, true, "a", 1.31, 0, 0))).containsExactly(Promise.BALANCED);
-    assertThat(broken(new Health(0, true, "a", 1.1, 1.31, 0))).containsExactly(Promise.BALANCED);
+    assertThat(broken(new Health(0, true, "a", 1.31, 0, 0, 0))).containsExactly(Promise.BALANCED);
+    assertThat(broken(new Health(0, true, "a", 1.1, 1.31, 0, 0))).containsExactly(Promise.BALANCED);
   }
 
   private static Sweep sweep(long millis, int shade, int status, long deleted) {
