@@ -63,7 +63,7 @@ final class Attempt {
         return false;
       }
     }
-    return failed.isEmpty() && !peers.isSilent(server);
+    return failed.isEmpty() && !peers.isAvoided(server);
   }
 
   /** A second attempt that leaves out the server that this one waits for. It is not started. */
@@ -97,11 +97,11 @@ final class Attempt {
     postponed.clear();
   }
 
-  /** Probes the servers that it waits for, and takes work back from those that are silent. */
+  /** Probes the servers that it waits for, and takes work back from those that are avoided. */
   void chase() {
     for (Call call : List.copyOf(open)) {
       peers.doubt(call.server);
-      if (peers.isSilent(call.server) && wouldGoElsewhere(call) && open.remove(call)) {
+      if (peers.isAvoided(call.server) && wouldGoElsewhere(call) && open.remove(call)) {
         assign(call.units);
       }
     }
@@ -145,18 +145,21 @@ final class Attempt {
   }
 
   /**
-   * Prefers a server that should be able to answer, then one that is at least not silent. Each
+   * Prefers a server that should be able to answer, then one that is at least not avoided. Each
    * cover runs every plan again, so of equals it takes one that is being asked anyway.
    */
   private int choose(int unit, ClusterMap map, Set<Integer> asked) {
     int best = NOBODY;
     int bestRank = Integer.MAX_VALUE;
-    for (int server : source.candidates(unit, map)) {
+    List<Integer> candidates = source.candidates(unit, map);
+    for (int place = 0; place < candidates.size(); place++) {
+      int server = candidates.get(place);
       if (peers.isLost(server) || failed.contains(new Try(server, unit))) {
         continue;
       }
       int rank =
-          (peers.isSilent(server) ? 4 : 0)
+          (source.isReserve(place) ? 8 : 0)
+              + (peers.isAvoided(server) ? 4 : 0)
               + (source.expects(server, unit, map) ? 0 : 2)
               + (server == source.firstChoice() || asked.contains(server) ? 0 : 1);
       if (rank < bestRank) {
@@ -172,6 +175,7 @@ final class Attempt {
     peers.ask(
         call.server,
         source.request(frame, call.units),
+        frame.costly(),
         reply -> replied(call, reply),
         timedOut -> failed(call, timedOut));
   }

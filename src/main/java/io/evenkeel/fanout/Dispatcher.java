@@ -9,11 +9,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 
 /** Cuts a frame's owners into sources, sends it, and watches every frame that is out. */
 final class Dispatcher {
   private static final Duration TICK = Duration.ofMillis(5);
+  private static final int REVIEW_MILLIS = 10;
 
   private final Loop loop;
   private final Peers peers;
@@ -22,6 +22,7 @@ final class Dispatcher {
   private final Ownership ownership;
   private final List<Gather> out = new ArrayList<>();
   private final Address self;
+  private List<Source> lastSources = List.of();
   private boolean ticking;
 
   Dispatcher(Address self, Loop loop, Peers peers, Ownership ownership, Tuning tuning) {
@@ -34,14 +35,11 @@ final class Dispatcher {
   }
 
   void send(
-      ClusterMap asOf,
-      Scope scope,
-      boolean costly,
-      List<Job> jobs,
-      Consumer<List<Answer>> whenDone) {
+      ClusterMap asOf, Scope scope, boolean costly, List<Job> jobs, Gather.Progress progress) {
     List<Source> sources = sources(asOf, scope);
     sources.forEach(source -> budget.earn(source.owners().size()));
-    var gather = new Gather(peers, Frame.of(asOf.version(), costly, jobs), jobs, sources, whenDone);
+    var gather = new Gather(peers, Frame.of(asOf.version(), costly, jobs), jobs, sources, progress);
+    lastSources = sources;
     out.add(gather);
     gather.start();
     if (!ticking) {
@@ -63,12 +61,29 @@ final class Dispatcher {
       byRange.computeIfAbsent(ranges.containing(owner), _ -> new ArrayList<>()).add(owner);
     }
     byRange.forEach(
-        (range, ids) -> sources.add(new Source.Range(ids, ranges.relays(asOf, range, self))));
+        (range, ids) ->
+            sources.add(new Source.Range(ids, soundestFirst(ranges.relays(asOf, range, self)))));
     return sources;
+  }
+
+  /**
+   * A relay that has lagged loses its duty to one that shares it, for as long as that one copes.
+   */
+  private List<Integer> soundestFirst(List<Integer> relays) {
+    var sorted = new ArrayList<>(relays);
+    sorted
+        .subList(0, Math.min(Ranges.RELAYS, sorted.size()))
+        .sort(peers.laggards().soundestFirst());
+    return sorted;
   }
 
   private void tick() {
     peers.advance(TICK.toMillis());
+    if (peers.watchedMillis() % REVIEW_MILLIS == 0 && !lastSources.isEmpty()) {
+      peers
+          .laggards()
+          .review(lastSources.size(), lastSources.getFirst().lagMillis(), peers.watchedMillis());
+    }
     out.removeIf(Gather::isDone);
     List.copyOf(out).forEach(gather -> gather.check(budget));
     ticking = !out.isEmpty();

@@ -16,13 +16,14 @@ import java.util.concurrent.CompletableFuture;
 public final class FanOut {
   private final Loop loop;
   private final Ownership ownership = new Ownership();
-  private final Pace pace = new Pace();
+  private final Pace pace;
   private final Lane cheap;
   private final Lane costly;
   private boolean sendIsDue;
 
   public FanOut(Loop loop, Calls calls, MapSource maps, Tuning tuning) {
     this.loop = loop;
+    pace = new Pace(tuning.leastGap(), loop.nowNanos());
     var dispatcher =
         new Dispatcher(calls.self(), loop, new Peers(loop, calls, maps), ownership, tuning);
     cheap = new Lane(loop, dispatcher, false, this::sendSoon);

@@ -26,9 +26,17 @@ final class Gather {
 
   private static final int OVERDUE_FACTOR = 10;
 
+  /** Past this age, a frame is looked at only every so often, so that a backlog costs little. */
+  private static final int OLD_MILLIS = 150;
+
+  private static final int OLD_CHECK_MILLIS = 25;
+
+  /** What to call when half of the sources have finished, and when all have. */
+  record Progress(Runnable halfDone, Consumer<List<Answer>> done) {}
+
   private final Peers peers;
   private final List<Job> jobs;
-  private final Consumer<List<Answer>> whenDone;
+  private final Progress progress;
   private final List<Race> races = new ArrayList<>();
   private final List<Reply> replies = new ArrayList<>();
   private final List<Integer> missing = new ArrayList<>();
@@ -36,15 +44,10 @@ final class Gather {
   private long medianMillis = -1;
   private int finished;
 
-  Gather(
-      Peers peers,
-      Frame frame,
-      List<Job> jobs,
-      List<Source> sources,
-      Consumer<List<Answer>> whenDone) {
+  Gather(Peers peers, Frame frame, List<Job> jobs, List<Source> sources, Progress progress) {
     this.peers = peers;
     this.jobs = jobs;
-    this.whenDone = whenDone;
+    this.progress = progress;
     startMillis = peers.watchedMillis();
     for (Source source : sources) {
       races.add(new Race(peers, frame, source, winner -> finished(source, winner)));
@@ -53,7 +56,7 @@ final class Gather {
 
   void start() {
     if (races.isEmpty()) {
-      whenDone.accept(merge());
+      progress.done.accept(merge());
     }
     races.forEach(Race::start);
   }
@@ -65,7 +68,8 @@ final class Gather {
   void check(HedgeBudget budget) {
     long elapsedMillis = peers.watchedMillis() - startMillis;
     boolean mostAreLate = medianMillis < 0 && races.size() >= MANY_SOURCES;
-    if (elapsedMillis < (mostAreLate ? GENERAL_PATIENCE_MILLIS : PATIENCE_MILLIS)) {
+    if (elapsedMillis < (mostAreLate ? GENERAL_PATIENCE_MILLIS : PATIENCE_MILLIS)
+        || (elapsedMillis > OLD_MILLIS && elapsedMillis % OLD_CHECK_MILLIS != 0)) {
       return;
     }
     boolean late = medianMillis >= 0 && elapsedMillis >= LATE_FACTOR * medianMillis;
@@ -85,9 +89,10 @@ final class Gather {
     }
     if (++finished == Math.ceilDiv(races.size(), 2)) {
       medianMillis = peers.watchedMillis() - startMillis;
+      progress.halfDone.run();
     }
     if (isDone()) {
-      whenDone.accept(merge());
+      progress.done.accept(merge());
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * The cheap or the costly plans that wait for a frame. Only a few frames are out at a time. Equal
@@ -21,8 +22,8 @@ final class Lane {
   private static final int CHEAP_JOBS_PER_FRAME = 256;
   private static final int COSTLY_JOBS_PER_FRAME = 16;
 
-  /** A frame this old stops holding the next one back. */
-  private static final Duration FRESH_FOR = Duration.ofMillis(10);
+  /** A frame holds the next ones back until half its sources have answered, or it is this old. */
+  private static final Duration FRESH_FOR = Duration.ofMillis(50);
 
   private record Batch(ClusterMap asOf, SequencedMap<Job, CompletableFuture<Answer>> jobs) {}
 
@@ -77,22 +78,20 @@ final class Lane {
     if (!batch.jobs.isEmpty()) {
       waiting.putFirst(oldest.getKey(), batch);
     }
-    Runnable release = admit();
-    dispatcher.send(
-        batch.asOf,
-        oldest.getKey(),
-        isCostly,
-        jobs,
+    Runnable age = admit();
+    Consumer<List<Answer>> done =
         answers -> {
-          release.run();
+          framesOut--;
+          age.run();
           for (int i = 0; i < answers.size(); i++) {
             futures.get(i).complete(answers.get(i));
           }
-        });
+        };
+    dispatcher.send(batch.asOf, oldest.getKey(), isCostly, jobs, new Gather.Progress(age, done));
     return jobs.size();
   }
 
-  /** Counts a frame as out, and returns what to run when it is back. */
+  /** Counts a frame as out and fresh, and returns what ends its freshness. */
   private Runnable admit() {
     var ticket = new Object();
     fresh.add(ticket);
@@ -105,7 +104,6 @@ final class Lane {
     Loop.Timer timer = loop.schedule(FRESH_FOR, age);
     return () -> {
       timer.cancel();
-      framesOut--;
       age.run();
     };
   }

@@ -42,6 +42,7 @@ final class Peers {
   private final Map<Integer, Long> doubtedSinceMillis = new HashMap<>();
   private final Map<Integer, Long> heardAtMillis = new HashMap<>();
   private final Outages outages;
+  private final Laggards laggards = new Laggards();
   private long watchedMillis;
 
   Peers(Loop loop, Calls calls, MapSource maps) {
@@ -49,6 +50,10 @@ final class Peers {
     this.calls = calls;
     this.maps = maps;
     outages = new Outages(loop);
+  }
+
+  Laggards laggards() {
+    return laggards;
   }
 
   Outages outages() {
@@ -68,23 +73,34 @@ final class Peers {
   }
 
   /** Calls exactly one of the two back on the loop. The second learns whether time ran out. */
-  void ask(int server, Request<Reply> request, Consumer<Reply> replied, Consumer<Boolean> failed) {
+  void ask(
+      int server,
+      Request<Reply> request,
+      boolean costly,
+      Consumer<Reply> replied,
+      Consumer<Boolean> failed) {
     Address address = map().server(server).address();
+    long askedAtMillis = watchedMillis;
+    if (!costly) {
+      laggards.asked(server, askedAtMillis);
+    }
     calls
         .call(address, request, ANSWER_TIMEOUT)
         .whenComplete(
-            (reply, failure) -> {
-              if (reply != null) {
-                maps.heard(address, reply.newestMap());
+            (reply, failure) ->
                 loop.execute(
                     () -> {
-                      heardAtMillis.put(server, watchedMillis);
-                      replied.accept(reply);
-                    });
-              } else {
-                loop.execute(() -> failed.accept(noteFailure(server, Futures.cause(failure))));
-              }
-            });
+                      if (!costly) {
+                        laggards.ended(server, askedAtMillis);
+                      }
+                      if (reply == null) {
+                        failed.accept(noteFailure(server, Futures.cause(failure)));
+                      } else {
+                        maps.heard(address, reply.newestMap());
+                        heardAtMillis.put(server, watchedMillis);
+                        replied.accept(reply);
+                      }
+                    }));
   }
 
   private boolean noteFailure(int server, Throwable failure) {
@@ -107,8 +123,9 @@ final class Peers {
     }
   }
 
-  boolean isSilent(int server) {
-    return isDoubtedFor(server, SILENT_MILLIS);
+  /** Whether it is silent or a laggard, so that its work goes to others if they can take it. */
+  boolean isAvoided(int server) {
+    return isDoubtedFor(server, SILENT_MILLIS) || laggards.contains(server);
   }
 
   boolean isLost(int server) {

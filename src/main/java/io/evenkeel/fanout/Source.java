@@ -5,6 +5,7 @@ import io.evenkeel.fanout.Protocol.AskShares;
 import io.evenkeel.fanout.Protocol.Reply;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.runtime.Request;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +23,12 @@ sealed interface Source {
 
   /** Who might answer the unit, best first. */
   List<Integer> candidates(int unit, ClusterMap current);
+
+  /** Whether the candidate at that place is only for when the others have failed. */
+  boolean isReserve(int place);
+
+  /** How far behind its server must fall to be a {@linkplain Laggards laggard}. */
+  int lagMillis();
 
   /** Whether the map expects the candidate to be able to answer. */
   boolean expects(int candidate, int unit, ClusterMap current);
@@ -55,6 +62,16 @@ sealed interface Source {
     }
 
     @Override
+    public boolean isReserve(int place) {
+      return false;
+    }
+
+    @Override
+    public int lagMillis() {
+      return 60;
+    }
+
+    @Override
     public boolean expects(int candidate, int unit, ClusterMap current) {
       return current.serves(candidate, current.group(unit));
     }
@@ -82,6 +99,18 @@ sealed interface Source {
     @Override
     public List<Integer> candidates(int unit, ClusterMap current) {
       return relays;
+    }
+
+    /** A new relay must first connect to its whole range, which a slow cluster can ill afford. */
+    @Override
+    public boolean isReserve(int place) {
+      return place >= Ranges.RELAYS;
+    }
+
+    /** Long enough for the relay to have dealt with a silent owner. */
+    @Override
+    public int lagMillis() {
+      return 200;
     }
 
     @Override

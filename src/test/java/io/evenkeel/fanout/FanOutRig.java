@@ -33,6 +33,8 @@ final class FanOutRig {
   final SimNode router;
   int covers;
   int plansRun;
+  int framesQueued;
+  private final Map<Integer, Long> busyUntilNanos = new HashMap<>();
   private final FanOut fanOut;
 
   FanOutRig(long seed, int count, Tuning tuning) {
@@ -43,8 +45,7 @@ final class FanOutRig {
       int id = server.id();
       SimNode node = world.boot(server.address());
       servers.add(node);
-      Executor searching =
-          task -> node.schedule(searchTimes.getOrDefault(id, Duration.ofMillis(1)), task);
+      Executor searching = task -> node.schedule(timeToSearch(id), task);
       ShareGuard guard =
           (group, version) ->
               map.group(group).members().contains(id)
@@ -60,6 +61,24 @@ final class FanOutRig {
     }
     router = world.boot(new Address("router", 1));
     fanOut = new FanOut(router, router.calls(), maps, tuning);
+  }
+
+  /** Makes the server work through its frames one at a time. */
+  void queueFrames(int server, Duration each) {
+    searchTimes.put(server, each);
+    busyUntilNanos.putIfAbsent(server, world.nowNanos());
+  }
+
+  private Duration timeToSearch(int server) {
+    Duration each = searchTimes.getOrDefault(server, Duration.ofMillis(1));
+    Long busyUntil = busyUntilNanos.get(server);
+    if (busyUntil == null) {
+      return each;
+    }
+    Duration time = each.plusNanos(Math.max(0, busyUntil - world.nowNanos()));
+    busyUntilNanos.put(server, world.nowNanos() + time.toNanos());
+    framesQueued++;
+    return time;
   }
 
   int shares() {

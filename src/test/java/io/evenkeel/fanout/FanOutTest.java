@@ -12,7 +12,10 @@ import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
 import io.evenkeel.wire.Codec;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -23,7 +26,7 @@ class FanOutTest {
   private static final Tuning RELAYED = new Tuning(4, 0.05);
   private static final Duration QUICKLY = Duration.ofMillis(20);
 
-  private final FanOutRig rig = new FanOutRig(1, 12, DIRECT);
+  private FanOutRig rig = new FanOutRig(1, 12, DIRECT);
 
   @Test
   void anIdleClusterAddsNoDelayAndAsksForNoCover() {
@@ -157,6 +160,7 @@ class FanOutTest {
       long startNanos = rig.world.nowNanos();
       rig.assertComplete(rig.search(Duration.ofMillis(320)));
       hedged += rig.world.nowNanos() - startNanos < Duration.ofMillis(100).toNanos() ? 1 : 0;
+      rig.world.runFor(Duration.ofMillis(300)); // With a queue, it would be set aside instead.
     }
     assertThat(hedged).as("5% of 1,200 requests").isBetween(55, 60);
   }
@@ -180,6 +184,38 @@ class FanOutTest {
   void anEmptyAnswerIsAFewBytes() {
     Answer empty = Answer.of(Plan.of(Node.ALL, 10), Partial.EMPTY);
     assertThat(Codec.of(Answer.class).encode(empty)).hasSizeLessThan(10);
+  }
+
+  @Test
+  void aServerThatCannotKeepUpIsCoveredButKeptBusyAndThenUsedAgain() {
+    rig.queueFrames(3, Duration.ofMillis(40));
+    assertThat(slowestOfSteadySearches(1000)).isLessThan(Duration.ofMillis(80));
+    assertThat(rig.framesQueued).as("of 100 that it has time for").isBetween(80, 125);
+
+    rig.queueFrames(3, Duration.ofMillis(1));
+    rig.world.runFor(Duration.ofSeconds(1));
+    rig.covers = 0;
+    slowestOfSteadySearches(100);
+    assertThat(rig.covers).isZero();
+  }
+
+  /** Starts a search every 4 ms, and checks that each is complete. */
+  private Duration slowestOfSteadySearches(int count) {
+    List<CompletableFuture<Long>> nanos = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      long startNanos = rig.world.nowNanos();
+      nanos.add(
+          rig.begin(rig.shares())
+              .thenApply(
+                  answer -> {
+                    rig.assertComplete(answer);
+                    return rig.world.nowNanos() - startNanos;
+                  }));
+      rig.world.runFor(Duration.ofMillis(4));
+    }
+    var all = Futures.all(nanos);
+    assertThat(rig.world.runUntil(all::isDone, Duration.ofSeconds(29))).isTrue();
+    return Duration.ofNanos(Collections.max(all.join()));
   }
 
   @Test
@@ -211,6 +247,24 @@ class FanOutTest {
     relay.pause();
 
     relayed.assertComplete(relayed.search(Duration.ofMillis(300)));
+  }
+
+  @Test
+  void aRelayThatCannotKeepUpLosesItsDuty() {
+    rig = new FanOutRig(1, 100, RELAYED);
+    rig.search(QUICKLY);
+    SimNode relay =
+        rig.servers.stream().filter(server -> server.messagesSent() > 10).findFirst().orElseThrow();
+    relay.pause();
+    for (int i = 0; i < 100; i++) {
+      rig.begin(10);
+      rig.world.runFor(Duration.ofMillis(4));
+    }
+    relay.resume();
+    rig.world.runFor(Duration.ofSeconds(1));
+    long before = relay.messagesSent();
+    rig.search(QUICKLY);
+    assertThat(relay.messagesSent() - before).as("it answers only as an owner").isOne();
   }
 
   @Test
