@@ -80,7 +80,7 @@ final class Neighbours {
       beatNanos = now;
       peers.entrySet().removeIf(each -> forgettable(each.getKey(), each.getValue(), now));
       peers.values().forEach(peer -> peer.answeredEarly = false);
-      patience.review(peers.values());
+      patience.review(wanted.stream().map(peers::get).toList());
       beatAll();
     }
   }

@@ -1,20 +1,15 @@
 package io.evenkeel.sim.cluster;
 
-import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.replication.SimServer;
-import io.evenkeel.runtime.Address;
 import io.evenkeel.sim.SimCoordinators;
 import io.evenkeel.sim.SimNode;
-import io.evenkeel.sim.SimWorld;
 import io.evenkeel.store.MemoryDisk;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -25,6 +20,7 @@ final class Faults {
     SERVER_KILLED,
     SERVER_STOPPED,
     SERVER_PAUSED,
+    SERVERS_STARVED,
     MACHINE_POWER_LOST,
     ZONE_POWER_LOST,
     ALL_POWER_LOST,
@@ -55,13 +51,9 @@ final class Faults {
     INDEX_RECREATED
   }
 
-  static final Duration LONGEST = Duration.ofSeconds(12);
-
-  private static final Duration PAST_GIVING_UP = Duration.ofSeconds(23);
   private static final int MOST_SERVERS = 10;
 
   private final SimCluster cluster;
-  private final SimWorld world;
   private final SimCoordinators coordinators;
   private final Operator operator;
   private final Runnable recreateIndex;
@@ -69,21 +61,22 @@ final class Faults {
   private final Losses losses;
   private final Map<ServerProcess, MemoryDisk> serverBackups = new HashMap<>();
   private final Map<Integer, byte[]> coordinatorBackups = new HashMap<>();
-  private int active;
-  private boolean writesWereHeld;
+  private final Spells spells;
+  private final NetworkFaults network;
 
   Faults(SimCluster cluster, Operator operator, Runnable recreateIndex, Consumer<String> trace) {
     this.cluster = cluster;
     this.operator = operator;
     this.recreateIndex = recreateIndex;
     this.trace = trace;
-    world = cluster.world;
+    spells = new Spells(cluster, trace);
+    network = new NetworkFaults(cluster, spells);
     coordinators = cluster.coordinators;
     losses = new Losses(cluster);
   }
 
   boolean allUndone() {
-    return active == 0 && operator.idle();
+    return spells.allOver() && operator.idle();
   }
 
   void inject(Kind kind) {
@@ -92,9 +85,10 @@ final class Faults {
     RouterProcess router = cluster.any(cluster.routers);
     takeBackups();
     switch (kind) {
-      case SERVER_KILLED -> during(kind, server, server::kill, server::startIfDown);
-      case SERVER_STOPPED -> during(kind, server, () -> stop(server), server::start);
+      case SERVER_KILLED -> spells.during(kind, server, server::kill, server::startIfDown);
+      case SERVER_STOPPED -> spells.during(kind, server, () -> stop(server), server::start);
       case SERVER_PAUSED -> pause(kind, server.node);
+      case SERVERS_STARVED -> starve(kind);
       case MACHINE_POWER_LOST -> cutPower(kind, other -> other.machine == server.machine);
       case ZONE_POWER_LOST -> cutPower(kind, other -> other.zone() == server.zone());
       case ALL_POWER_LOST -> {
@@ -107,42 +101,26 @@ final class Faults {
       case DISK_HANGS -> hangDisk(kind, server, server.disk);
       case INDEX_STALLS -> stallIndex(kind, server.run());
       case CLOCK_JUMPS -> jumpClocks(server.node, coordinators.node(coordinator));
-      case ISOLATED -> isolate(kind, cluster.any(cluster.addresses()));
-      case LEFT_WITH_CLIENTS -> partition(kind, List.of(server.address, router.address));
-      case ONE_WAY_CUT -> cut(kind, List.of(server.address), someAddresses(0.25));
-      case DEAF_OR_MUTE -> cutOneSide(kind, List.of(cluster.any(cluster.addresses())));
-      case PARTITION -> partition(kind, someAddresses(0.4));
-      case MAJORITY_CUT_OFF -> partition(kind, majorityOfAGroup());
-      case WRITES_HELD -> holdWrites(kind, router);
-      case BAD_WEATHER -> badWeather(kind);
+      case ISOLATED -> network.isolate(kind, cluster.any(cluster.addresses()));
+      case LEFT_WITH_CLIENTS -> network.partition(kind, List.of(server.address, router.address));
+      case ONE_WAY_CUT -> network.cut(kind, List.of(server.address), network.someAddresses(0.25));
+      case DEAF_OR_MUTE -> network.cutOneSide(kind, List.of(cluster.any(cluster.addresses())));
+      case PARTITION -> network.partition(kind, network.someAddresses(0.4));
+      case MAJORITY_CUT_OFF -> network.partition(kind, network.majorityOfAGroup());
+      case WRITES_HELD -> network.holdWrites(kind, router);
+      case BAD_WEATHER -> network.badWeather(kind);
       case COORDINATOR_KILLED -> stopCoordinator(kind, coordinator, () -> {});
       case COORDINATOR_PAUSED -> pause(kind, coordinators.node(coordinator));
       case COORDINATOR_OLD_DISK -> swapDisk(kind, coordinator, coordinatorBackups.get(coordinator));
       case COORDINATOR_EMPTY_DISK -> swapDisk(kind, coordinator, null);
       case ALL_COORDINATORS_DOWN -> stopCoordinators(kind);
-      case ROUTER_KILLED -> during(kind, router, router::kill, router::startIfDown);
+      case ROUTER_KILLED -> spells.during(kind, router, router::kill, router::startIfDown);
       case ROUTER_PAUSED -> pause(kind, router.node);
       case SERVER_ADDED -> addServer();
       case SERVER_DRAINED -> drain(server);
       case SERVER_DECLARED_LOST -> declareLost(kind, server);
       case INDEX_RECREATED -> recreateIndex.run();
     }
-  }
-
-  private void during(Kind kind, Object target, Runnable start, Runnable undo) {
-    during(kind, target, cluster.upTo(LONGEST), start, undo);
-  }
-
-  private void during(Kind kind, Object target, Duration length, Runnable start, Runnable undo) {
-    trace.accept(kind + " " + target + " for " + length.toMillis() + " ms");
-    active++;
-    start.run();
-    world.after(
-        length,
-        () -> {
-          active--;
-          undo.run();
-        });
   }
 
   private void takeBackups() {
@@ -160,24 +138,32 @@ final class Faults {
   }
 
   private void pause(Kind kind, SimNode node) {
-    during(kind, node.self(), node::pause, node::resume);
+    spells.during(kind, node.self(), node::pause, node::resume);
+  }
+
+  /** It makes servers patient, and so changes the leases that they ask for. */
+  private void starve(Kind kind) {
+    Duration length = cluster.upTo(Spells.LONGEST);
+    Runnable start =
+        () -> cluster.servers.forEach(each -> each.starve(Duration.ofSeconds(3), 1_000, length));
+    spells.during(kind, "all", length, start, () -> {});
   }
 
   private void cutPower(Kind kind, Predicate<ServerProcess> hit) {
     for (ServerProcess server : cluster.servers.stream().filter(hit).toList()) {
-      during(kind, server, server::cutPower, server::startIfDown);
+      spells.during(kind, server, server::cutPower, server::startIfDown);
     }
   }
 
   private void swapDisk(Kind kind, ServerProcess server, MemoryDisk disk) {
     if (losses.ofServer(server, false)) {
-      during(kind, server, server::cutPower, server::startIfDown);
+      spells.during(kind, server, server::cutPower, server::startIfDown);
       server.disk = disk.backup();
     }
   }
 
   private void failDisk(Kind kind, ServerProcess server, MemoryDisk disk) {
-    during(
+    spells.during(
         kind,
         server,
         () -> disk.failWrites(true),
@@ -188,13 +174,14 @@ final class Faults {
   }
 
   private void hangDisk(Kind kind, ServerProcess server, MemoryDisk disk) {
-    during(kind, server, () -> disk.stallSyncs(true), () -> disk.stallSyncs(false));
+    spells.during(kind, server, () -> disk.stallSyncs(true), () -> disk.stallSyncs(false));
   }
 
   private void stallIndex(Kind kind, SimServer run) {
     if (run != null) {
       boolean admitted = cluster.random().nextBoolean();
-      during(kind, run.node().self(), () -> run.index().stall(admitted), run.index()::resume);
+      spells.during(
+          kind, run.node().self(), () -> run.index().stall(admitted), run.index()::resume);
     }
   }
 
@@ -205,86 +192,12 @@ final class Faults {
     trace.accept(Kind.CLOCK_JUMPS + " " + server.self() + " " + coordinator.self());
   }
 
-  private void isolate(Kind kind, Address address) {
-    during(kind, address, () -> world.isolate(address), () -> world.reconnect(address));
-  }
-
-  private List<Address> someAddresses(double share) {
-    return cluster.addresses().stream().filter(_ -> cluster.random().nextDouble() < share).toList();
-  }
-
-  /** They keep each other's leases fresh, while the member that is left has the coordinators. */
-  private List<Address> majorityOfAGroup() {
-    ClusterMap map = cluster.map();
-    List<Integer> servers = cluster.any(map.groups()).inSyncServers();
-    Integer left = cluster.any(servers);
-    return servers.stream()
-        .filter(id -> !id.equals(left))
-        .map(id -> map.server(id).address())
-        .toList();
-  }
-
-  /** They arrive after the router has given up on them, and their ids have been written again. */
-  private void holdWrites(Kind kind, RouterProcess router) {
-    Duration length = PAST_GIVING_UP.plus(cluster.upTo(LONGEST));
-    if (!writesWereHeld) {
-      writesWereHeld = true;
-      during(kind, router, length, () -> world.holdBulk(router.address, length), () -> {});
-    }
-  }
-
-  private void cutOneSide(Kind kind, List<Address> one) {
-    boolean deaf = cluster.random().nextBoolean();
-    cut(kind, deaf ? cluster.addresses() : one, deaf ? one : cluster.addresses());
-  }
-
-  private void partition(Kind kind, List<Address> side) {
-    var others = new ArrayList<>(cluster.addresses());
-    others.removeAll(side);
-    during(
-        kind,
-        side,
-        () -> {
-          eachLink(side, others, world::cut);
-          eachLink(others, side, world::cut);
-        },
-        () -> {
-          eachLink(side, others, world::mend);
-          eachLink(others, side, world::mend);
-        });
-  }
-
-  private void cut(Kind kind, List<Address> senders, List<Address> receivers) {
-    during(
-        kind,
-        senders + " to " + receivers,
-        () -> eachLink(senders, receivers, world::cut),
-        () -> eachLink(senders, receivers, world::mend));
-  }
-
-  private static void eachLink(
-      List<Address> senders, List<Address> receivers, BiConsumer<Address, Address> action) {
-    senders.forEach(from -> receivers.forEach(to -> action.accept(from, to)));
-  }
-
-  private void badWeather(Kind kind) {
-    var random = cluster.random();
-    var weather =
-        new SimWorld.Weather(
-            cluster.upTo(Duration.ofMillis(100)),
-            random.nextDouble(0.2),
-            cluster.upTo(Duration.ofSeconds(10)),
-            random.nextDouble(0.3),
-            random.nextDouble(0.3));
-    during(kind, weather, () -> world.weather(weather), () -> world.weather(SimWorld.Weather.CALM));
-  }
-
   private void stopCoordinators(Kind kind) {
     IntStream.range(0, coordinators.count()).forEach(i -> stopCoordinator(kind, i, () -> {}));
   }
 
   private void stopCoordinator(Kind kind, int index, Runnable whileDown) {
-    during(
+    spells.during(
         kind,
         coordinators.address(index),
         () -> {
@@ -333,7 +246,7 @@ final class Faults {
         server.disk = new MemoryDisk();
       }
       operator.order(
-          new Command.DeclareLost(id), _ -> during(kind, server, () -> {}, server::start));
+          new Command.DeclareLost(id), _ -> spells.during(kind, server, () -> {}, server::start));
     }
   }
 }

@@ -49,7 +49,7 @@ class OutageTest {
     cold.start();
     run.world.runUntil(() -> cold.run() != null, Duration.ofSeconds(5));
     cold.run().index().crawl();
-    run.cluster.servers.forEach(each -> run.starve(each, Duration.ofSeconds(1), 2_000, THROUGHOUT));
+    run.cluster.servers.forEach(each -> each.starve(Duration.ofSeconds(1), 2_000, THROUGHOUT));
     run.runMillis(15_000);
     loseZoneAndLeader(run);
     return run.unansweredMillisOf(15_000);
@@ -62,7 +62,7 @@ class OutageTest {
 
   private static long fifthLostWhileStarved(long seed) {
     var run = new Outages(seed, 30, 2, 120).settle();
-    run.cluster.servers.forEach(each -> run.starve(each, Duration.ofSeconds(1), 1_000, THROUGHOUT));
+    run.cluster.servers.forEach(each -> each.starve(Duration.ofSeconds(1), 1_000, THROUGHOUT));
     run.runMillis(10_000);
     run.servers(server -> server.zone() == 0).subList(0, 6).forEach(ServerProcess::kill);
     return run.unansweredMillisOf(25_000);
@@ -78,7 +78,7 @@ class OutageTest {
     var run = new Outages(seed, 12, 2, 48).settle();
     List<ServerProcess> cold = run.servers(server -> server.machine == 0);
     cold.forEach(ServerProcess::start);
-    cold.forEach(each -> run.starve(each, Duration.ofMillis(2_500), 500, Duration.ofSeconds(12)));
+    cold.forEach(each -> each.starve(Duration.ofMillis(2_500), 500, Duration.ofSeconds(12)));
     run.runMillis(27_000);
     run.servers(server -> server.machine == 3).forEach(each -> run.world.isolate(each.address));
     return run.writeStallMillis();

@@ -2,7 +2,6 @@ package io.evenkeel.sim.cluster;
 
 import io.evenkeel.coordinator.Tuning;
 import io.evenkeel.map.Group;
-import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
 import java.time.Duration;
 import java.util.List;
@@ -43,20 +42,6 @@ final class Outages {
 
   List<ServerProcess> servers(Predicate<ServerProcess> which) {
     return cluster.servers.stream().filter(which).toList();
-  }
-
-  /** From now on, holds the server's loop up for as much as that, about once in the period. */
-  void starve(ServerProcess server, Duration longest, double periodMillis, Duration lasting) {
-    SimNode node = server.node;
-    long endNanos = world.nowNanos() + lasting.toNanos();
-    cluster.repeat(
-        periodMillis,
-        () -> {
-          if (world.nowNanos() < endNanos && !node.isPaused()) {
-            node.pause();
-            world.after(cluster.upTo(longest), node::resume);
-          }
-        });
   }
 
   /** How many times any group's leader or in-sync set has changed. */

@@ -10,6 +10,7 @@ import io.evenkeel.replication.SimServer;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.store.MemoryDisk;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** One simulated server across its restarts. */
@@ -67,6 +68,22 @@ final class ServerProcess {
   void cutPower() {
     node.crash(true);
     disk.losePower(cluster.random());
+  }
+
+  /**
+   * For that long, holds this run's loop up for as much as the longest, about once in the period.
+   */
+  void starve(Duration longest, double periodMillis, Duration lasting) {
+    SimNode starved = node;
+    long endNanos = cluster.world.nowNanos() + lasting.toNanos();
+    cluster.repeat(
+        periodMillis,
+        () -> {
+          if (cluster.world.nowNanos() < endNanos && !starved.isPaused()) {
+            starved.pause();
+            cluster.world.after(cluster.upTo(longest), starved::resume);
+          }
+        });
   }
 
   int zone() {
