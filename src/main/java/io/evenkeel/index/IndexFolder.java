@@ -133,6 +133,7 @@ final class IndexFolder implements Closeable {
             .setMaxMergeAtOnce(duty.segmentsPerTier)
             .setMaxMergedSegmentMB((HEAP_BYTES >> 20) * duty.largestSegmentPercentOfHeap / 100d)
             .setDeletesPctAllowed(duty.deletedPercent);
+    policy.setMaxCFSSegmentSizeMB(StagingDirectory.SMALL_MIB); // A larger copy saves few files.
     var merges =
         new ConcurrentMergeScheduler() {
           // The default would end the process. The indexer learns of it from its next call.

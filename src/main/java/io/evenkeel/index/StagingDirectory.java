@@ -13,7 +13,7 @@ import org.apache.lucene.store.NRTCachingDirectory;
  * does go to disk, because a mapped file is faster to search. A commit writes out the rest.
  */
 final class StagingDirectory extends NRTCachingDirectory {
-  private static final double SMALL_MIB = 4;
+  static final double SMALL_MIB = 4;
   private static final double ALL_MIB = 16;
 
   /** A segment's bare name starts that of a temporary file. */

@@ -52,7 +52,7 @@ public final class RocksDisk implements Disk {
       settings.close();
       throw e;
     }
-    janitor = new RocksJanitor(db, tables, this::failed);
+    janitor = new RocksJanitor(db, tables.of(Table.RECORDS), this::failed);
     writer = new RocksWriter(db, tables, janitor::recordsDropped, this::failed);
   }
 

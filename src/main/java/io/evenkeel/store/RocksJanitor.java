@@ -1,7 +1,5 @@
 package io.evenkeel.store;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -18,20 +16,20 @@ import org.rocksdb.RocksDBException;
  */
 final class RocksJanitor implements AutoCloseable {
   private static final long PERIOD_SECONDS = 10;
-  private static final long WORTHWHILE_BYTES = 64 << 20;
+  private static final long WORTHWHILE_BYTES = 16 << 20;
 
   private final RocksDB db;
-  private final RocksTables tables;
+  private final ColumnFamilyHandle records;
   private final Consumer<RocksDBException> onFailure;
-  private final Set<Disk.Table> collecting = new HashSet<>();
   private final AtomicBoolean recordsDropped = new AtomicBoolean();
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("store-janitor").daemon().factory());
+  private boolean collecting;
 
-  RocksJanitor(RocksDB db, RocksTables tables, Consumer<RocksDBException> onFailure) {
+  RocksJanitor(RocksDB db, ColumnFamilyHandle records, Consumer<RocksDBException> onFailure) {
     this.db = db;
-    this.tables = tables;
+    this.records = records;
     this.onFailure = onFailure;
     thread.scheduleWithFixedDelay(this::tidy, PERIOD_SECONDS, PERIOD_SECONDS, TimeUnit.SECONDS);
   }
@@ -43,31 +41,25 @@ final class RocksJanitor implements AutoCloseable {
 
   synchronized void tidy() {
     try {
-      ColumnFamilyHandle records = tables.of(Disk.Table.RECORDS);
-      if (recordsDropped.getAndSet(false) && blobBytes(records) > WORTHWHILE_BYTES) {
+      long bytes = db.getLongProperty(records, "rocksdb.live-blob-file-size");
+      if (recordsDropped.getAndSet(false) && bytes > WORTHWHILE_BYTES) {
         db.compactRange(records);
+        return;
       }
-      for (Disk.Table table : Disk.Table.values()) {
-        switchCollection(table);
-      }
+      long garbage = db.getLongProperty(records, "rocksdb.live-blob-file-garbage-size");
+      collect(garbage > Math.max(WORTHWHILE_BYTES, bytes / 4));
     } catch (RocksDBException e) {
       onFailure.accept(e);
     }
   }
 
-  private void switchCollection(Disk.Table table) throws RocksDBException {
-    ColumnFamilyHandle handle = tables.of(table);
-    long garbage = db.getLongProperty(handle, "rocksdb.live-blob-file-garbage-size");
-    boolean wanted = garbage > Math.max(WORTHWHILE_BYTES, blobBytes(handle) / 4);
-    if (wanted ? collecting.add(table) : collecting.remove(table)) {
+  private void collect(boolean wanted) throws RocksDBException {
+    if (wanted != collecting) {
+      collecting = wanted;
       db.setOptions(
-          handle,
+          records,
           MutableColumnFamilyOptions.builder().setEnableBlobGarbageCollection(wanted).build());
     }
-  }
-
-  private long blobBytes(ColumnFamilyHandle handle) throws RocksDBException {
-    return db.getLongProperty(handle, "rocksdb.live-blob-file-size");
   }
 
   @Override

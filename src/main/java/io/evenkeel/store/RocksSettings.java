@@ -26,13 +26,11 @@ final class RocksSettings implements AutoCloseable {
 
   private final LRUCache cache = new LRUCache(32 * MIB, 2);
   private final BloomFilter filter = new BloomFilter(10);
-  private final ColumnFamilyOptions records =
-      table()
-          .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
-          // Spares nearly every read a walk through the write buffer.
-          .setMemtablePrefixBloomSizeRatio(0.005)
-          .setMemtableWholeKeyFiltering(true);
-  private final ColumnFamilyOptions log = table();
+  private final ColumnFamilyOptions records = records();
+
+  /** Entries soon die, and a blob file would stay until the last of its entries had. */
+  private final ColumnFamilyOptions log = table().setLevel0FileNumCompactionTrigger(2);
+
   private final DBOptions database =
       new DBOptions()
           .setCreateIfMissing(true)
@@ -86,6 +84,17 @@ final class RocksSettings implements AutoCloseable {
    * Keys are random hashes and values are kilobytes, so values go to blob files: compaction then
    * rewrites only keys, and a read unpacks only its own listing.
    */
+  private ColumnFamilyOptions records() {
+    return table()
+        .setEnableBlobFiles(true)
+        .setMinBlobSize(256)
+        .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setBlobGarbageCollectionAgeCutoff(0.25)
+        // Spares nearly every read a walk through the write buffer.
+        .setMemtablePrefixBloomSizeRatio(0.005)
+        .setMemtableWholeKeyFiltering(true);
+  }
+
   private ColumnFamilyOptions table() {
     return new ColumnFamilyOptions()
         .setWriteBufferSize(16 * MIB)
@@ -93,9 +102,6 @@ final class RocksSettings implements AutoCloseable {
         .setCompressionType(CompressionType.NO_COMPRESSION)
         .setMaxBytesForLevelBase(32 * MIB)
         .setTargetFileSizeBase(16 * MIB)
-        .setEnableBlobFiles(true)
-        .setMinBlobSize(256)
-        .setBlobGarbageCollectionAgeCutoff(0.25)
         .setTableFormatConfig(
             new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(filter));
   }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BatchingWriter {
   /** A batch writes two segments, one of them on the heap, which fewer documents do not repay. */
-  private static final int MANY = 400;
+  private static final int MANY = 100;
 
   private final IndexWriter index;
   private final long batchBytes;
