@@ -24,7 +24,7 @@ public final class RemoteCoordinators implements CoordinatorClient {
   /** Publications can wait, so a server's leaders send theirs together. */
   private static final Duration PUBLICATION_PERIOD = Duration.ofMillis(100);
 
-  private static final int SERVERS_PER_RELAY = 32;
+  private static final int DIRECT_PUBLISHERS = 32;
 
   private record Waiting(
       Command command, CompletableFuture<Outcome> outcome, long sinceNanos, boolean relayed) {}
@@ -105,8 +105,8 @@ public final class RemoteCoordinators implements CoordinatorClient {
   }
 
   /**
-   * While listings move, every server publishes every second. So in a large cluster one server in
-   * {@value #SERVERS_PER_RELAY} gathers the publications of the others.
+   * While listings move, every server publishes every second. So in a large cluster the first
+   * server of each range gathers the publications of the others.
    */
   private @Nullable Address relayFor(Command command) {
     ClusterMap map = maps.current();
@@ -115,8 +115,8 @@ public final class RemoteCoordinators implements CoordinatorClient {
       return null;
     }
     int publisher = map.group(publication.group()).leader();
-    ServerInfo relay = map.server(publisher - publisher % SERVERS_PER_RELAY);
-    return publisher > SERVERS_PER_RELAY && relay.id() != publisher && relay.live()
+    ServerInfo relay = map.server(publisher - publisher % Ranges.of(map).width());
+    return publisher > DIRECT_PUBLISHERS && relay.id() != publisher && relay.live()
         ? relay.address()
         : null;
   }
