@@ -77,6 +77,9 @@ public final class IndexBenchmark implements Callable<Integer> {
   @Option(names = "--load-batch", description = "listings between two refreshes while loading")
   int loadBatch = 500;
 
+  @Option(names = "--evict-mib", description = "read between frames, as a busy machine would")
+  int evictMib;
+
   @Option(names = "--seed")
   long seed = 1;
 
@@ -84,6 +87,7 @@ public final class IndexBenchmark implements Callable<Integer> {
       Schema.parse(IndexedServer.indexInfo(1, Corpus.mapping()).definition());
   private final Map<String, LongSummaryStatistics> byShape = new TreeMap<>();
   private final Histogram searchNanos = new Histogram(3);
+  private byte[] ballast = {};
   private long writeNanos;
   private long refreshNanos;
   private long clockNanos;
@@ -180,6 +184,7 @@ public final class IndexBenchmark implements Callable<Integer> {
         Plan plan = parser.search(asked.getLast().json().getBytes(UTF_8), Map.of()).plan();
         plans.add(plan.withTopN(plan.topN() == 0 ? 0 : plan.topN() + 2));
       }
+      evictProcessorCaches();
       for (int i = 0; i < plans.size(); i++) {
         long started = THREADS.getCurrentThreadCpuTime();
         Partial answer = lucene ? part.byLucene(plans.get(i)) : part.search(plans.get(i));
@@ -189,6 +194,13 @@ public final class IndexBenchmark implements Callable<Integer> {
             .computeIfAbsent(shape(asked.get(i), answer), _ -> new LongSummaryStatistics())
             .accept(took);
       }
+    }
+  }
+
+  private void evictProcessorCaches() {
+    ballast = ballast.length == evictMib << 20 ? ballast : new byte[evictMib << 20];
+    for (int at = 0; at < ballast.length; at += 64) {
+      ballast[at]++;
     }
   }
 

@@ -99,7 +99,7 @@ class KernelAgreementTest {
   @Test
   void aQueryThatOnlyLuceneCanScoreIsNotTakenForAFilter() {
     var words = List.of(new Node.Phrase.Word("w0", 0), new Node.Phrase.Word("w1", 1));
-    Plan plan = Plan.of(new Node.PhrasePrefix(new Node.Phrase("body", words, 0, 2, 20)), 10);
+    Plan plan = Plan.of(new Node.PhrasePrefix(new Node.Phrase("body", words, 1, 2, 20)), 10);
     try (var server = new IndexedServer(folder, Sample.MAPPINGS).start()) {
       write(server, new Random(1), 200);
       try (View view = server.index().open(server.current(), IndexedServer.OWN)) {
@@ -145,8 +145,10 @@ class KernelAgreementTest {
 
   private void compare(Part part, Plan plan) {
     try {
-      Partial first = part.byKernel(plan);
-      Partial kernel = first != null ? first : part.byKernel(plan);
+      Partial kernel = part.byKernel(plan);
+      for (int use = 0; kernel == null && use < 3; use++) {
+        kernel = part.byKernel(plan);
+      }
       (kernel == null ? declined : compared).incrementAndGet();
       if (kernel != null) {
         Partial lucene = part.byLucene(plan);

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,15 +36,8 @@ final class PlainScan {
         int count = Collections.frequency(sample.terms().get(n.field()), n.text());
         yield bm25(sample, n.field(), count, n.weight(), n.averageLength());
       }
-      case Node.Phrase n -> {
-        List<String> text = sample.terms().get(n.field());
-        List<String> words = n.words().stream().map(Node.Phrase.Word::text).toList();
-        long count =
-            IntStream.rangeClosed(0, text.size() - words.size())
-                .filter(at -> text.subList(at, at + words.size()).equals(words))
-                .count();
-        yield bm25(sample, n.field(), (int) count, n.weight(), n.averageLength());
-      }
+      case Node.Phrase n -> phrase(n, sample, String::equals);
+      case Node.PhrasePrefix n -> phrase(n.phrase(), sample, String::startsWith);
       case Node.Constant n -> matches(n.filter(), sample) ? Double.valueOf(n.score()) : null;
       case Node.Bool n -> bool(n, sample);
       case Node.DisMax n -> {
@@ -71,6 +65,19 @@ final class PlainScan {
           meters(sample, n.field(), n.latitude(), n.longitude()).anyMatch(m -> m <= n.meters());
       default -> throw new IllegalArgumentException(filter.toString());
     };
+  }
+
+  private static Double phrase(
+      Node.Phrase phrase, Sample sample, BiPredicate<String, String> fitsLast) {
+    List<String> text = sample.terms().get(phrase.field());
+    List<String> words = phrase.words().stream().map(Node.Phrase.Word::text).toList();
+    int last = words.size() - 1;
+    long count =
+        IntStream.range(0, text.size() - last)
+            .filter(at -> text.subList(at, at + last).equals(words.subList(0, last)))
+            .filter(at -> fitsLast.test(text.get(at + last), words.get(last)))
+            .count();
+    return bm25(sample, phrase.field(), (int) count, phrase.weight(), phrase.averageLength());
   }
 
   private static Double bool(Node.Bool bool, Sample sample) {

@@ -64,7 +64,8 @@ final class RandomPlans {
   private Node phrase() {
     var words =
         List.of(new Node.Phrase.Word(commonWord(), 0), new Node.Phrase.Word(commonWord(), 1));
-    return new Node.Phrase("body", words, 0, weight(), averageLength());
+    var phrase = new Node.Phrase("body", words, 0, weight(), averageLength());
+    return oneIn(4) ? new Node.PhrasePrefix(phrase) : phrase;
   }
 
   private String commonWord() {

@@ -29,6 +29,8 @@ final class ClauseCompiler {
       case Node.Term n -> term(source(n), n.weight(), n.averageLength());
       case Node.Synonyms n -> term(source(n), n.weight(), n.averageLength());
       case Node.Phrase n when n.slop() == 0 -> term(source(n), n.weight(), n.averageLength());
+      case Node.PhrasePrefix(Node.Phrase n) when n.slop() == 0 ->
+          term(source(node), n.weight(), n.averageLength());
       case Node.Constant n -> new ConstantClause(filter(n.filter()), ordinary(n.score()));
       case Node.Bool n -> bool(n, true);
       case Node.DisMax n when n.tieBreaker() >= 0 && n.tieBreaker() <= 1 ->
@@ -60,8 +62,7 @@ final class ClauseCompiler {
       case Node.None _ -> new Filters.AnyOf(NO_CLAUSES, scratch);
       case Node.TermSet n -> anyTerm(n);
       case Node.NumberRange n -> range(n.field(), n.min(), n.max());
-      case Node.Distance n ->
-          new Filters.Radius(edition.derive(new PointColumn.Of(n.field())), new Circle(n), scratch);
+      case Node.Distance n -> radius(n);
       case Node.Constant n -> filter(n.filter());
       case Node.FunctionScore n -> filter(n.query());
       case Node.Bool n -> bool(n, false);
@@ -72,11 +73,19 @@ final class ClauseCompiler {
 
   Clause range(String field, long min, long max) throws IOException, Declined {
     count();
-    try {
-      return new Filters.Slots(edition.derive(new RangeSlots(field, min, max)), scratch);
-    } catch (Declined _) {
-      return new Filters.Range(edition.derive(new NumberColumn.Of(field)).range(min, max), scratch);
+    long[] slots = edition.deriveIfRepeated(new RangeSlots(field, min, max));
+    return slots != null
+        ? new Filters.Slots(slots, scratch)
+        : new Filters.Range(edition.derive(new NumberColumn.Of(field)).range(min, max), scratch);
+  }
+
+  private Clause radius(Node.Distance radius) throws IOException, Declined {
+    Region region = edition.deriveIfRepeated(new Region.Of(radius));
+    if (region != null) {
+      return region.clause(scratch);
     }
+    PointColumn column = edition.derive(new PointColumn.Of(radius.field()));
+    return new Filters.Radius(column, new Circle(radius), scratch);
   }
 
   private Clause unscored(PostingsSource source) throws IOException, Declined {
@@ -89,11 +98,15 @@ final class ClauseCompiler {
       case Node.Term n -> new PostingsSource.OfTerm(n.field(), n.text());
       case Node.Synonyms n ->
           new PostingsSource.OfNode(n.field(), new Node.Synonyms(n.field(), n.texts(), 1, 1), true);
-      case Node.Phrase n ->
-          new PostingsSource.OfNode(
-              n.field(), new Node.Phrase(n.field(), n.words(), n.slop(), 1, 1), n.slop() == 0);
+      case Node.Phrase n -> new PostingsSource.OfNode(n.field(), unweighted(n), n.slop() == 0);
+      case Node.PhrasePrefix(Node.Phrase n) ->
+          new PostingsSource.OfNode(n.field(), new Node.PhrasePrefix(unweighted(n)), n.slop() == 0);
       default -> new PostingsSource.OfNode(NO_FIELD, node, false);
     };
+  }
+
+  private static Node.Phrase unweighted(Node.Phrase phrase) {
+    return new Node.Phrase(phrase.field(), phrase.words(), phrase.slop(), 1, 1);
   }
 
   private Clause term(PostingsSource source, float weight, float averageLength)

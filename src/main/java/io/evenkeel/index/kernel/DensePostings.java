@@ -1,7 +1,7 @@
 package io.evenkeel.index.kernel;
 
+import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
-import org.apache.lucene.util.ArrayUtil;
 
 /**
  * Common postings: a bitmap, and a byte of frequency for each slot in it. A longer version shares
@@ -25,7 +25,11 @@ record DensePostings(
 
   @Override
   public Postings plus(PostingsBuilder added) {
-    byte[] grown = ArrayUtil.grow(frequencies, count + added.count() + 1);
+    int total = count + added.count();
+    byte[] grown =
+        total <= frequencies.length
+            ? frequencies
+            : Arrays.copyOf(frequencies, PostingsBuilder.withRoom(total));
     int[] slots = added.slots();
     for (int i = 0; i < added.count(); i++) {
       int slot = slots[i];
@@ -35,8 +39,7 @@ record DensePostings(
       grown[count + i] = (byte) Math.min(added.frequency(slot), large.least());
     }
     peaks.add(added);
-    return new DensePostings(
-        bits, firstFrequency, grown, count + added.count(), large.plus(added), peaks);
+    return new DensePostings(bits, firstFrequency, grown, total, large.plus(added), peaks);
   }
 
   @Override

@@ -6,61 +6,60 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
-/** The cache of postings and columns. A value is brought up to date by the search that needs it. */
+/** The cache of postings and columns. Thread-safe. */
 final class Derivations {
-  private static final int BYTES_PER_ENTRY = 300;
-
   private static final int MOST_WARMED = 4_000;
 
-  /** A value is hot once it has had this many uses within {@link #HOT_WITHIN} uses of any. */
-  private static final int HOT_USES = 32;
+  /** A value is hot if it has one in this many of all uses. */
+  private static final int HOT_APART = 4_000;
 
-  private static final int HOT_WITHIN = 2_000 * HOT_USES;
+  private static final int HOT_PLACES = 4_096;
+  private static final int SEEN_PLACES = 8_192;
 
   /** A term this small takes Lucene little longer to read than to find. */
   private static final int CHEAP_BYTES = 2_000;
 
-  /**
-   * A value and what it covers.
-   *
-   * @param since the oldest edition that it is right for. Lucene may have dropped a deleted
-   *     document before the value was derived, and an older edition would still have that document
-   */
-  private record State<T>(T value, Extent covered, long since) {
-    boolean serves(Extent wanted) {
-      return covered.table() == wanted.table()
-          && covered.size() >= wanted.size()
-          && since <= wanted.edition();
-    }
-  }
+  /** The values that the editions before a table go on using while that table is prepared. */
+  private record Retired(long beforeTable, Map<Source<?>, Derivation<?>> derivations) {}
 
-  private static final class Entry<T> {
-    volatile @Nullable State<T> state;
-    volatile int bytes = BYTES_PER_ENTRY;
-    volatile boolean used;
-
-    /** Halved from time to time. Threads may lose each other's counts, which does no harm. */
-    int uses;
-
-    int streak;
-    int streakStart;
-  }
-
-  private int allUses;
   private final long maxBytes;
+  private final Cache<Source<?>, Derivation<?>> cache;
 
-  private final Cache<Source<?>, Entry<?>> entries;
+  /** A shortcut, by hash. The cache still hears of each once in a streak, and so keeps it. */
+  private final AtomicReferenceArray<@Nullable Derivation<?>> hot =
+      new AtomicReferenceArray<>(HOT_PLACES);
+
+  /** 28 bits of hash and 4 of count, for sources not yet derived. Threads may lose counts. */
+  private final int[] seen = new int[SEEN_PLACES];
+
+  private volatile @Nullable Retired retired;
+  private int allUses;
 
   Derivations(long maxBytes) {
     this.maxBytes = maxBytes;
-    entries =
+    cache =
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(maxBytes)
-            .weigher((Source<?> _, Entry<?> entry) -> entry.bytes)
+            .weigher((Source<?> _, Derivation<?> derivation) -> derivation.bytes())
+            .evictionListener((source, evicted, _) -> cool(source, evicted))
             .build();
+  }
+
+  private void cool(@Nullable Source<?> source, @Nullable Derivation<?> evicted) {
+    if (source != null) {
+      hot.compareAndSet(place(source.hashCode(), HOT_PLACES), evicted, null);
+    }
+  }
+
+  private static int place(int hash, int places) {
+    return ((hash * 0x9E37_79B1) >>> 16) & (places - 1);
   }
 
   long maxBytes() {
@@ -71,16 +70,12 @@ final class Derivations {
   List<Source<?>> mostUsed(long bytes) {
     record Candidate(Source<?> source, int uses, int bytes) {}
     List<Candidate> candidates = new ArrayList<>();
-    entries
-        .asMap()
-        .forEach(
-            (source, entry) -> {
-              boolean costly = entry.bytes > CHEAP_BYTES || source.awaitsSecondUse();
-              if (costly && entry.uses > 0 && entry.state != null) {
-                candidates.add(new Candidate(source, entry.uses, entry.bytes));
-              }
-              entry.uses /= 2;
-            });
+    for (Derivation<?> each : cache.asMap().values()) {
+      int uses = each.recentUses();
+      if (uses > 0 && (each.bytes() > CHEAP_BYTES || each.source().usesWithout() > 0)) {
+        candidates.add(new Candidate(each.source(), uses, each.bytes()));
+      }
+    }
     candidates.sort(Comparator.comparingInt(Candidate::uses).reversed());
     List<Source<?>> sources = new ArrayList<>();
     long left = bytes;
@@ -93,88 +88,104 @@ final class Derivations {
     return sources;
   }
 
-  void warm(Source<?> source, Edition edition) throws IOException, Declined {
-    entry(source).used = true;
-    get(source, edition);
+  /** Until {@link #forgetRetired}, a value derived for that table does not replace the last. */
+  void retireBefore(Table table) {
+    retired = new Retired(table.number(), new ConcurrentHashMap<>());
   }
 
-  @SuppressWarnings("unchecked") // Each entry is only ever given its own source's values.
-  private <T> Entry<T> entry(Source<T> source) {
-    return (Entry<T>) entries.get(source, _ -> new Entry<T>());
+  void forgetRetired() {
+    retired = null;
   }
 
+  /** The source's value for a search. */
   <T> T get(Source<T> source, Edition edition) throws IOException, Declined {
-    Entry<T> entry = entry(source);
-    boolean hot = countUse(entry);
-    State<T> state = entry.state;
-    if (state != null && state.serves(edition.extent()) && !hot) {
-      return state.value();
-    }
-    synchronized (entry) {
-      state = update(source, entry, edition);
-      if (hot && state.covered().size() == edition.extent().size()) {
-        state = new State<>(source.quicken(state.value(), edition), state.covered(), state.since());
-        store(source, entry, state);
-      }
-      return state.value();
-    }
-  }
-
-  /** Says now and then that the entry is hot. */
-  private boolean countUse(Entry<?> entry) {
-    int now = ++allUses;
-    entry.uses++;
-    if (entry.streak++ == 0) {
-      entry.streakStart = now;
-    } else if (entry.streak >= HOT_USES) {
-      entry.streak = 0;
-      return now - entry.streakStart < HOT_WITHIN;
-    }
-    return false;
-  }
-
-  private <T> State<T> update(Source<T> source, Entry<T> entry, Edition edition)
-      throws IOException, Declined {
-    State<T> old = entry.state;
-    Extent wanted = edition.extent();
-    if (old != null && old.serves(wanted)) {
-      return old;
-    } else if (old != null && old.covered().edition() > wanted.edition()) {
-      throw new Declined("the edition is older than the cache");
-    } else if (!entry.used && source.awaitsSecondUse()) {
-      entry.used = true;
+    T value = getIfRepeated(source, edition);
+    if (value == null) {
       throw new Declined("first use");
     }
-    entry.state = null; // A value whose extension fails halfway is not extended again.
-    State<T> state = next(source, old, edition);
-    store(source, entry, state);
-    return state;
+    return value;
   }
 
-  private <T> void store(Source<T> source, Entry<T> entry, State<T> state) {
-    entry.state = state;
-    int bytes = (int) Math.min(Integer.MAX_VALUE, BYTES_PER_ENTRY + source.bytes(state.value()));
-    if (bytes != entry.bytes) {
-      entry.bytes = bytes;
-      entries.put(source, entry);
+  /** The same, or null for one of {@link Source#usesWithout}. */
+  <T> @Nullable T getIfRepeated(Source<T> source, Edition edition) throws IOException, Declined {
+    Derivation<T> derivation = find(source, source.usesWithout());
+    if (derivation == null) {
+      return null;
     }
+    T value = current(derivation, edition);
+    int usesApart = derivation.countUse(++allUses);
+    if (usesApart > 0) {
+      review(derivation, edition, usesApart);
+    }
+    return value;
   }
 
-  private static <T> State<T> next(Source<T> source, @Nullable State<T> old, Edition edition)
-      throws IOException, Declined {
-    Extent wanted = edition.extent();
-    long since = wanted.edition();
-    T value;
-    if (old != null && old.covered().table() == wanted.table()) {
-      value = source.extend(old.value(), old.covered(), edition);
-      if (old.covered().size() == edition.history().sizeBefore()) {
-        since = old.since(); // No older edition has any of the added slots.
+  /** The source's value, for no search in particular. */
+  <T> T warm(Source<T> source, Edition edition) throws IOException, Declined {
+    return current(Objects.requireNonNull(find(source, 0)), edition);
+  }
+
+  @SuppressWarnings("unchecked") // A derivation is only ever found by its own source.
+  private <T> @Nullable Derivation<T> find(Source<T> source, int usesWithout) {
+    int hash = source.hashCode();
+    Derivation<?> found = hot.getAcquire(place(hash, HOT_PLACES));
+    if (found == null || !found.isOf(source, hash)) {
+      found = cache.getIfPresent(source);
+    }
+    if (found == null) {
+      if (usesWithout > 0 && countSeen(hash) <= usesWithout) {
+        return null;
       }
-    } else if (old != null && old.covered().table() == wanted.table() - 1) {
-      value = source.renumber(old.value(), old.covered(), edition);
-    } else {
-      value = source.create(edition);
+      found = cache.get(source, _ -> new Derivation<>(source, hash));
     }
-    return new State<>(value, wanted, since);
+    return (Derivation<T>) found;
+  }
+
+  private int countSeen(int hash) {
+    int place = place(hash, SEEN_PLACES);
+    int last = seen[place];
+    int count = last >>> 4 == (hash << 4) >>> 4 ? Math.min(last & 15, 14) + 1 : 1;
+    seen[place] = hash << 4 | count;
+    return count;
+  }
+
+  private <T> T current(Derivation<T> derivation, Edition edition) throws IOException, Declined {
+    T value = derivation.valueFor(edition.extent());
+    return value != null ? value : update(derivation, edition);
+  }
+
+  @SuppressWarnings("unchecked") // As in find.
+  private <T> T update(Derivation<T> derivation, Edition edition) throws IOException, Declined {
+    Retired earlier = retired;
+    if (earlier != null && edition.extent().table() < earlier.beforeTable()) {
+      var own = (Derivation<T>) earlier.derivations().get(derivation.source());
+      if (own != null) {
+        return own.update(edition);
+      }
+    }
+    synchronized (derivation) {
+      Derivation<T> last = earlier == null ? null : derivation.forTableBefore(edition.extent());
+      if (earlier != null && last != null) {
+        earlier.derivations().put(derivation.source(), last);
+      }
+      int bytes = derivation.bytes();
+      T value = derivation.update(edition);
+      if (derivation.bytes() != bytes) {
+        cache.put(derivation.source(), derivation);
+      }
+      return value;
+    }
+  }
+
+  private void review(Derivation<?> derivation, Edition edition, int usesApart)
+      throws IOException, Declined {
+    int place = place(derivation.source().hashCode(), HOT_PLACES);
+    if (usesApart < HOT_APART && derivation.valueFor(edition.extent()) != null) {
+      derivation.quicken(edition, usesApart);
+      hot.set(place, derivation);
+      cache.put(derivation.source(), derivation);
+    } else {
+      hot.compareAndSet(place, derivation, null);
+    }
   }
 }

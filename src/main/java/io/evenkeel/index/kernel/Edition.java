@@ -6,6 +6,7 @@ import java.util.List;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.DocIdSetIterator;
+import org.jspecify.annotations.Nullable;
 
 /** A table as of one Lucene reader. */
 public final class Edition {
@@ -115,6 +116,16 @@ public final class Edition {
   /** The source's value, up to date for this edition. */
   <T> T derive(Source<T> source) throws IOException, Declined {
     return derivations.get(source, this);
+  }
+
+  /** The same, or null for one of {@link Source#usesWithout}. */
+  <T> @Nullable T deriveIfRepeated(Source<T> source) throws IOException, Declined {
+    return derivations.getIfRepeated(source, this);
+  }
+
+  /** The source's value, when it is not a search that asks. */
+  <T> T deriveForOther(Source<T> source) throws IOException, Declined {
+    return derivations.warm(source, this);
   }
 
   /** Visits the segments that have documents from that serial on. */

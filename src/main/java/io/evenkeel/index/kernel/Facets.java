@@ -75,11 +75,7 @@ final class Facets {
       throw new Declined("a terms aggregation on numbers");
     }
     KeywordColumn column = edition.derive(new KeywordColumn.Of(plan.field()));
-    int limit = column.codeLimit();
-    int[] counts = column.count(matches, limit, matches.scratch());
-    counts[0] = 0;
-    AggPartial.Terms kept =
-        new TermBuckets(counts, limit, column::value, column::compareValues).limit(plan);
+    AggPartial.Terms kept = column.count(matches).limit(plan);
     if (plan.subs().isEmpty()) {
       return kept;
     }

@@ -23,6 +23,11 @@ public final class Habits {
     return new Habits(model.derivations().mostUsed(bytes));
   }
 
+  /** What a kernel's own searches use most, as much as fills a third of its cache. */
+  static Habits of(Derivations derivations) {
+    return new Habits(derivations.mostUsed(derivations.maxBytes() / 3));
+  }
+
   public boolean done() {
     return sources.isEmpty();
   }
@@ -30,7 +35,7 @@ public final class Habits {
   /** Brings the next value up to date for the edition. */
   public void deriveNext(Edition edition) throws IOException {
     try {
-      edition.derivations().warm(sources.remove(), edition);
+      edition.deriveForOther(sources.remove());
     } catch (Declined _) {
       // A search would be left to Lucene as well.
     }

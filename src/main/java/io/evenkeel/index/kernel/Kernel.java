@@ -6,8 +6,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.index.IndexReader;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.util.Bits;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +20,10 @@ public final class Kernel {
   private static final int LEAST_TAIL = 512;
   private static final long RATE_SPAN_NANOS = Duration.ofSeconds(5).toNanos();
   private static final int CALM_SPANS = 48;
+  private static final long PREPARATION_NANOS = Duration.ofMillis(150).toNanos();
+
+  /** How long searches may go on using a table after the next is ready. */
+  private static final long LAST_TABLE_NANOS = Duration.ofMillis(600).toNanos();
 
   private final long maxDocuments;
   private final Clock clock;
@@ -34,6 +36,7 @@ public final class Kernel {
   private long spanStartNanos;
   private int sizeAtSpanStart;
   private boolean untidy;
+  private long preparedNanos;
 
   /** Spends at most {@code cacheBytes} on postings and columns, and less than that on the table. */
   public Kernel(long cacheBytes, Clock clock) {
@@ -47,6 +50,7 @@ public final class Kernel {
    * tail is long and, at the present rate of writes, the work would be enjoyed for minutes.
    */
   public boolean wantsRenumbering() {
+    forgetLastTable();
     long now = clock.nowNanos();
     if (numbering != null && now - spanStartNanos >= RATE_SPAN_NANOS) {
       int tail = numbering.size() - sortedSize;
@@ -72,6 +76,8 @@ public final class Kernel {
       tables++; // No later table is the successor of the last, so nothing is carried over.
       return null;
     }
+    forgetLastTable();
+    long tablesBefore = tables;
     Numbering current = numbering;
     int sizeBefore = current == null ? 0 : current.size();
     boolean keep = current != null && !untidy && sizeBefore <= 2 * (reader.numDocs() + LEAST_TAIL);
@@ -84,13 +90,38 @@ public final class Kernel {
     }
     var extent =
         new Extent(current.table().number(), ++editions, current.size(), current.nextSerial());
-    return new Edition(
-        reader,
-        segments,
-        current.table(),
-        new Edition.History(extent, sizeBefore, slotsOfLastTable),
-        live(reader, segments, current.table()),
-        derivations);
+    var edition =
+        new Edition(
+            reader,
+            segments,
+            current.table(),
+            new Edition.History(extent, sizeBefore, slotsOfLastTable),
+            current.live().follow(reader, segments),
+            derivations);
+    if (tables != tablesBefore) {
+      prepare(edition);
+    }
+    return edition;
+  }
+
+  /**
+   * Derives the most used values for a new table while searches still use the last. Otherwise the
+   * first searches of it would hold up all others for a fifth of a second.
+   */
+  private void prepare(Edition edition) throws IOException {
+    long deadlineNanos = clock.nowNanos() + PREPARATION_NANOS;
+    derivations.retireBefore(edition.table());
+    Habits habits = Habits.of(derivations);
+    while (!habits.done() && clock.nowNanos() - deadlineNanos < 0) {
+      habits.deriveNext(edition);
+    }
+    preparedNanos = clock.nowNanos();
+  }
+
+  private void forgetLastTable() {
+    if (clock.nowNanos() - preparedNanos > LAST_TABLE_NANOS) {
+      derivations.forgetRetired();
+    }
   }
 
   private void replaceNumbering(Numbering newer) {
@@ -100,19 +131,5 @@ public final class Kernel {
     sortedSize = newer.size();
     sizeAtSpanStart = sortedSize;
     spanStartNanos = clock.nowNanos();
-  }
-
-  private static long[] live(IndexReader reader, List<SegmentSlots> segments, Table table) {
-    long[] live = new long[table.words()];
-    for (LeafReaderContext leaf : reader.leaves()) {
-      Bits liveDocs = leaf.reader().getLiveDocs();
-      int[] slots = segments.get(leaf.ord).slots();
-      for (int doc = 0; doc < slots.length; doc++) {
-        if (liveDocs == null || liveDocs.get(doc)) {
-          Words.set(live, slots[doc]);
-        }
-      }
-    }
-    return live;
   }
 }

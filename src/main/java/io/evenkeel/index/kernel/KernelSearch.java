@@ -95,8 +95,13 @@ public final class KernelSearch {
   }
 
   private static boolean scoresAlike(Node node) {
-    return node instanceof Node.Bool bool
-        ? bool.should().isEmpty() && bool.must().stream().allMatch(KernelSearch::scoresAlike)
-        : node instanceof Node.Constant || ClauseCompiler.isFilter(node);
+    if (!(node instanceof Node.Bool bool)) {
+      return node instanceof Node.Constant || ClauseCompiler.isFilter(node);
+    }
+    boolean alike = bool.should().isEmpty();
+    for (int i = 0; alike && i < bool.must().size(); i++) {
+      alike = scoresAlike(bool.must().get(i));
+    }
+    return alike;
   }
 }

@@ -1,6 +1,7 @@
 package io.evenkeel.index.kernel;
 
 import com.carrotsearch.hppc.ObjectIntHashMap;
+import io.evenkeel.index.lucene.TermBuckets;
 import io.evenkeel.query.plan.SortValue;
 import java.io.IOException;
 import java.util.Arrays;
@@ -18,8 +19,10 @@ final class KeywordColumn {
   private static final int MAX_VALUES = Character.MAX_VALUE;
   private static final int MAX_BITMAPS = 64;
 
-  /** Counting by bitmap costs about this many words for the price of one slot. */
+  // Counting by bitmap costs about this many words for the price of one slot, and each bitmap as
+  // much again as that many words if the window has gaps.
   private static final int WORDS_PER_SLOT = 4;
+  private static final int WORDS_PER_GAPPED_BITMAP = 1_000;
 
   record Of(String field) implements Source<KeywordColumn> {
     @Override
@@ -128,46 +131,67 @@ final class KeywordColumn {
     return (char) code;
   }
 
-  /** Above every code. */
-  int codeLimit() throws Declined {
+  private String value(int code) {
+    return values[code];
+  }
+
+  private int compareValues(int a, int b) {
+    return a < ordered && b < ordered ? a - b : SortValue.compareText(value(a), value(b));
+  }
+
+  /** How many of the matches have each value, by code. */
+  TermBuckets count(Matches matches) throws Declined {
     int limit = codeLimit;
     if (limit > MAX_VALUES) {
       throw new Declined("too many values");
     }
-    return limit;
-  }
-
-  String value(int code) {
-    return values[code];
-  }
-
-  int compareValues(int a, int b) {
-    return a < ordered && b < ordered ? a - b : SortValue.compareText(value(a), value(b));
-  }
-
-  /** How many of the matches have each of the codes from 1 up to the limit. */
-  int[] count(Matches matches, int limit, Scratch scratch) {
-    int[] counts = scratch.ints(limit);
+    int[] counts = matches.scratch().ints(limit);
+    int[] filled = matches.scratch().ints(limit + 1);
     Window window = matches.window();
-    if (limit <= MAX_BITMAPS && limit * window.size() < WORDS_PER_SLOT * matches.count()) {
+    int words = window.isPrefix() ? window.size() : 2 * window.size() + WORDS_PER_GAPPED_BITMAP;
+    int size;
+    if (limit <= MAX_BITMAPS && limit * words < WORDS_PER_SLOT * matches.count()) {
       for (int code = 1; code < limit; code++) {
         counts[code] = window.countBoth(matches.positions(), bitmaps[code]);
       }
-      return counts;
+      size = TermBuckets.listFilled(counts, 1, limit, filled);
+    } else if (matches.count() < limit / 2 && several.length == 0) {
+      size = countFew(matches.slots(), matches.count(), counts, filled);
+    } else {
+      Arrays.fill(counts, 0, limit, 0);
+      countMany(matches.slots(), matches.count(), counts);
+      size = TermBuckets.listFilled(counts, 1, limit, filled);
     }
-    Arrays.fill(counts, 0, limit, 0);
-    int[] slots = matches.slots();
-    for (int i = 0; i < matches.count(); i++) {
+    return new TermBuckets(counts, filled, size, this::value, this::compareValues);
+  }
+
+  /** Writes only the counts of the codes that it lists, and returns how many those are. */
+  private int countFew(int[] slots, int count, int[] counts, int[] filled) {
+    for (int i = 0; i < count; i++) {
+      filled[i] = single[slots[i]];
+      counts[filled[i]] = 0;
+    }
+    counts[0] = 1; // So that it is never listed.
+    int size = 0;
+    for (int i = 0; i < count; i++) {
+      int code = filled[i];
+      filled[size] = code;
+      size += (counts[code]++ - 1) >>> 31;
+    }
+    return size;
+  }
+
+  private void countMany(int[] slots, int count, int[] counts) {
+    for (int i = 0; i < count; i++) {
       counts[single[slots[i]]]++;
     }
     char[][] lists = several;
-    for (int i = 0; lists.length > 0 && i < matches.count(); i++) {
+    for (int i = 0; lists.length > 0 && i < count; i++) {
       if (Words.get(hasSeveral, slots[i])) {
         for (char code : lists[slots[i]]) {
           counts[code]++;
         }
       }
     }
-    return counts;
   }
 }

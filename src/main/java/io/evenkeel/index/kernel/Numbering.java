@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Fills one table, and follows its documents from segment to segment by their serials. */
 final class Numbering {
   private final Table table;
+  private final LiveSlots live;
 
   private Map<IndexReader.CacheKey, SegmentSlots> known = Map.of();
   private int size;
@@ -24,6 +25,11 @@ final class Numbering {
 
   Numbering(Table table) {
     this.table = table;
+    this.live = new LiveSlots(table);
+  }
+
+  LiveSlots live() {
+    return live;
   }
 
   Table table() {
@@ -63,11 +69,11 @@ final class Numbering {
   private SegmentSlots locate(LeafReader segment, Arrivals arrivals) throws IOException {
     long[] serials = new long[segment.maxDoc()];
     int[] slots = new int[segment.maxDoc()];
-    Bits live = segment.getLiveDocs();
+    Bits liveDocs = segment.getLiveDocs();
     NumericDocValues values = DocValues.getNumeric(segment, ListingFields.SERIAL);
     for (int doc = 0; doc < slots.length; doc++) {
       slots[doc] = SegmentSlots.NONE;
-      if ((live == null || live.get(doc)) && values.advanceExact(doc)) {
+      if ((liveDocs == null || liveDocs.get(doc)) && values.advanceExact(doc)) {
         serials[doc] = values.longValue();
         nextSerial = Math.max(nextSerial, serials[doc] + 1);
         int slot = table.slotOfSerial(serials[doc]);

@@ -113,18 +113,22 @@ final class PointColumn {
 
   /** Writes which of the positions have a point in the circle. */
   void match(Circle circle, Window window, long[] positions, long[] out) {
-    int full = fullWords;
     for (int i = 0; i < window.size(); i++) {
-      int word = window.words()[i];
-      long slots = positions[i] & points.present()[word];
-      if (slots == 0 || (word < full && circle.surrounds(wordBalls, BALL * word))) {
-        out[i] = slots;
-      } else if (word < full && !circle.touches(wordBalls, BALL * word)) {
-        out[i] = 0;
-      } else {
-        long found = circle.within(word, slots, coordinates, points);
-        out[i] = found | points.severalWithAny(word, slots & ~found, circle::contains);
-      }
+      out[i] = positions[i] == 0 ? 0 : within(circle, window.words()[i], positions[i]);
     }
+  }
+
+  /** Those of a word's slots that have a point in the circle. */
+  long within(Circle circle, int word, long candidates) {
+    boolean hasBall = word < fullWords;
+    if (hasBall && !circle.touches(wordBalls, BALL * word)) {
+      return 0;
+    }
+    long slots = candidates & points.present()[word];
+    if (hasBall && circle.surrounds(wordBalls, BALL * word)) {
+      return slots;
+    }
+    long found = circle.within(word, slots, coordinates, points);
+    return found | points.severalWithAny(word, slots & ~found, circle::contains);
   }
 }

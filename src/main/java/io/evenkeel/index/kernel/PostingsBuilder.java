@@ -6,9 +6,10 @@ import java.util.Arrays;
 /** Collects slots in any order, for postings to read in ascending order. */
 final class PostingsBuilder {
   /** Room for a table's slots, which is too much to allocate for each term. */
-  private record Arena(long[] bits, byte[] frequencies, int[] slots) {}
+  private record Arena(long[] bits, byte[] frequencies, int[] slots, int[] waiting) {}
 
   private static final int LARGE = 255;
+  private static final int WAITING = 512;
   private static final ThreadLocal<Arena> ARENA = new ThreadLocal<>();
 
   private final long[] bits;
@@ -17,6 +18,9 @@ final class PostingsBuilder {
   private final int[] slots;
   private final IntIntHashMap largeFrequencies = new IntIntHashMap(0);
   private final Lengths lengths;
+  private final int first;
+  private final int[] waiting;
+  private int waitingEnd;
   private int count;
   private int highestFrequency;
 
@@ -30,28 +34,47 @@ final class PostingsBuilder {
     if (arena == null || arena.bits().length < endWord) {
       int words = endWord + endWord / 4;
       int most = words * Long.SIZE;
-      arena = new Arena(new long[words], new byte[most], new int[most + Words.OVERRUN]);
+      arena =
+          new Arena(
+              new long[words], new byte[most], new int[most + Words.OVERRUN], new int[WAITING]);
       ARENA.set(arena);
     }
     bits = arena.bits();
     frequencies = arena.frequencies();
     slots = arena.slots();
+    waiting = arena.waiting();
+    this.first = first;
     summary = new long[Words.toHold(endWord)];
     Arrays.fill(bits, first >>> 6, endWord, 0);
   }
 
-  /** Adding a slot again does no harm, and nor does adding {@link SegmentSlots#NONE}. */
+  /**
+   * Adding a slot again does no harm. One before the first is ignored, as is {@link
+   * SegmentSlots#NONE}. That is decided later, so that the caller's cache misses overlap.
+   */
   void add(int slot, int frequency) {
-    if (slot == SegmentSlots.NONE) {
-      return;
+    waiting[waitingEnd++] = slot;
+    waiting[waitingEnd++] = frequency;
+    if (waitingEnd == WAITING) {
+      addWaiting();
     }
-    Words.set(bits, slot);
-    Words.set(summary, slot >>> 6);
-    frequencies[slot] = (byte) Math.min(frequency, LARGE);
-    highestFrequency = Math.max(highestFrequency, frequency);
-    if (frequency >= LARGE) {
-      largeFrequencies.put(slot, frequency);
+  }
+
+  private void addWaiting() {
+    for (int i = 0; i < waitingEnd; i += 2) {
+      int slot = waiting[i];
+      int frequency = waiting[i + 1];
+      if (slot >= first) {
+        Words.set(bits, slot);
+        Words.set(summary, slot >>> 6);
+        frequencies[slot] = (byte) Math.min(frequency, LARGE);
+        highestFrequency = Math.max(highestFrequency, frequency);
+        if (frequency >= LARGE) {
+          largeFrequencies.put(slot, frequency);
+        }
+      }
     }
+    waitingEnd = 0;
   }
 
   /** The first {@link #count} entries are the slots, in ascending order. */
@@ -74,6 +97,11 @@ final class PostingsBuilder {
 
   Lengths lengths() {
     return lengths;
+  }
+
+  /** A length for an array that must hold that many entries, with room for a table's tail. */
+  static int withRoom(int entries) {
+    return entries + entries / 24 + 2;
   }
 
   /** Postings of just these slots, in the form that takes less memory. */
@@ -101,6 +129,7 @@ final class PostingsBuilder {
     if (count > 0) {
       return;
     }
+    addWaiting();
     int size = 0;
     for (int run = 0; run < summary.length; run++) {
       for (long rest = summary[run]; rest != 0; rest &= rest - 1) {

@@ -51,9 +51,12 @@ sealed interface PostingsSource extends Source<Postings> {
   }
 
   @Override
-  default Postings quicken(Postings postings, Edition edition) throws IOException, Declined {
+  default Postings quicken(Postings postings, Edition edition, int usesApart)
+      throws IOException, Declined {
+    // A bitmap saves a search time by the entry, and takes the room of dozens of other terms.
+    int words = edition.table().words();
     if (!(postings instanceof SparsePostings sparse)
-        || sparse.count() < edition.table().words() / 4) {
+        || sparse.count() < words * Math.max(0.25, usesApart / 1_000d)) {
       return postings;
     }
     PostingsBuilder builder = builder(0, edition);
@@ -62,7 +65,7 @@ sealed interface PostingsSource extends Source<Postings> {
   }
 
   private PostingsBuilder builder(int firstSlot, Edition edition) throws IOException, Declined {
-    Lengths lengths = edition.derive(new Lengths.Of(field()));
+    Lengths lengths = edition.deriveForOther(new Lengths.Of(field()));
     return new PostingsBuilder(firstSlot, edition.extent().size(), lengths);
   }
 
@@ -84,20 +87,18 @@ sealed interface PostingsSource extends Source<Postings> {
             TermFinder finder = idle != null ? idle : new TermFinder(segment.reader(), field);
             PostingsEnum docs = finder.find(term);
             if (docs != null) {
-              add(docs, firstDoc, slots.slots(), firstSlot, builder);
+              add(docs, firstDoc, slots.slots(), builder);
             }
             slots.idleFinders().put(field, finder);
           });
     }
 
     /** Has a loop of its own, as the shared one calls too many kinds of iterator to be inlined. */
-    private static void add(
-        PostingsEnum docs, int firstDoc, int[] slots, int firstSlot, PostingsBuilder builder)
+    private static void add(PostingsEnum docs, int firstDoc, int[] slots, PostingsBuilder builder)
         throws IOException {
-      for (int doc = docs.advance(firstDoc); doc < slots.length; doc = docs.nextDoc()) {
-        if (slots[doc] >= firstSlot) {
-          builder.add(slots[doc], docs.freq());
-        }
+      int first = firstDoc == 0 ? docs.nextDoc() : docs.advance(firstDoc);
+      for (int doc = first; doc < slots.length; doc = docs.nextDoc()) {
+        builder.add(slots[doc], docs.freq());
       }
     }
   }
@@ -109,8 +110,8 @@ sealed interface PostingsSource extends Source<Postings> {
    */
   record OfNode(String field, Node node, boolean counted) implements PostingsSource {
     @Override
-    public boolean awaitsSecondUse() {
-      return true;
+    public int usesWithout() {
+      return 1;
     }
 
     @Override

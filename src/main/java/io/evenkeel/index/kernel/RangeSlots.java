@@ -5,8 +5,8 @@ import java.io.IOException;
 /** A bitmap of the slots with a number in a range that searches keep naming, as facets do. */
 record RangeSlots(String field, long min, long max) implements Source<long[]> {
   @Override
-  public boolean awaitsSecondUse() {
-    return true;
+  public int usesWithout() {
+    return 2;
   }
 
   @Override
@@ -17,11 +17,10 @@ record RangeSlots(String field, long min, long max) implements Source<long[]> {
   @Override
   public long[] extend(long[] bitmap, Extent covered, Edition edition)
       throws IOException, Declined {
-    NumberColumn.Range range = edition.derive(new NumberColumn.Of(field)).range(min, max);
+    NumberColumn.Range range = edition.deriveForOther(new NumberColumn.Of(field)).range(min, max);
     int size = edition.extent().size();
     for (int word = covered.size() >>> 6; word < Words.toHold(size); word++) {
-      // Another thread may be halfway through giving the column later slots.
-      bitmap[word] |= range.within(word, word < size >>> 6 ? -1 : (1L << size) - 1);
+      bitmap[word] |= range.within(word, Words.below(size, word));
     }
     return bitmap;
   }

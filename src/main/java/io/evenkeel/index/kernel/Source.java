@@ -17,13 +17,15 @@ interface Source<T> {
     return create(edition);
   }
 
-  /** The same value in a form that is quicker and larger, if there is one. */
-  default T quicken(T value, Edition edition) throws IOException, Declined {
+  /** A quicker and larger form of the value, if that pays for one in that many of all uses. */
+  default T quicken(T value, Edition edition, int usesApart) throws IOException, Declined {
     return value;
   }
 
-  /** Whether deriving it may cost far more than Lucene takes for one search that needs it. */
-  default boolean awaitsSecondUse() {
-    return false;
+  /**
+   * How many searches do without it first, as deriving it costs more than it saves one. Under 8.
+   */
+  default int usesWithout() {
+    return 0;
   }
 }

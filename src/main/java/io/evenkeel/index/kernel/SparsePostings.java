@@ -2,7 +2,6 @@ package io.evenkeel.index.kernel;
 
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
-import org.apache.lucene.util.ArrayUtil;
 
 /**
  * Rare postings, at two bytes each: 12 bits for the slot within its run of 64 words, and 4 for the
@@ -26,7 +25,8 @@ record SparsePostings(char[] entries, int[] starts, int count, LargeFrequencies 
   @Override
   public Postings plus(PostingsBuilder added) {
     int total = count + added.count();
-    char[] grown = ArrayUtil.grow(entries, total);
+    char[] grown =
+        total <= entries.length ? entries : Arrays.copyOf(entries, PostingsBuilder.withRoom(total));
     int[] ends = starts.clone();
     int[] slots = added.slots();
     for (int i = 0; i < added.count(); i++) {

@@ -27,6 +27,14 @@ final class Words {
     return word << 6 | Long.numberOfTrailingZeros(bits);
   }
 
+  /**
+   * A word's slots below an edition's size, of which it has some. Another thread may be halfway
+   * through giving a column later ones.
+   */
+  static long below(int size, int word) {
+    return word < size >>> 6 ? -1 : (1L << size) - 1;
+  }
+
   static int oneIfAny(long bits) {
     return (int) ((bits | -bits) >>> 63);
   }

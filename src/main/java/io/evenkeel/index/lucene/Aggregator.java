@@ -119,7 +119,7 @@ final class Aggregator {
         plan.numeric()
             ? (a, b) -> Long.compare(Long.parseLong(keys.get(a)), Long.parseLong(keys.get(b)))
             : (a, b) -> SortValue.compareText(keys.get(a), keys.get(b));
-    AggPartial.Terms kept = new TermBuckets(counts, counts.length, keys::get, keyOrder).limit(plan);
+    AggPartial.Terms kept = TermBuckets.of(counts, counts.length, keys::get, keyOrder).limit(plan);
     if (plan.subs().isEmpty()) {
       return kept;
     }
