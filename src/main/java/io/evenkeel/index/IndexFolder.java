@@ -74,8 +74,8 @@ final class IndexFolder implements Closeable {
   private Segments segments = Segments.none();
   private long nextSerial;
 
-  private IndexFolder(Directory directory, IndexWriter writer, Duty duty, Clock clock) {
-    this.kernel = new Kernel(HEAP_BYTES * duty.cachePercentOfHeap / 100, clock);
+  private IndexFolder(Path path, Directory directory, IndexWriter writer, Duty duty, Clock clock) {
+    this.kernel = new Kernel(path, HEAP_BYTES * duty.cachePercentOfHeap / 100, clock);
     this.directory = directory;
     this.writer = writer;
     this.documents = new BatchingWriter(writer, HEAP_BYTES / BATCHES_IN_HEAP);
@@ -90,7 +90,7 @@ final class IndexFolder implements Closeable {
     var directory = new StagingDirectory(path);
     var writer = new IndexWriter(directory, config(duty));
     writer.setLiveCommitData(label.entrySet());
-    var folder = new IndexFolder(directory, writer, duty, clock);
+    var folder = new IndexFolder(path, directory, writer, duty, clock);
     try {
       folder.nextSerial = lastSerial(folder.refresh().reader()) + 1;
       return folder;
@@ -225,6 +225,6 @@ final class IndexFolder implements Closeable {
   @Override
   public void close() {
     IOUtils.closeWhileHandlingException(
-        documents::finishWriting, writer::rollback, segments.reader()::decRef, directory);
+        kernel, documents::finishWriting, writer::rollback, segments.reader()::decRef, directory);
   }
 }

@@ -42,7 +42,7 @@ final class Part {
   }
 
   Partial search(Plan plan) throws IOException {
-    int hash = plan.hashCode();
+    int hash = RecentAnswers.hash(plan);
     Partial answer = recent.get(plan, hash);
     if (answer != null) {
       BY_CACHE.inc();

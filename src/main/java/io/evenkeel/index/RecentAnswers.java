@@ -1,8 +1,11 @@
 package io.evenkeel.index;
 
+import com.carrotsearch.hppc.BitMixer;
+import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.Partial;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,29 @@ final class RecentAnswers {
   private record Answer(int hash, Plan plan, Partial partial) {}
 
   private final AtomicReferenceArray<@Nullable Answer> places = new AtomicReferenceArray<>(PLACES);
+
+  /** Reads only what most often tells plans apart, as a whole hash costs 4% of a search. */
+  static int hash(Plan plan) {
+    int shape = plan.topN() + 31 * (plan.aggs().size() + 31 * plan.sort().size());
+    return BitMixer.mix(31 * (31 * shape + plan.after().hashCode()) + hash(plan.query()));
+  }
+
+  private static int hash(Node node) {
+    return switch (node) {
+      case Node.Term n -> n.text().hashCode();
+      case Node.Bool n -> hash(n.must()) + 3 * hash(n.should()) + 5 * hash(n.filter());
+      case Node.DisMax n -> hash(n.choices());
+      default -> node.hashCode();
+    };
+  }
+
+  private static int hash(List<Node> nodes) {
+    int hash = 0;
+    for (int i = 0; i < nodes.size(); i++) {
+      hash = 31 * hash + hash(nodes.get(i));
+    }
+    return hash;
+  }
 
   @Nullable Partial get(Plan plan, int hash) {
     Answer answer = places.get(Math.floorMod(hash, PLACES));

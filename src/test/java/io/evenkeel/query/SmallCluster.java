@@ -27,6 +27,7 @@ import io.evenkeel.wire.Hashes;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -69,7 +70,10 @@ final class SmallCluster implements TermStatistics {
         roles.add(new SegmentRoles(leaf.reader()));
       }
       var all = new Selection(Map.of(0, new Selection.Owners(0, Set.of(0))));
-      KernelSearch kernel = new Kernel(1 << 24, () -> 0L).advance(readers[server]).select(all);
+      KernelSearch kernel =
+          new Kernel(Path.of(System.getProperty("java.io.tmpdir")), 1 << 24, () -> 0L)
+              .advance(readers[server])
+              .select(all);
       servers.add(new Server(new LuceneSearch(readers[server], roles, all), kernel));
     }
     var whole = new MultiReader(readers);

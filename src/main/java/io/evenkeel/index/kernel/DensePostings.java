@@ -38,8 +38,8 @@ record DensePostings(
       bits[slot >>> 6] = word | 1L << slot;
       grown[count + i] = (byte) Math.min(added.frequency(slot), large.least());
     }
-    peaks.add(added);
-    return new DensePostings(bits, firstFrequency, grown, total, large.plus(added), peaks);
+    return new DensePostings(
+        bits, firstFrequency, grown, total, large.plus(added), peaks.plus(added));
   }
 
   @Override

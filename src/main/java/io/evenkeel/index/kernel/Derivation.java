@@ -108,7 +108,7 @@ final class Derivation<T> {
     if (old != null && old.serves(edition.extent())) {
       if (old.covered().size() == edition.extent().size()) {
         T quicker = source.quicken(old.value(), edition, usesApart);
-        store(quicker == old.value() ? old : new State<>(quicker, old.covered(), old.since()));
+        store(new State<>(quicker, old.covered(), old.since()));
       }
     }
   }

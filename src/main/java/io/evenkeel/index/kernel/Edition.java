@@ -89,6 +89,20 @@ public final class Edition {
     return table;
   }
 
+  Lexicons lexicons() {
+    return table.lexicons();
+  }
+
+  /** The slot of each of the reader's documents. */
+  int[] slotsByDocument() {
+    int[] all = new int[reader.maxDoc()];
+    for (LeafReaderContext leaf : reader.leaves()) {
+      int[] slots = segments.get(leaf.ord).slots();
+      System.arraycopy(slots, 0, all, leaf.docBase, slots.length);
+    }
+    return all;
+  }
+
   Derivations derivations() {
     return derivations;
   }

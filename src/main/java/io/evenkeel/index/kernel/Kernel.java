@@ -1,7 +1,9 @@
 package io.evenkeel.index.kernel;
 
 import io.evenkeel.runtime.Clock;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -11,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Follows one Lucene index, and makes an edition of each of its refreshes. */
-public final class Kernel {
+public final class Kernel implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Kernel.class);
 
   /** With less cache than this, the usual columns alone would keep pushing each other out. */
@@ -25,6 +27,7 @@ public final class Kernel {
   /** How long searches may go on using a table after the next is ready. */
   private static final long LAST_TABLE_NANOS = Duration.ofMillis(600).toNanos();
 
+  private final Path folder;
   private final long maxDocuments;
   private final Clock clock;
   private final Derivations derivations;
@@ -38,8 +41,12 @@ public final class Kernel {
   private boolean untidy;
   private long preparedNanos;
 
-  /** Spends at most {@code cacheBytes} on postings and columns, and less than that on the table. */
-  public Kernel(long cacheBytes, Clock clock) {
+  /**
+   * Spends at most {@code cacheBytes} on postings and columns, and less than that on the table. Its
+   * temporary files go in the folder.
+   */
+  public Kernel(Path folder, long cacheBytes, Clock clock) {
+    this.folder = folder;
     this.maxDocuments = Math.min(cacheBytes / CACHE_BYTES_PER_DOCUMENT, Arrivals.MAX_COUNT / 2);
     this.derivations = new Derivations(cacheBytes);
     this.clock = clock;
@@ -71,6 +78,7 @@ public final class Kernel {
             "an index has over {} listings, so its searches will be slower; raise -Xmx or add servers",
             maxDocuments);
       }
+      close();
       numbering = null;
       untidy = false;
       tables++; // No later table is the successor of the last, so nothing is carried over.
@@ -84,7 +92,7 @@ public final class Kernel {
     List<SegmentSlots> segments = current != null && keep ? current.follow(reader) : null;
     if (current == null || segments == null) {
       int capacity = reader.numDocs() + reader.numDocs() / 4 + LEAST_TAIL;
-      current = new Numbering(new Table(++tables, capacity));
+      current = new Numbering(new Table(++tables, capacity, new Lexicons(folder, maxDocuments)));
       segments = Objects.requireNonNull(current.follow(reader));
       replaceNumbering(current);
     }
@@ -124,8 +132,17 @@ public final class Kernel {
     }
   }
 
+  /** Lets go of the present table's files. Its editions stay usable. */
+  @Override
+  public void close() {
+    if (numbering != null) {
+      numbering.table().lexicons().close();
+    }
+  }
+
   private void replaceNumbering(Numbering newer) {
     slotsOfLastTable = numbering == null ? new int[0] : newer.slotsOf(numbering);
+    close();
     numbering = newer;
     untidy = false;
     sortedSize = newer.size();

@@ -32,8 +32,8 @@ final class KeywordColumn {
           throw new Declined("too many values");
         }
       }
-      var column = new KeywordColumn(edition.table());
       SortedSetDocValues all = MultiDocValues.getSortedSetValues(edition.reader(), field);
+      var column = new KeywordColumn(edition.table(), all == null ? 0 : all.getValueCount());
       if (all != null) {
         column.codes(all);
       }
@@ -61,14 +61,13 @@ final class KeywordColumn {
 
     @Override
     public long bytes(KeywordColumn column) {
-      int bitmaps = 1 + Math.min(column.codeLimit, MAX_BITMAPS);
-      return 6L * column.single.length + 8L * bitmaps * column.hasSeveral.length + column.moreBytes;
+      return column.single.bytes() + 8L * column.hasSeveral.length + column.moreBytes;
     }
   }
 
-  private final char[] single;
+  private volatile Codes single;
   private final long[] hasSeveral;
-  private final long[][] bitmaps = new long[MAX_BITMAPS][];
+  private final long[][] bitmaps;
   private final ObjectIntHashMap<String> codes = new ObjectIntHashMap<>();
   private volatile char[][] several = new char[0][];
   private volatile String[] values = new String[1];
@@ -76,8 +75,9 @@ final class KeywordColumn {
   private int ordered;
   private long moreBytes;
 
-  private KeywordColumn(Table table) {
-    single = new char[table.capacity()];
+  private KeywordColumn(Table table, long values) {
+    bitmaps = new long[values < MAX_BITMAPS ? MAX_BITMAPS : 0][];
+    single = Codes.forSlots(table.capacity());
     hasSeveral = new long[table.words()];
   }
 
@@ -89,20 +89,23 @@ final class KeywordColumn {
         known[ordinal] = code(docValues.lookupOrd(ordinal).utf8ToString());
       }
       all[i] = known[ordinal];
-      if (all[i] > 0 && all[i] < MAX_BITMAPS) {
+      if (all[i] > 0 && all[i] < bitmaps.length) {
         Words.set(bitmaps[all[i]], slot);
       }
     }
     if (all.length == 1) {
-      single[slot] = all[0];
+      if (!single.fits(all[0])) {
+        single = single.widenedFor(all[0]);
+      }
+      single.set(slot, all[0]);
       return;
     }
     if (several.length == 0) {
-      several = new char[single.length][];
+      several = new char[single.capacity()][];
     }
     several[slot] = all;
     Words.set(hasSeveral, slot);
-    moreBytes += 16 + 2L * all.length;
+    moreBytes += 20 + 2L * all.length;
   }
 
   /** The code of each ordinal. */
@@ -124,8 +127,9 @@ final class KeywordColumn {
       grown[code] = value;
       values = grown;
       moreBytes += 60 + value.length();
-      if (code < MAX_BITMAPS) {
+      if (code < bitmaps.length) {
         bitmaps[code] = new long[hasSeveral.length];
+        moreBytes += 8L * hasSeveral.length;
       }
     }
     return (char) code;
@@ -150,7 +154,7 @@ final class KeywordColumn {
     Window window = matches.window();
     int words = window.isPrefix() ? window.size() : 2 * window.size() + WORDS_PER_GAPPED_BITMAP;
     int size;
-    if (limit <= MAX_BITMAPS && limit * words < WORDS_PER_SLOT * matches.count()) {
+    if (limit <= bitmaps.length && limit * words < WORDS_PER_SLOT * matches.count()) {
       for (int code = 1; code < limit; code++) {
         counts[code] = window.countBoth(matches.positions(), bitmaps[code]);
       }
@@ -167,8 +171,9 @@ final class KeywordColumn {
 
   /** Writes only the counts of the codes that it lists, and returns how many those are. */
   private int countFew(int[] slots, int count, int[] counts, int[] filled) {
+    Codes codes = single;
     for (int i = 0; i < count; i++) {
-      filled[i] = single[slots[i]];
+      filled[i] = codes.get(slots[i]);
       counts[filled[i]] = 0;
     }
     counts[0] = 1; // So that it is never listed.
@@ -182,8 +187,9 @@ final class KeywordColumn {
   }
 
   private void countMany(int[] slots, int count, int[] counts) {
+    Codes codes = single;
     for (int i = 0; i < count; i++) {
-      counts[single[slots[i]]]++;
+      counts[codes.get(slots[i])]++;
     }
     char[][] lists = several;
     for (int i = 0; lists.length > 0 && i < count; i++) {

@@ -1,13 +1,14 @@
 package io.evenkeel.index.kernel;
 
-import java.util.Arrays;
-
 /**
  * What bounds the scores of some postings: the most that frequency times length factor comes to, in
- * all of them and, unless they are few, in each word. A word's peak is a float of eight bits,
- * rounded up by at most 3%.
+ * all of them and in each stretch of words. A stretch's peak is a float of eight bits, rounded up
+ * by at most 3%. A later version shares the array, and only raises its peaks.
+ *
+ * @param shift a stretch is two to this power words
+ * @param averageLength what the length factors are for
  */
-final class Peaks {
+record Peaks(byte[] byStretch, int shift, float averageLength, float highest) {
   private static final int DROPPED_BITS = 18;
   private static final int LOWEST = Float.floatToRawIntBits(0.25f) >>> DROPPED_BITS;
   private static final int INFINITE = 255;
@@ -20,17 +21,13 @@ final class Peaks {
     BY_CODE[INFINITE] = Float.POSITIVE_INFINITY;
   }
 
-  private final byte[] byWord;
-  private final float averageLength;
-  private float highest;
-
-  /** For that average length. With no words, only the highest peak is kept. */
-  Peaks(int words, float averageLength) {
-    this.byWord = new byte[words];
-    this.averageLength = averageLength;
+  /** No peaks yet, for that many words in at most that many stretches, or else in one. */
+  static Peaks none(int words, int stretches, float averageLength) {
+    int shift = Integer.SIZE - Integer.numberOfLeadingZeros((words - 1) / Math.max(1, stretches));
+    return new Peaks(new byte[((words - 1) >> shift) + 1], shift, averageLength, 0);
   }
 
-  void add(PostingsBuilder added) {
+  Peaks plus(PostingsBuilder added) {
     TermWeight lengths = TermWeight.of(1, averageLength, added.lengths());
     int[] slots = added.slots();
     int top = Float.floatToRawIntBits(highest);
@@ -38,16 +35,15 @@ final class Peaks {
       int slot = slots[i];
       int bits = Float.floatToRawIntBits(added.frequency(slot) * lengths.lengthFactor(slot));
       top = Math.max(top, bits);
-      if (byWord.length > 0) {
-        int code = Math.min(INFINITE, Math.max(1, (bits >>> DROPPED_BITS) + 1 - LOWEST));
-        byWord[slot >>> 6] = (byte) Math.max(code, byWord[slot >>> 6] & 0xFF);
-      }
+      int code = Math.min(INFINITE, Math.max(1, (bits >>> DROPPED_BITS) + 1 - LOWEST));
+      int stretch = slot >>> 6 >>> shift;
+      byStretch[stretch] = (byte) Math.max(code, byStretch[stretch] & 0xFF);
     }
-    highest = Float.intBitsToFloat(top);
+    return new Peaks(byStretch, shift, averageLength, Float.intBitsToFloat(top));
   }
 
   long bytes() {
-    return byWord.length;
+    return byStretch.length;
   }
 
   float ceiling(TermWeight weight) {
@@ -56,18 +52,16 @@ final class Peaks {
 
   /** As {@link Clause#bound}, for postings with these matched positions. */
   void bound(TermWeight weight, long[] matched, Occupied words, float[] out) {
-    if (byWord.length == 0) {
-      Arrays.fill(out, 0, words.size(), ceiling(weight));
-      words.keepOnly(matched, out);
-      return;
-    }
     float scale = scale(weight);
     int[] inWindow = words.window().words();
     int[] indexes = words.indexes();
     for (int i = 0; i < words.size(); i++) {
-      out[i] = BY_CODE[byWord[inWindow[indexes[i]]] & 0xFF] * scale;
+      out[i] = BY_CODE[byStretch[inWindow[indexes[i]] >>> shift] & 0xFF] * scale;
     }
     weight.saturate(out, words.size());
+    if (shift > 0) {
+      words.keepOnly(matched, out);
+    }
   }
 
   private float scale(TermWeight weight) {

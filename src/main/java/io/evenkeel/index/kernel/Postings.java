@@ -10,6 +10,8 @@ sealed interface Postings permits DensePostings, SparsePostings {
   /** Gives the builder every slot that has a new number, under that number. */
   void renumber(IntUnaryOperator newSlots, PostingsBuilder builder);
 
+  int count();
+
   long bytes();
 
   /** A clause for one search. It may be asked for scores only if it is given a weight. */

@@ -107,17 +107,23 @@ final class PostingsBuilder {
   /** Postings of just these slots, in the form that takes less memory. */
   Postings smallest(Table table) {
     sort();
-    int words = table.words();
-    if (count > 12 * words) {
-      return dense(table);
-    }
-    var peaks = new Peaks(count > words / 4 ? words : 0, lengths.ownAverage());
-    return appendTo(SparsePostings.empty(words, peaks));
+    return isCommon(count, table.words()) ? dense(table) : sparse(table.words());
+  }
+
+  /** Whether a bitmap of that many words takes less memory than a list. */
+  static boolean isCommon(int count, int words) {
+    return count > 12 * words;
+  }
+
+  SparsePostings sparse(int words) {
+    sort();
+    var peaks = Peaks.none(words, count / 2, lengths.ownAverage());
+    return SparsePostings.empty(words, peaks).plus(this);
   }
 
   Postings dense(Table table) {
     int words = table.words();
-    return appendTo(DensePostings.empty(words, new Peaks(words, lengths.ownAverage())));
+    return appendTo(DensePostings.empty(words, Peaks.none(words, words, lengths.ownAverage())));
   }
 
   Postings appendTo(Postings earlier) {

@@ -77,15 +77,33 @@ sealed interface PostingsSource extends Source<Postings> {
   /** One term. */
   record OfTerm(String field, String text) implements PostingsSource {
     @Override
+    public Postings create(Edition edition) throws IOException, Declined {
+      Postings postings = edition.lexicons().read(this, edition);
+      if (postings == null) {
+        postings = PostingsSource.super.create(edition);
+        edition.lexicons().readFromLucene(field, postings.count(), edition);
+      }
+      return postings;
+    }
+
+    @Override
+    public Postings renumber(Postings earlier, Extent covered, Edition edition)
+        throws IOException, Declined {
+      Postings postings = edition.lexicons().read(this, edition);
+      return postings != null ? postings : PostingsSource.super.renumber(earlier, covered, edition);
+    }
+
+    @Override
     public void read(Edition edition, long fromSerial, int firstSlot, PostingsBuilder builder)
         throws IOException {
       var term = new BytesRef(text);
+      long hash = TermFinder.hash(term);
       edition.readFrom(
           fromSerial,
           (segment, firstDoc, slots) -> {
             TermFinder idle = slots.idleFinders().remove(field);
             TermFinder finder = idle != null ? idle : new TermFinder(segment.reader(), field);
-            PostingsEnum docs = finder.find(term);
+            PostingsEnum docs = finder.find(term, hash);
             if (docs != null) {
               add(docs, firstDoc, slots.slots(), builder);
             }

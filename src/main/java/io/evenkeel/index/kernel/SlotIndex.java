@@ -30,11 +30,17 @@ final class SlotIndex {
     return SegmentSlots.NONE;
   }
 
-  private int home(long key) {
+  /** The slot in a cell, or {@link SegmentSlots#NONE} if the cell ends a search. */
+  int slot(int cell) {
+    return cells[cell] - 1;
+  }
+
+  /** The first cell to look in for a key. */
+  int home(long key) {
     return (int) Math.unsignedMultiplyHigh(BitMixer.mix64(key), cells.length);
   }
 
-  private int next(int cell) {
+  int next(int cell) {
     return cell + 1 == cells.length ? 0 : cell + 1;
   }
 }

@@ -1,5 +1,8 @@
 package io.evenkeel.index.kernel;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.CharBuffer;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 
@@ -18,12 +21,40 @@ record SparsePostings(char[] entries, int[] starts, int count, LargeFrequencies 
   /** With fewer entries in a run, reading them all is quicker than finding the wanted ones. */
   private static final int WORTH_SEARCHING = 24;
 
+  /** The same postings in a form that a codec can write. */
+  record Packed(byte[] entries, int[] runLengths, LargeFrequencies large, Peaks peaks) {
+    SparsePostings unpack() {
+      int[] starts = new int[runLengths.length + 1];
+      for (int run = 0; run < runLengths.length; run++) {
+        starts[run + 1] = starts[run] + runLengths[run];
+      }
+      int count = entries.length / Character.BYTES;
+      char[] chars = new char[PostingsBuilder.withRoom(count)];
+      asChars(entries).get(chars, 0, count);
+      return new SparsePostings(chars, starts, count, large.bytes() == 0 ? NO_LARGE : large, peaks);
+    }
+  }
+
+  Packed pack() {
+    byte[] bytes = new byte[Character.BYTES * count];
+    asChars(bytes).put(entries, 0, count);
+    int[] runLengths = new int[starts.length - 1];
+    for (int run = 0; run < runLengths.length; run++) {
+      runLengths[run] = starts[run + 1] - starts[run];
+    }
+    return new Packed(bytes, runLengths, large, peaks);
+  }
+
+  private static CharBuffer asChars(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).order(ByteOrder.nativeOrder()).asCharBuffer();
+  }
+
   static SparsePostings empty(int words, Peaks peaks) {
     return new SparsePostings(new char[1], new int[Words.toHold(words) + 1], 0, NO_LARGE, peaks);
   }
 
   @Override
-  public Postings plus(PostingsBuilder added) {
+  public SparsePostings plus(PostingsBuilder added) {
     int total = count + added.count();
     char[] grown =
         total <= entries.length ? entries : Arrays.copyOf(entries, PostingsBuilder.withRoom(total));
@@ -37,8 +68,7 @@ record SparsePostings(char[] entries, int[] starts, int count, LargeFrequencies 
     for (int run = 1; run < ends.length; run++) {
       ends[run] = Math.max(ends[run], ends[run - 1]);
     }
-    peaks.add(added);
-    return new SparsePostings(grown, ends, total, large.plus(added), peaks);
+    return new SparsePostings(grown, ends, total, large.plus(added), peaks.plus(added));
   }
 
   @Override

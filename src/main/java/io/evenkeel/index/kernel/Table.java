@@ -27,6 +27,7 @@ final class Table {
 
   private final long number;
   private final int capacity;
+  private final Lexicons lexicons;
   private final long[] rows;
   private final int[] roleOfSlot;
   private final byte[] hashHeads;
@@ -40,7 +41,8 @@ final class Table {
   private int idsEnd;
 
   /** {@code number} is one more than that of the table before it. */
-  Table(long number, int capacity) {
+  Table(long number, int capacity, Lexicons lexicons) {
+    this.lexicons = lexicons;
     this.number = number;
     this.capacity = Words.toHold(capacity) * Long.SIZE;
     this.rows = new long[this.capacity * ROW];
@@ -51,6 +53,10 @@ final class Table {
     Arrays.fill(lowestHashes, Long.MAX_VALUE);
     this.byHash = new SlotIndex(this.capacity);
     this.bySerial = new SlotIndex(this.capacity);
+  }
+
+  Lexicons lexicons() {
+    return lexicons;
   }
 
   long number() {
