@@ -236,6 +236,9 @@ public final class GroupMover {
       }
       long[] words = listing.words();
       synchronized (loads) {
+        if ((onlyIfHot || !excess.isFuller(owner)) && !loads.maySuspectAny(owner, words)) {
+          return true;
+        }
         int[] slots = loads.words().slotsOf(words);
         float heat = reliefLeft > 0 ? excess.worstOf(owner, slots) : 0;
         boolean wanted = heat > 0 || (!onlyIfHot && excess.isFuller(owner));

@@ -1,7 +1,6 @@
 package io.evenkeel.placement;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
-import java.util.Arrays;
 
 /**
  * One leader's picture of its neighbours' loads, and the rule that chooses among them: take the
@@ -49,7 +48,7 @@ public final class Loads {
   /** Takes new means, and the list that goes with them. */
   public synchronized void steer(Means next) {
     if (next.words().id() != words().id()) {
-      int[] oldSlots = Arrays.stream(next.words().hashes()).mapToInt(words()::slotOf).toArray();
+      int[] oldSlots = next.words().slotsIn(words());
       bursts.relist(oldSlots);
       for (int server : views.keys().toArray()) {
         views.put(server, views.get(server).relisted(next, oldSlots));
@@ -159,6 +158,11 @@ public final class Loads {
 
   int[] suspects(int server) {
     return view(server).suspects(means);
+  }
+
+  /** False if none of these words is hot on the server. It is far cheaper than finding slots. */
+  boolean maySuspectAny(int server, long[] words) {
+    return view(server).maySuspectAny(means, words);
   }
 
   float hot() {

@@ -50,6 +50,19 @@ public final class SteeredWords {
     return slots.getOrDefault(word, -1);
   }
 
+  /** For each slot here, the word's slot in the other list, or -1. */
+  int[] slotsIn(SteeredWords other) {
+    int[] found = new int[hashes.length];
+    int there = 0;
+    for (int slot = 0; slot < hashes.length; slot++) {
+      while (there < other.hashes.length - 1 && other.hashes[there] < hashes[slot]) {
+        there++;
+      }
+      found[slot] = other.hashes[there] == hashes[slot] ? there : -1;
+    }
+    return found;
+  }
+
   /** The slots of a listing with these words: {@link #TOTAL}, and those of its steered words. */
   public int[] slotsOf(long[] words) {
     int[] found = new int[words.length + 1];

@@ -32,6 +32,9 @@ final class View {
   private int[] suspects = {};
   private @Nullable Means suspectsBy;
 
+  /** A filter of the suspects' hashes, by their low 14 bits. */
+  private final long[] suspectBits = new long[256];
+
   /** A server of which nothing is known, taken to be at the mean. */
   View(Means means) {
     reported = means.rounded.clone();
@@ -78,15 +81,33 @@ final class View {
   int[] suspects(Means means) {
     if (!means.equals(suspectsBy)) {
       IntStream.Builder found = IntStream.builder();
+      Arrays.fill(suspectBits, 0);
       for (int slot = 1; slot < reported.length; slot++) {
         if (reported[slot] > means.coolUpTo[slot]) {
           found.add(slot);
+          long word = means.words().hashes()[slot];
+          suspectBits[cellOf(word)] |= 1L << word;
         }
       }
       suspects = found.build().toArray();
       suspectsBy = means;
     }
     return suspects;
+  }
+
+  boolean maySuspectAny(Means means, long[] words) {
+    if (suspects(means).length == 0) {
+      return false;
+    }
+    long any = 0;
+    for (long word : words) {
+      any |= suspectBits[cellOf(word)] >>> word;
+    }
+    return (any & 1) != 0;
+  }
+
+  private static int cellOf(long word) {
+    return (int) (word >>> 6) & 255;
   }
 
   int total() {

@@ -186,7 +186,9 @@ final class Leader {
       analysed++;
       int[] ranks = world.ranksOf(shelf, at);
       long[] words = new long[ranks.length];
-      Arrays.setAll(words, i -> Texts.hashOf(ranks[i]));
+      for (int i = 0; i < ranks.length; i++) {
+        words[i] = Texts.hashOf(ranks[i]);
+      }
       return words;
     }
   }

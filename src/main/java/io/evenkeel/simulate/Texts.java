@@ -88,13 +88,11 @@ final class Texts {
     // A template's words become common, so they are kept among those that are counted.
     int[] stream = number < 0 ? counted : general;
     for (int run = 0; run < generalRuns; run++) {
-      System.arraycopy(stream, random.nextInt(stream.length - RUN), draft.ranks, draft.size, RUN);
-      draft.size += RUN;
+      draft.addRun(stream, random.nextInt(stream.length - RUN));
     }
     int[] topic = topics[random.nextInt(TOPICS)];
     for (int run = 0; run < topicRuns; run++) {
-      System.arraycopy(topic, random.nextInt(topic.length - RUN), draft.ranks, draft.size, RUN);
-      draft.size += RUN;
+      draft.addRun(topic, random.nextInt(topic.length - RUN));
     }
   }
 
@@ -106,6 +104,13 @@ final class Texts {
 
     void add(int rank) {
       ranks[size++] = rank;
+    }
+
+    void addRun(int[] stream, int from) {
+      for (int i = 0; i < RUN; i++) {
+        ranks[size + i] = stream[from + i];
+      }
+      size += RUN;
     }
 
     int[] take() {
