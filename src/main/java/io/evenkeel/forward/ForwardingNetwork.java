@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /** A network that also takes forwarded messages, replies to them, and forwards for others. */
 public final class ForwardingNetwork implements Network {
   /** Up to this many servers, a connection to each costs less than a second hop. */
-  public static final int DIRECT_SERVERS = Integer.getInteger("evenkeel.directServers", 64);
+  public static final int DIRECT_SERVERS = Integer.getInteger("evenkeel.directServers", 256);
 
   private static final Logger LOG = LoggerFactory.getLogger(ForwardingNetwork.class);
   private static final Codec<Message> MESSAGES = Codec.of(Message.class);

@@ -1,5 +1,6 @@
 package io.evenkeel.sim.cluster;
 
+import io.evenkeel.forward.ForwardingNetwork;
 import io.evenkeel.coordinator.Tuning;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Health;
@@ -39,7 +40,8 @@ public final class Scale {
   private boolean loading = true;
   private double moveChance;
 
-  Scale(int servers, Consumer<String> report) {
+  Scale(int servers, int directServers, Consumer<String> report) {
+    world.directServers(directServers);
     this.report = report;
     world.encodeMessages(false);
     var shape = new SimCluster.Shape(3, servers, 1, 4 * servers, 3, Math.max(2, servers / 40));
@@ -50,7 +52,7 @@ public final class Scale {
   }
 
   public static void main(String[] args) {
-    new Scale(Integer.parseInt(args[0]), System.out::println).run();
+    new Scale(Integer.parseInt(args[0]), ForwardingNetwork.DIRECT_SERVERS, System.out::println).run();
   }
 
   void run() {

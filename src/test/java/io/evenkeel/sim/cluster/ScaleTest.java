@@ -13,8 +13,8 @@ class ScaleTest {
   /** Neighbours, watchers of the map and children in the tree, whatever the cluster's size. */
   private static final int SERVERS_FIXED_PEERS = 24 + 24 + 16;
 
-  private static final Scale SMALL = new Scale(SERVERS / 3 + 1, _ -> {});
-  private static final Scale LARGE = new Scale(SERVERS, _ -> {});
+  private static final Scale SMALL = new Scale(SERVERS / 3 + 1, 0, _ -> {});
+  private static final Scale LARGE = new Scale(SERVERS, 0, _ -> {});
 
   @BeforeAll
   static void run() {
