@@ -46,6 +46,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 ## Plumbing and tools
 
 - [One derived codec for every message](message-codec.md)
+- [Connections in a large cluster](connections.md)
 - [The router's HTTP front end](http-front-end.md)
 - [JVM options](jvm-options.md)
 - [Starting and stopping nodes](starting-nodes.md)

@@ -28,9 +28,23 @@ The steady state was flat from the first run. The guess that this was the part t
 - Every server sent its own publications. One in 32 now gathers them.
 - A delta of up to 256 groups was pushed to each server in it, which is quadratic. The limit is 32.
 
-Still in step with the cluster: a delta describes every changed group to every node, so a server's bytes
-grow with the cluster's rate of change. After a power cut every server registers with the leader
-itself. And the leader's probes reach every server in turn, which keeps a connection open to each.
+Later, publications were gathered by range, so by about the root of the cluster, and routine probes
+went [through the relays](connections.md).
+
+## What a version costs
+
+Every node gets every delta, though one group's new generation matters to three servers. Sending each
+only its own groups was not built. A search names one version for all servers, a relay needs every
+group of its range and their covers, and any node may have to hand the map on. Instead a delta became
+cheap.
+
+| At 2,000 servers | Before | After |
+|---|---|---|
+| Busiest server while every group moves, kB/s (a bit for each group, in place of its number) | 172 | 108 |
+| Finding a server's own groups after a change to ten, µs | 230 | 6 |
+| The same after a change to all 8,000 | 193 | 291 |
+
+Applying those two deltas takes 8 and 294 µs. Of the 108 kB/s, 56 are there without moves.
 
 ## Grace for a group's last copy
 

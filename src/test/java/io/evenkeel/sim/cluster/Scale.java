@@ -1,7 +1,7 @@
 package io.evenkeel.sim.cluster;
 
-import io.evenkeel.forward.ForwardingNetwork;
 import io.evenkeel.coordinator.Tuning;
+import io.evenkeel.forward.ForwardingNetwork;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Health;
 import io.evenkeel.map.Ranges;
@@ -52,7 +52,8 @@ public final class Scale {
   }
 
   public static void main(String[] args) {
-    new Scale(Integer.parseInt(args[0]), ForwardingNetwork.DIRECT_SERVERS, System.out::println).run();
+    new Scale(Integer.parseInt(args[0]), ForwardingNetwork.DIRECT_SERVERS, System.out::println)
+        .run();
   }
 
   void run() {

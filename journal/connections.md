@@ -1,0 +1,72 @@
+# Connections in a large cluster
+
+A router wrote to every group's leader and read hits from them, so it held two connections to every
+server. The leading coordinator probed every server in turn, and held one to each. The goal is that no
+node's connections grow in step with the cluster.
+
+## Directly, or through the relays
+
+Both are in the product, chosen by `evenkeel.directServers`. These figures are from the simulator at
+`c586e99`, after 20 s of light load, at the node of each kind with the most. The direct router was still
+meeting new servers, and would have met them all.
+
+| Servers | Router's peers, direct | Forwarded | Coordinator's peers, direct | Forwarded | Server's messages/s, direct | Forwarded |
+|---|---|---|---|---|---|---|
+| 100 | 101 | 22 | 102 | 49 | 644 | 681 |
+| 500 | 451 | 47 | 502 | 89 | 770 | 779 |
+| 2,000 | 977 | 90 | 2,002 | 180 | 982 | 1,343 |
+
+The price was measured with real sockets and TLS: a router and 256 stand-in servers in one process, on
+two busy cores, with replies of 3 kB. Each figure is the network threads' CPU over 40,000 reads, in two
+runs after a warm-up.
+
+| Reads at a time | Direct, µs a read | Forwarded | Direct, median ms | Forwarded |
+|---|---|---|---|---|
+| 10 | 77, 90 | 149, 157 | 0.63, 0.71 | 1.01, 1.19 |
+| 100 | 70, 77 | 100, 114 | 8.0, 8.8 | 8.2, 9.8 |
+
+So ten hits cost about 0.65 ms more. If a search costs each server 50 µs, that is a fifth more at 65
+servers, 5% at 256 and under 1% at 2,000. Forwarding first began where relays do, at 64 servers
+(`2e73d65`). That was wrong: it is dearest just where a connection to every server does no harm. It now
+begins above 256. Forwarding is never the faster of the two. It buys a bound, and links that are always warm.
+
+## Choices within it
+
+- **The forwarder is the router's relay.** Spreading the duty over a whole range would even out the
+  work, but every server would then connect to all of its range.
+- **No batches of its own.** Messages for one relay that are sent together already share a TLS record
+  and a system call. That is why the price halves at 100 reads.
+- **The way back is in the sender's address.** A table on each server, from router to last forwarder, was
+  the first idea. But a router also asks a server directly when it replaces a frozen relay, and the table
+  would have sent that answer through the frozen one.
+- **No resending.** Replication already allows for messages that are lost, repeated or late. A write
+  expires on its leader's clock, from a reading that a second hop only makes older, so it can only expire
+  sooner. A third of the fault simulator's seeds forward, and 3,000 seeds passed.
+- **Covers stay direct.** Through forwarders a relay would have fewer peers, but when 20 servers die most
+  searches would have a cover behind a dead forwarder, and would wait twice. This was not built.
+- **Only routine probes are forwarded.** A server is marked down, and loses its grace, only on direct ones.
+
+## What 200 real servers showed
+
+The simulator had no complaint at this size. The first run of 200 processes with TLS, on 18 shared cores,
+never became usable: the groups' layout opened 9,000 connections at once, on the threads that also carry
+heartbeats.
+
+| Network threads' CPU | JDK's TLS | BoringSSL | No TLS |
+|---|---|---|---|
+| A new connection, both ends, ms | 26 | 5.7 | 4.2 |
+| The same without the optimizing compiler | 28 | 9.0 | 3.6 |
+| A message of 8 kB, µs | 85 | 95 | 56 |
+| The same without the optimizing compiler | 931 | 143 | 85 |
+
+These are from 99 connections and 6,000 messages in a fresh process on busy cores, so they are rough. Once
+compiled, the JDK is as good. But a node makes its connections when it is cold.
+
+Three more faults came from that run, or from reading the code with it in mind:
+
+- When every server was slow, every owner looked silent. Routers went through all of a range's servers as
+  relays, and each dialled all the range's neighbours. Connections doubled, to 206 a server. Now nobody is
+  suspected for a second unless half of the frame has been answered, and further relays come last.
+- When one end closed an idle connection, the other reported it unreachable, and failed the calls on the
+  second connection too.
+- Host names were looked up on the network's thread.
