@@ -48,6 +48,14 @@ final class Disks {
     limitFileSize(pid, "unlimited");
   }
 
+  /** A coordinator can write nothing while a server's crash changes the map. */
+  static void fillCoordinator(Stage stage) throws IOException {
+    long pid = stage.pick("coordinator").process().orElseThrow().pid();
+    limitFileSize(pid, "0");
+    stage.crash(stage.pick(1, "server"));
+    limitFileSize(pid, "unlimited");
+  }
+
   private static void limitFileSize(long pid, String bytes) throws IOException {
     Process command =
         new ProcessBuilder("prlimit", "--pid=" + pid, "--fsize=" + bytes + ":").start();

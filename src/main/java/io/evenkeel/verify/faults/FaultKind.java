@@ -32,6 +32,7 @@ public enum FaultKind {
   EMPTY_COORDINATOR,
   OLD_COORDINATOR,
   FULL_DISK,
+  FULL_COORDINATOR,
   DAMAGE_INDEX,
   DAMAGE_STORE,
   ADD_SERVER,
@@ -88,6 +89,7 @@ public enum FaultKind {
       case EMPTY_COORDINATOR -> Disks.empty(stage, stage.pick("coordinator"));
       case OLD_COORDINATOR -> Disks.rollBack(stage, stage.pick("coordinator"));
       case FULL_DISK -> Disks.fill(stage);
+      case FULL_COORDINATOR -> Disks.fillCoordinator(stage);
       case DAMAGE_INDEX -> Disks.damage(stage, "index");
       case DAMAGE_STORE -> Disks.damage(stage, "records");
       case ADD_SERVER -> Membership.add(stage);
