@@ -3,6 +3,7 @@ package io.evenkeel.replication;
 import io.evenkeel.map.Replica;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.Request;
+import io.evenkeel.store.Excerpt;
 import io.evenkeel.store.Receipt;
 import io.evenkeel.store.RequestId;
 import java.util.List;
@@ -61,7 +62,8 @@ sealed interface ClientMessage extends Message {
   }
 
   /** Asks for listings by id. */
-  record ReadIds(long number, long indexId, List<Wanted> ids) implements ClientMessage {}
+  record ReadIds(long number, long indexId, Excerpt excerpt, List<Wanted> ids)
+      implements ClientMessage {}
 
   /**
    * An id, and the epoch and position of the router's last finding for it; epoch 0 if it has none.

@@ -1,5 +1,6 @@
 package io.evenkeel.replication;
 
+import io.evenkeel.store.Excerpt;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -16,9 +17,15 @@ public interface DocumentClient {
 
   /**
    * Reads, and gives one result per id, in order, by the timeout at the latest. It fails with a 400
-   * if the listings together are too large to hold.
+   * if the listings together are too large to hold, and with a 429 if they and other reads' are.
    */
-  CompletableFuture<List<ReadResult>> read(long indexId, List<String> ids, Duration timeout);
+  CompletableFuture<List<ReadResult>> read(
+      long indexId, List<String> ids, Excerpt excerpt, Duration timeout);
+
+  default CompletableFuture<List<ReadResult>> read(
+      long indexId, List<String> ids, Duration timeout) {
+    return read(indexId, ids, Excerpt.WHOLE, timeout);
+  }
 
   /**
    * Reads about {@code limit} listings in order of hash, from 0 at first and then from the last

@@ -137,8 +137,9 @@ final class IdReads {
     if (listing == null || listing.deleted()) {
       return new Finding(ReadResult.ABSENT, before.epoch(), committed);
     }
-    bytes += Reads.size(listing);
-    return new Finding(new ReadResult.Found(listing), before.epoch(), committed);
+    Listing wanted = listing.cutTo(request.excerpt());
+    bytes += Reads.size(wanted);
+    return new Finding(new ReadResult.Found(wanted), before.epoch(), committed);
   }
 
   private void reply() {

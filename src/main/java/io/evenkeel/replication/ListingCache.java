@@ -5,21 +5,24 @@ import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.evenkeel.replication.ClientMessage.Finding;
+import io.evenkeel.store.Excerpt;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The listings that a router has fetched often. None is shown until a member has confirmed, for
- * that very read, that it is unchanged. So the cache saves a disk read and the bytes, not the
- * check.
+ * The listings that a router has fetched often, each as the excerpt last asked for. None is shown
+ * until a member has confirmed, for that very read, that it is unchanged. So the cache saves a disk
+ * read and the bytes, not the check.
  */
 final class ListingCache {
   /** A listing, and the group's epoch and commit at which it was last known to be the newest. */
   static final class Kept {
     final ReadResult.Found found;
+    final Excerpt excerpt;
     final long epoch;
     long position;
 
-    Kept(ReadResult.Found found, long epoch, long position) {
+    Kept(ReadResult.Found found, Excerpt excerpt, long epoch, long position) {
+      this.excerpt = excerpt;
       this.found = found;
       this.epoch = epoch;
       this.position = position;
@@ -41,20 +44,22 @@ final class ListingCache {
                 .build();
   }
 
-  @Nullable Kept find(long indexId, String id) {
+  @Nullable Kept find(long indexId, String id, Excerpt excerpt) {
     Kept kept = byId == null ? null : byId.getIfPresent(id);
-    return kept != null && kept.found.listing().indexId() == indexId ? kept : null;
+    return kept != null && kept.found.listing().indexId() == indexId && kept.excerpt.equals(excerpt)
+        ? kept
+        : null;
   }
 
   /** Learns from a finding, and returns the result that it stands for. */
-  ReadResult resolve(String id, @Nullable Kept offered, Finding finding) {
+  ReadResult resolve(String id, Excerpt excerpt, @Nullable Kept offered, Finding finding) {
     ReadResult result = finding.result();
     if (result == null) {
       requireNonNull(offered).position = Math.max(offered.position, finding.position());
       return offered.found;
     }
     if (byId != null && result instanceof ReadResult.Found found) {
-      byId.put(id, new Kept(found, finding.epoch(), finding.position()));
+      byId.put(id, new Kept(found, excerpt, finding.epoch(), finding.position()));
     } else if (byId != null && result instanceof ReadResult.Absent && offered != null) {
       byId.invalidate(id);
     }

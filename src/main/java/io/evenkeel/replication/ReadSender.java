@@ -1,7 +1,5 @@
 package io.evenkeel.replication;
 
-import static java.util.Objects.requireNonNull;
-
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
@@ -9,24 +7,20 @@ import io.evenkeel.map.Replica;
 import io.evenkeel.replication.ClientMessage.ReadIds;
 import io.evenkeel.replication.ClientMessage.ReadReply;
 import io.evenkeel.replication.ClientMessage.Wanted;
+import io.evenkeel.replication.PendingRead.Lookup;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
-import io.evenkeel.store.Listing;
-import io.evenkeel.wire.Hashes;
+import io.evenkeel.store.Excerpt;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads listings by id for every caller on a router. The ids that are waiting travel together, one
@@ -40,80 +34,7 @@ final class ReadSender {
   private static final Duration SWEEP = Duration.ofMillis(10);
   private static final int IDS_PER_MESSAGE = 256;
 
-  /** The most source that one call may gather. */
-  static final long READ_BYTES = Math.min(200L << 20, Runtime.getRuntime().maxMemory() / 8);
-
-  /** One call. It is built on the caller's thread, and then belongs to the loop. */
-  static final class Read {
-    final CompletableFuture<List<ReadResult>> done = new CompletableFuture<>();
-    private final long indexId;
-    private final long deadlineNanos;
-    private final ReadResult[] results;
-    private final List<Lookup> lookups;
-    private int unanswered;
-    private long bytes;
-
-    Read(ClusterMap map, long indexId, List<String> ids, long deadlineNanos) {
-      this.indexId = indexId;
-      this.deadlineNanos = deadlineNanos;
-      unanswered = ids.size();
-      results = new ReadResult[unanswered];
-      Arrays.fill(results, ReadResult.UNCONFIRMED);
-      lookups = new ArrayList<>(unanswered);
-      for (String id : ids) {
-        lookups.add(new Lookup(this, lookups.size(), id, map.groupOf(Hashes.of(id)).id()));
-      }
-    }
-
-    private void accept(int slot, ReadResult result) {
-      results[slot] = result;
-      if (result instanceof ReadResult.Found(Listing listing)) {
-        bytes += requireNonNull(listing.source()).length;
-      }
-      if (bytes > READ_BYTES) {
-        Arrays.fill(results, ReadResult.UNCONFIRMED);
-        done.completeExceptionally(
-            ApiException.badRequest(
-                "the listings asked for exceed the limit of "
-                    + (READ_BYTES >> 20)
-                    + " MiB for one request; ask for fewer at a time"));
-      } else if (--unanswered == 0) {
-        finish();
-      }
-    }
-
-    private void finish() {
-      done.complete(Arrays.asList(results));
-    }
-  }
-
-  private static final class Lookup {
-    final Read read;
-    final int slot;
-    final String id;
-    final int group;
-    ListingCache.@Nullable Kept kept;
-    int tries;
-    int lastServer = -1;
-    long dueNanos;
-
-    Lookup(Read read, int slot, String id, int group) {
-      this.read = read;
-      this.slot = slot;
-      this.id = id;
-      this.group = group;
-    }
-
-    Wanted wanted() {
-      return kept == null ? new Wanted(id, 0, 0) : new Wanted(id, kept.epoch, kept.position);
-    }
-
-    boolean open() {
-      return read.results[slot] instanceof ReadResult.Unconfirmed && !read.done.isDone();
-    }
-  }
-
-  private record Destination(int server, long indexId) {}
+  private record Destination(int server, long indexId, Excerpt excerpt) {}
 
   private record Sent(int server, long nanos, List<Lookup> lookups) {}
 
@@ -121,11 +42,11 @@ final class ReadSender {
   private final Network network;
   private final MapSource maps;
   private final ListingCache cache;
-  private final Queue<Read> arrivals = new ConcurrentLinkedQueue<>();
+  private final Queue<PendingRead> arrivals = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean flushDue = new AtomicBoolean();
   private final Map<Destination, List<Lookup>> outbox = new LinkedHashMap<>();
   private final LinkedHashMap<Long, Sent> sent = new LinkedHashMap<>();
-  private final List<Read> reads = new ArrayList<>();
+  private final List<PendingRead> reads = new ArrayList<>();
   private final Map<Integer, Long> shunnedUntil = new HashMap<>();
   private long nextNumber;
   private boolean sweeping;
@@ -142,7 +63,7 @@ final class ReadSender {
   }
 
   /** Any thread may call this. */
-  void submit(Read read) {
+  void submit(PendingRead read) {
     arrivals.add(read);
     if (flushDue.compareAndSet(false, true)) {
       loop.execute(this::takeArrivals);
@@ -154,10 +75,10 @@ final class ReadSender {
     ClusterMap map = maps.current();
     long now = loop.nowNanos();
     var cached = new ArrayList<Lookup>();
-    for (Read read; (read = arrivals.poll()) != null; ) {
+    for (PendingRead read; (read = arrivals.poll()) != null; ) {
       reads.add(read);
       for (Lookup lookup : read.lookups) {
-        lookup.kept = cache.find(read.indexId, lookup.id);
+        lookup.kept = cache.find(read.indexId, lookup.id, read.excerpt);
         if (lookup.kept == null) {
           route(map, lookup, now);
         } else {
@@ -178,7 +99,7 @@ final class ReadSender {
     lookup.lastServer = choose(map, group, lookup, now);
     lookup.dueNanos = now + (LATE << Math.min(lookup.tries / group.inSync().size(), 3));
     lookup.tries++;
-    var destination = new Destination(lookup.lastServer, lookup.read.indexId);
+    var destination = new Destination(lookup.lastServer, lookup.read.indexId, lookup.read.excerpt);
     outbox.computeIfAbsent(destination, _ -> new ArrayList<>()).add(lookup);
   }
 
@@ -189,7 +110,8 @@ final class ReadSender {
   private int choose(ClusterMap map, Group group, Lookup lookup, long now) {
     if (lookup.tries == 0 && lookup.kept != null) {
       for (Replica replica : group.inSync()) {
-        if (outbox.containsKey(new Destination(replica.server(), lookup.read.indexId))
+        if (outbox.containsKey(
+                new Destination(replica.server(), lookup.read.indexId, lookup.read.excerpt))
             && promising(map, group, replica.server(), now)) {
           return replica.server();
         }
@@ -223,7 +145,8 @@ final class ReadSender {
             some.forEach(lookup -> ids.add(lookup.wanted()));
             sent.put(nextNumber, new Sent(to.server, now, some));
             network.send(
-                map.server(to.server).address(), new ReadIds(nextNumber++, to.indexId, ids));
+                map.server(to.server).address(),
+                new ReadIds(nextNumber++, to.indexId, to.excerpt, ids));
           }
         });
     outbox.clear();
@@ -243,7 +166,8 @@ final class ReadSender {
     for (int i = 0; i < message.lookups.size(); i++) {
       Lookup lookup = message.lookups.get(i);
       if (lookup.open()) {
-        ReadResult result = cache.resolve(lookup.id, lookup.kept, reply.findings().get(i));
+        ReadResult result =
+            cache.resolve(lookup.id, lookup.read.excerpt, lookup.kept, reply.findings().get(i));
         answer(map, lookup, message.server, result, now);
       }
     }
@@ -254,6 +178,7 @@ final class ReadSender {
 
     if (!(result instanceof ReadResult.Unconfirmed)) {
       lookup.read.accept(lookup.slot, result);
+      lookup.read.refuseIfCrowded(reads);
     } else if (server == lookup.lastServer) {
       if (lookup.tries < map.group(lookup.group).inSync().size()) {
         route(map, lookup, now);
@@ -281,7 +206,7 @@ final class ReadSender {
   private void sweep() {
     ClusterMap map = maps.current();
     long now = loop.nowNanos();
-    for (Read read : List.copyOf(reads)) {
+    for (PendingRead read : List.copyOf(reads)) {
       if (now - read.deadlineNanos >= 0) {
         read.finish();
       } else if (!read.done.isDone()) {
@@ -299,7 +224,7 @@ final class ReadSender {
     }
   }
 
-  private void retryLate(ClusterMap map, Read read, long now) {
+  private void retryLate(ClusterMap map, PendingRead read, long now) {
     for (Lookup lookup : read.lookups) {
       if (lookup.open() && now - lookup.dueNanos >= 0) {
         shunnedUntil.put(lookup.lastServer, now + SHUNNED);

@@ -2,6 +2,7 @@ package io.evenkeel.replication;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.github.benmanes.caffeine.cache.Interner;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
@@ -10,6 +11,7 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
+import io.evenkeel.store.Excerpt;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.Collection;
@@ -34,6 +36,9 @@ public final class RemoteDocuments implements DocumentClient {
   private final ReadSender reads;
   private final RefreshSender refreshes;
 
+  /** So that the cache holds one copy of each, and compares them quickly. */
+  private final Interner<Excerpt> excerpts = Interner.newWeakInterner();
+
   public RemoteDocuments(Loop loop, Network network, Calls calls, MapSource maps) {
     this.loop = loop;
     this.calls = calls;
@@ -57,12 +62,14 @@ public final class RemoteDocuments implements DocumentClient {
 
   @Override
   public CompletableFuture<List<ReadResult>> read(
-      long indexId, List<String> ids, Duration timeout) {
+      long indexId, List<String> ids, Excerpt excerpt, Duration timeout) {
     ClusterMap map = maps.current();
     if (ids.isEmpty() || !map.laidOut()) {
       return completedFuture(Collections.nCopies(ids.size(), ReadResult.UNCONFIRMED));
     }
-    var read = new ReadSender.Read(map, indexId, ids, loop.nowNanos() + timeout.toNanos());
+    var read =
+        new PendingRead(
+            map, indexId, ids, excerpts.intern(excerpt), loop.nowNanos() + timeout.toNanos());
     reads.submit(read);
     return read.done;
   }

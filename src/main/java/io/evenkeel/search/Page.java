@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -25,13 +26,14 @@ final class Page {
   private final int size;
   private final Function<Listing, @Nullable Hit> recheck;
   private final List<Hit> candidates = new ArrayList<>();
-  private final Map<String, Listing> confirmed = new HashMap<>();
+  private final Map<String, Shown> confirmed = new HashMap<>();
   private final Set<Integer> unconfirmedServers = new TreeSet<>();
   private final Set<Integer> staleServers = new TreeSet<>();
 
   // The last hit, if unseen ones may follow it. An edit that sorts beyond cannot be shown: as a
   // paging cursor it would skip them.
   private final @Nullable Hit horizon;
+  private boolean metAnEdit;
 
   /** The hits are in order, and {@code more} says whether others may follow them. */
   Page(
@@ -54,15 +56,21 @@ final class Page {
     return candidates.stream().limit(size).filter(hit -> !confirmed.containsKey(hit.id())).toList();
   }
 
-  void accept(Hit hit, ReadResult read) {
+  /** Whether a hit has been edited, and can be checked again only against its whole source. */
+  boolean needsWholeListings() {
+    return metAnEdit;
+  }
+
+  void accept(Hit hit, ReadResult read, boolean whole) {
     switch (read) {
       case ReadResult.Found(Listing listing) when listing.seqNo() == hit.seqNo() ->
-          confirmed.put(hit.id(), listing);
+          confirmed.put(hit.id(), new Shown(hit, listing, whole));
+      case ReadResult.Found _ when !whole -> metAnEdit = true;
       case ReadResult.Found(Listing listing) -> {
         drop(hit, staleServers);
         Hit edited = recheck.apply(listing);
         if (edited != null && (horizon == null || order.compare(edited, horizon) <= 0)) {
-          confirmed.put(hit.id(), listing);
+          confirmed.put(hit.id(), new Shown(edited, listing, true));
           candidates.add(edited);
           candidates.sort(order);
         }
@@ -83,14 +91,11 @@ final class Page {
   }
 
   List<Shown> shown() {
-    List<Shown> shown = new ArrayList<>();
-    for (Hit hit : candidates.subList(0, Math.min(size, candidates.size()))) {
-      Listing listing = confirmed.get(hit.id());
-      if (listing != null) {
-        shown.add(new Shown(hit, listing));
-      }
-    }
-    return shown;
+    return candidates.stream()
+        .limit(size)
+        .map(hit -> confirmed.get(hit.id()))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** The owners of hits that nobody could vouch for. */

@@ -10,6 +10,7 @@ import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.runtime.ApiException;
@@ -17,6 +18,7 @@ import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.search.SearchResult.Shown;
+import io.evenkeel.store.Excerpt;
 import io.evenkeel.store.Listing;
 import java.time.Duration;
 import java.util.List;
@@ -160,13 +162,21 @@ final class Search {
     }
     Duration timeout =
         page.unconfirmedServers().isEmpty() ? CONFIRM_TIMEOUT : CONFIRM_TIMEOUT.dividedBy(20);
+    boolean whole =
+        request.highlighter() != null
+            || page.needsWholeListings()
+            || request.source().equals(SourceFilter.ALL);
     return parts
         .documents()
-        .read(index.id(), hits.stream().map(Hit::id).toList(), timeout)
+        .read(
+            index.id(),
+            hits.stream().map(Hit::id).toList(),
+            whole ? Excerpt.WHOLE : request.source(),
+            timeout)
         .thenComposeAsync(
             reads -> {
               for (int i = 0; i < hits.size(); i++) {
-                page.accept(hits.get(i), reads.get(i));
+                page.accept(hits.get(i), reads.get(i), whole);
               }
               return fill(page);
             },
@@ -187,7 +197,10 @@ final class Search {
         page.shown().stream()
             .map(
                 each ->
-                    new Shown(Cursors.marked(plan, each.hit(), statisticsVersion), each.listing()))
+                    new Shown(
+                        Cursors.marked(plan, each.hit(), statisticsVersion),
+                        each.listing(),
+                        each.whole()))
             .toList();
     List<Hit> best =
         request.from() == 0 ? shown.stream().map(Shown::hit).toList() : answer.partial().hits();

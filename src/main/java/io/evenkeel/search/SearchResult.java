@@ -26,6 +26,11 @@ public record SearchResult(
     List<ServerInfo> missing,
     boolean timedOut) {
 
-  /** A hit with the current version of its listing. */
-  public record Shown(Hit hit, Listing listing) {}
+  /**
+   * A hit with the current version of its listing.
+   *
+   * @param whole whether the listing has all its source, and not just the part to show. It has if
+   *     the request highlights
+   */
+  public record Shown(Hit hit, Listing listing, boolean whole) {}
 }

@@ -14,6 +14,7 @@ import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.Replica;
 import io.evenkeel.net.NettyNetwork;
 import io.evenkeel.placement.PlacementService;
+import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.Replication;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
@@ -25,6 +26,7 @@ import io.evenkeel.store.RecordStore;
 import io.evenkeel.store.StoreException;
 import io.evenkeel.tree.MapBarrier;
 import io.evenkeel.tree.Tree;
+import io.evenkeel.wire.Codec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.security.SecureRandom;
@@ -154,6 +156,7 @@ public final class ServerNode implements AutoCloseable {
   }
 
   private void serveSearches(Tree tree, ServerIndex index, Replication replication) {
+    Codec.accept(SourceFilter.class);
     ThreadLoop relay = loop("relay");
     var threads =
         new ShareServer.Threads(

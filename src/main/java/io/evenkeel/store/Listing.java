@@ -1,5 +1,7 @@
 package io.evenkeel.store;
 
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,21 @@ public record Listing(
   /** Whether this is a tombstone. */
   public boolean deleted() {
     return source == null;
+  }
+
+  /** This listing, which must not be a tombstone, with only part of its source. */
+  public Listing cutTo(Excerpt excerpt) {
+    return new Listing(
+        indexId,
+        hash,
+        id,
+        excerpt.apply(requireNonNull(source)),
+        version,
+        external,
+        seqNo,
+        term,
+        mappingVersion,
+        owner);
   }
 
   public Listing withOwner(Owner newOwner) {

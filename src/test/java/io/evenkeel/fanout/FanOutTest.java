@@ -191,12 +191,22 @@ class FanOutTest {
     rig.queueFrames(3, Duration.ofMillis(40));
     assertThat(slowestOfSteadySearches(1000)).isLessThan(Duration.ofMillis(80));
     assertThat(rig.framesQueued).as("of 100 that it has time for").isBetween(80, 125);
+    assertThat(rig.covers).as("one set of at most 5 for each search").isLessThanOrEqualTo(5 * 1000);
 
     rig.queueFrames(3, Duration.ofMillis(1));
     rig.world.runFor(Duration.ofSeconds(1));
     rig.covers = 0;
     slowestOfSteadySearches(100);
     assertThat(rig.covers).isZero();
+  }
+
+  @Test
+  void queuesOnMostServersCauseNoMoreCoversThanTheHedgingBudget() {
+    IntStream.range(0, 8).forEach(server -> rig.queueFrames(server, Duration.ofMillis(40)));
+    slowestOfSteadySearches(500);
+    assertThat(rig.covers)
+        .as("5 for each of 5% of the requests")
+        .isLessThanOrEqualTo((int) rig.router.messagesSent() / 4);
   }
 
   /** Starts a search every 4 ms, and checks that each is complete. */

@@ -1,12 +1,17 @@
 package io.evenkeel.replication;
 
 import static io.evenkeel.replication.Rig.written;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
 import io.evenkeel.replication.ClientMessage.Finding;
 import io.evenkeel.replication.ClientMessage.ReadReply;
+import io.evenkeel.store.Excerpt;
+import io.evenkeel.wire.Codec;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +39,30 @@ class CachedReadsTest {
 
     assertThat(rig.get("a")).isEqualTo("one");
     assertThat(findings).singleElement().matches(finding -> finding.result() == null);
+  }
+
+  @Test
+  void anExcerptIsCutByTheServerAndNeverStandsInForAnother() {
+    Codec.accept(FirstBytes.class);
+
+    assertThat(List.of(excerpt(2), excerpt(2), excerpt(1), rig.get("a")))
+        .containsExactly("on", "on", "o", "one");
+    assertThat(findings)
+        .map(finding -> finding.result() == null)
+        .containsExactly(false, true, false, false);
+  }
+
+  record FirstBytes(int count) implements Excerpt {
+    @Override
+    public byte[] apply(byte[] source) {
+      return Arrays.copyOf(source, count);
+    }
+  }
+
+  private String excerpt(int bytes) {
+    var read =
+        rig.router.read(rig.indexId(), List.of("a"), new FirstBytes(bytes), Duration.ofSeconds(1));
+    return new String(((ReadResult.Found) rig.await(read).getFirst()).listing().source(), UTF_8);
   }
 
   @Test

@@ -3,11 +3,14 @@ package io.evenkeel.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenkeel.map.Layout;
 import io.evenkeel.replication.ClientMessage.ReadReply;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.store.Excerpt;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -43,10 +46,32 @@ class LargeReadsTest {
   }
 
   @Test
+  void aThirdReadNearTheLimitGetsA429WhileTwoAreOpen() {
+    ReadResult large = rig.await(rig.router.read(rig.indexId(), List.of("a"), TIMEOUT)).getFirst();
+    int fitting = (int) (PendingRead.MAX_BYTES / MIB);
+    var reads = new ArrayList<PendingRead>();
+    for (int i = 0; i < 3; i++) {
+      var read =
+          new PendingRead(
+              Layout.example(3, 1, 3, 1), 1, Collections.nCopies(fitting, "a"), Excerpt.WHOLE, 0);
+      reads.add(read);
+      for (int slot = 1; slot < fitting && !read.done.isDone(); slot++) {
+        read.accept(slot, large);
+        read.refuseIfCrowded(reads);
+      }
+    }
+
+    assertThat(reads.subList(0, 2)).noneMatch(read -> read.done.isDone());
+    assertThat(reads.getLast().done.exceptionNow())
+        .isInstanceOfSatisfying(
+            ApiException.class, refusal -> assertThat(refusal.status()).isEqualTo(429));
+  }
+
+  @Test
   void aReadPastTheLimitIsRefusedAndLaterOnesWork() {
     // Once cached, the listing is shared, so the test itself needs little memory.
     rig.get("a");
-    int fitting = (int) (ReadSender.READ_BYTES / MIB);
+    int fitting = (int) (PendingRead.MAX_BYTES / MIB);
     var tooMany = rig.router.read(rig.indexId(), Collections.nCopies(fitting + 1, "a"), TIMEOUT);
 
     assertThatThrownBy(() -> rig.await(tooMany))

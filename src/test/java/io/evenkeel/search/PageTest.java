@@ -41,6 +41,10 @@ class PageTest {
     Page page = fill(true, 0, 3);
     assertThat(ids(page)).containsExactly("b", "a", "c");
     assertThat(page.shown().get(1).listing().seqNo()).isEqualTo(2);
+    assertThat(page.shown())
+        .as("only an edit is read whole")
+        .map(SearchResult.Shown::whole)
+        .containsExactly(false, true, false);
   }
 
   @Test
@@ -70,8 +74,10 @@ class PageTest {
             size,
             listing -> rechecked.get(listing.id()));
     while (!page.unconfirmed().isEmpty()) {
+      boolean whole = page.needsWholeListings();
       page.unconfirmed()
-          .forEach(hit -> page.accept(hit, changed.getOrDefault(hit.id(), found(hit.id(), 1))));
+          .forEach(
+              hit -> page.accept(hit, changed.getOrDefault(hit.id(), found(hit.id(), 1)), whole));
     }
     return page;
   }

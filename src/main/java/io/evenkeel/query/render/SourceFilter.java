@@ -6,6 +6,7 @@ import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.json.Glob;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.store.Excerpt;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -16,7 +17,8 @@ import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** Which parts of a listing's source are shown. No includes means everything. */
-public record SourceFilter(boolean enabled, List<Glob> includes, List<Glob> excludes) {
+public record SourceFilter(boolean enabled, List<Glob> includes, List<Glob> excludes)
+    implements Excerpt {
   public static final SourceFilter ALL = new SourceFilter(true, List.of(), List.of());
 
   /** The URL parameters that {@link #fromParameters} reads. */
@@ -70,8 +72,11 @@ public record SourceFilter(boolean enabled, List<Glob> includes, List<Glob> excl
   }
 
   /** The JSON to show of a stored source. Values that are kept are copied byte for byte. */
+  @Override
   public byte[] apply(byte[] source) {
-    if (includes.isEmpty() && excludes.isEmpty()) {
+    if (!enabled) {
+      return new byte[] {'{', '}'};
+    } else if (includes.isEmpty() && excludes.isEmpty()) {
       return source;
     }
     try {

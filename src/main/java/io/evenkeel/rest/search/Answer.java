@@ -100,7 +100,7 @@ record Answer(String index, @Nullable SearchResult result) {
     }
     writeScore(json, "_score", shown.hit().score());
     if (request.source().enabled()) {
-      RawJson.writeField(json, "_source", request.source().apply(source));
+      RawJson.writeField(json, "_source", shown.whole() ? request.source().apply(source) : source);
     }
     request.writeHighlight(source, json);
     request.writeSort(shown.hit(), json);

@@ -1,0 +1,113 @@
+package io.evenkeel.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.replication.ClientMessage.Wanted;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.store.Excerpt;
+import io.evenkeel.store.Listing;
+import io.evenkeel.wire.Hashes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One call to read listings. It is built on the caller's thread, and then belongs to the loop. */
+final class PendingRead {
+  /** The most source that one call may gather. */
+  static final long MAX_BYTES = Math.min(200L << 20, Runtime.getRuntime().maxMemory() / 8);
+
+  /** The most that all open calls together may gather. */
+  private static final long MAX_BYTES_OF_ALL = 2 * MAX_BYTES;
+
+  /** Calls this small always go through: the limit on waiting requests bounds them. */
+  private static final long SMALL_BYTES = 1 << 20;
+
+  /** One id, and how far the asking has got. */
+  static final class Lookup {
+    final PendingRead read;
+    final int slot;
+    final String id;
+    final int group;
+    ListingCache.@Nullable Kept kept;
+    int tries;
+    int lastServer = -1;
+    long dueNanos;
+
+    private Lookup(PendingRead read, int slot, String id, int group) {
+      this.read = read;
+      this.slot = slot;
+      this.id = id;
+      this.group = group;
+    }
+
+    Wanted wanted() {
+      return kept == null ? new Wanted(id, 0, 0) : new Wanted(id, kept.epoch, kept.position);
+    }
+
+    boolean open() {
+      return read.results[slot] instanceof ReadResult.Unconfirmed && !read.done.isDone();
+    }
+  }
+
+  final CompletableFuture<List<ReadResult>> done = new CompletableFuture<>();
+  final long indexId;
+  final Excerpt excerpt;
+  final long deadlineNanos;
+  final List<Lookup> lookups;
+  private final ReadResult[] results;
+  private int unanswered;
+  private long bytes;
+
+  PendingRead(ClusterMap map, long indexId, List<String> ids, Excerpt excerpt, long deadlineNanos) {
+    this.indexId = indexId;
+    this.excerpt = excerpt;
+    this.deadlineNanos = deadlineNanos;
+    unanswered = ids.size();
+    results = new ReadResult[unanswered];
+    Arrays.fill(results, ReadResult.UNCONFIRMED);
+    lookups = new ArrayList<>(unanswered);
+    for (String id : ids) {
+      lookups.add(new Lookup(this, lookups.size(), id, map.groupOf(Hashes.of(id)).id()));
+    }
+  }
+
+  void accept(int slot, ReadResult result) {
+    results[slot] = result;
+    if (result instanceof ReadResult.Found(Listing listing)) {
+      bytes += requireNonNull(listing.source()).length;
+    }
+    if (bytes > MAX_BYTES) {
+      fail(
+          ApiException.badRequest(
+              "the listings asked for exceed the limit of "
+                  + (MAX_BYTES >> 20)
+                  + " MiB for one request; ask for fewer at a time"));
+    } else if (--unanswered == 0) {
+      finish();
+    }
+  }
+
+  /** Gives up if this call is large, and those that are open hold too much between them. */
+  void refuseIfCrowded(List<PendingRead> all) {
+    if (heldBytes() > SMALL_BYTES
+        && all.stream().mapToLong(PendingRead::heldBytes).sum() > MAX_BYTES_OF_ALL) {
+      fail(ApiException.overloaded("too many large reads are under way"));
+    }
+  }
+
+  private long heldBytes() {
+    return done.isDone() ? 0 : bytes;
+  }
+
+  void finish() {
+    done.complete(Arrays.asList(results));
+  }
+
+  private void fail(ApiException refusal) {
+    Arrays.fill(results, ReadResult.UNCONFIRMED);
+    done.completeExceptionally(refusal);
+  }
+}
