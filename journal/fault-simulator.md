@@ -54,7 +54,7 @@ and a group's majority cut off from the coordinators. At a70af4d:
 
 ## What it found
 
-One was a wrong answer. The others were failures to recover. None lost an acknowledged write.
+Two were wrong answers. The others were failures to recover. None lost an acknowledged write.
 
 | Fault | Seeds |
 |---|---|
@@ -64,10 +64,15 @@ One was a wrong answer. The others were failures to recover. None lost an acknow
 | No coordinator could be elected after a staggered restart ([coordinator-rejoin.md](coordinator-rejoin.md)) | 1 in 2,000 |
 | A leading coordinator left with only a learner never stepped down | 5 in 40,000 |
 | A stale answer. A server declared lost was taken to have stopped, but ran on behind a partition and renewed an evicted peer's lease | 2 in 40,000 |
+| A stale answer. Two members evicted a third and restarted while they waited out its lease. Their new runs knew of no lease, recovered the group and took writes | 1 in 12,000 |
 
-The stale answer came with a later change that extended leases. It needs an operator's mistake and a
+The first stale answer came with a later change that extended leases. It needs an operator's mistake and a
 partition at once, and the 400 seeds of the test suite never met it. After a change to leases or
 recovery, run tens of thousands.
+
+The second had been there all along, and 100,000 seeds had passed over it. It showed once a set of two had
+a longer lease. A directed test then failed on the old code too. The map now keeps the epoch of the holders'
+set, and a recovery that finds no sign of that set having committed waits out the longest lease.
 
 Three failures were the simulator's own. It asked for recovery after drains and losses had left one
 machine. It did not restart a server whose orderly stop had been held up by a pause. And it waited for a

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * is an old disk at worst, which every start allows for.
  */
 final class RecordFile {
-  static final int FORMAT = 2;
+  static final int FORMAT = 3;
   static final Codec<Stored> CODEC = Codec.of(Stored.class);
 
   private static final Logger LOG = LoggerFactory.getLogger(RecordFile.class);

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param inSync the replicas that hold every acknowledged write; never empty
  * @param holders the servers of the last in-sync set on two machines or more, which is the last
  *     that could acknowledge a write. They are whom to ask when no in-sync replica is still running
+ * @param holdersEpoch the epoch of that set
  * @param owners the servers that may serve listings of the group at this version of the map. A
  *     member becomes one in the same version in which it enters the in-sync set
  * @param generation the newest placement generation that searches see
@@ -24,6 +25,7 @@ public record Group(
     List<Integer> members,
     List<Replica> inSync,
     List<Integer> holders,
+    long holdersEpoch,
     List<Integer> owners,
     long generation) {
 
@@ -72,14 +74,17 @@ public record Group(
   }
 
   public Group withMembers(List<Integer> newMembers) {
-    return new Group(id, epoch, leader, newMembers, inSync, holders, owners, generation);
+    return new Group(
+        id, epoch, leader, newMembers, inSync, holders, holdersEpoch, owners, generation);
   }
 
   public Group withOwners(List<Integer> newOwners) {
-    return new Group(id, epoch, leader, members, inSync, holders, newOwners, generation);
+    return new Group(
+        id, epoch, leader, members, inSync, holders, holdersEpoch, newOwners, generation);
   }
 
   public Group withGeneration(long newGeneration) {
-    return new Group(id, epoch, leader, members, inSync, holders, owners, newGeneration);
+    return new Group(
+        id, epoch, leader, members, inSync, holders, holdersEpoch, owners, newGeneration);
   }
 }

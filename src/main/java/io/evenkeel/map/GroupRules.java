@@ -32,7 +32,7 @@ final class GroupRules {
       List<Replica> inSync = members.stream().map(id -> draft.server(id).replica()).toList();
       draft.put(
           new Group(
-              draft.groupCount(), 1, members.getFirst(), members, inSync, members, members, 0));
+              draft.groupCount(), 1, members.getFirst(), members, inSync, members, 1, members, 0));
     }
   }
 
@@ -51,6 +51,7 @@ final class GroupRules {
           CONFLICT,
           "a replica of the last in-sync set may still be running");
     }
+    boolean writable = draft.machinesOf(servers) >= 2;
     draft.put(
         new Group(
             group.id(),
@@ -58,7 +59,8 @@ final class GroupRules {
             command.leader(),
             group.members(),
             command.inSync(),
-            draft.machinesOf(servers) >= 2 ? servers : group.holders(),
+            writable ? servers : group.holders(),
+            writable ? group.epoch() + 1 : group.holdersEpoch(),
             owners(group.owners(), group.members(), servers),
             group.generation()));
   }

@@ -31,10 +31,12 @@ final class Fence {
   private final Map<Replica, Long> endedNanos = new HashMap<>();
 
   private boolean missedASet;
+  private long forgottenEndNanos;
   private List<Replica> currentSet = List.of();
 
   Fence(Host host) {
     this.host = host;
+    forgottenEndNanos = host.now();
   }
 
   /**
@@ -60,8 +62,18 @@ final class Fence {
     currentSet = next.inSync();
   }
 
+  /** Holds until every lease that was granted by that time is over, whoever granted it. */
+  void outwaitLeasesFrom(long nanos) {
+    forgottenEndNanos = nanos + Timing.promise(Timing.LEASE + Timing.EXTENSION);
+  }
+
+  /** In a set of two a lease can be as long as an extended one, so only a kept grantor counts. */
   private boolean missesAMajority(List<Replica> set) {
-    return 2 * set.stream().filter(each -> currentSet.contains(each) || grantsNothing(each)).count()
+    return 2
+            * set.stream()
+                .filter(
+                    each -> currentSet.contains(each) || (set.size() > 2 && grantsNothing(each)))
+                .count()
         < set.size();
   }
 
@@ -83,9 +95,13 @@ final class Fence {
     earlierSets.clear();
     endedNanos.clear();
     missedASet = false;
+    forgottenEndNanos = host.now();
   }
 
   boolean holds() {
+    if (host.now() - forgottenEndNanos < 0) {
+      return true;
+    }
     if (removed.isEmpty()) {
       return false;
     }

@@ -152,6 +152,11 @@ sealed interface PeerMessage extends Message {
   record CopyTaken(int group, long epoch, Replica from, long copy, int number)
       implements GroupMessage {}
 
-  /** What a server holds of a group in which no in-sync replica is still running. */
-  record LogReport(int group, long epoch, Replica from, LogPoint last) implements GroupMessage {}
+  /**
+   * What a server holds of a group in which no in-sync replica is still running.
+   *
+   * @param appliedEpoch the last epoch that it knows to have committed anything
+   */
+  record LogReport(int group, long epoch, Replica from, LogPoint last, long appliedEpoch)
+      implements GroupMessage {}
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.replication.PeerMessage.LogReport;
+import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.LogPoint;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,10 @@ final class Recovery {
   private long ineligibleNanos;
   private long warnedEpoch;
 
+  // The last epoch whose in-sync runs were all seen to have ended, and when.
+  private long endedEpoch;
+  private long endedNanos;
+
   Recovery(Member member) {
     this.member = member;
     host = member.host;
@@ -56,6 +61,10 @@ final class Recovery {
       ineligibleNanos = host.now();
       return;
     }
+    if (endedEpoch != group.epoch()) {
+      endedEpoch = group.epoch();
+      endedNanos = host.now();
+    }
     report(group);
     heard.values().removeIf(each -> outdated(each, group));
     if (!mayLead(group)) {
@@ -63,13 +72,19 @@ final class Recovery {
     } else if (host.now() - ineligibleNanos >= TURN * turn(group)) {
       // Entries that this disk does not show as applied may have been acknowledged.
       member.releases().owe(member.log().lastEdited());
+      if (!removalsTookEffect(group)) {
+        member.fence.outwaitLeasesFrom(endedNanos);
+      }
       String why = "recovering from the log here, which ends at " + member.log().last().position();
       member.proposer.change(group, host.self.server(), List.of(host.self), true, why);
     }
   }
 
   private void report(Group group) {
-    var report = new LogReport(group.id(), group.epoch(), host.self, member.log().last());
+    GroupLog log = member.log();
+    var report =
+        new LogReport(
+            group.id(), group.epoch(), host.self, log.last(), log.state().applied().epoch());
     receive(report);
     if (host.now() - reportedNanos >= Timing.HEARTBEAT) {
       reportedNanos = host.now();
@@ -78,6 +93,16 @@ final class Recovery {
           .filter(server -> server != host.self.server())
           .forEach(server -> host.send(server, report));
     }
+  }
+
+  /**
+   * Whether the holders' set is known to have committed. If not, it may have been waiting out the
+   * lease of a removed member, and that promise was forgotten with the runs that made it.
+   */
+  private boolean removalsTookEffect(Group group) {
+    return group.holdersEpoch() == 1
+        || heard.values().stream()
+            .anyMatch(each -> each.report.appliedEpoch() >= group.holdersEpoch());
   }
 
   private boolean outdated(Heard each, Group group) {

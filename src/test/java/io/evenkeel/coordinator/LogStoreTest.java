@@ -77,7 +77,7 @@ class LogStoreTest {
   void theRecordsChangeOnlyWithTheFormatNumber() {
     assertThat(RecordFile.FORMAT + ":" + Hashes.of(RecordFile.CODEC.describe()))
         .as(RecordFile.CODEC.describe())
-        .isEqualTo("2:-4991603950922932376");
+        .isEqualTo("3:2399536484190045545");
   }
 
   private static LogStore filled(Disk disk) {

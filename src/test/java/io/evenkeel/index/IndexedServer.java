@@ -51,7 +51,7 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
     var inSync = SERVERS.stream().map(server -> new Replica(server, 1)).toList();
     var groups =
         IntStream.range(0, GROUPS)
-            .mapToObj(id -> new Group(id, 1, 0, SERVERS, inSync, SERVERS, SERVERS, 0))
+            .mapToObj(id -> new Group(id, 1, 0, SERVERS, inSync, SERVERS, 1, SERVERS, 0))
             .toList();
     map = new ClusterMap(1, List.of(), groups, indexInfo(1, mappings), List.of());
   }

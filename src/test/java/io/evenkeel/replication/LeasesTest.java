@@ -83,6 +83,22 @@ class LeasesTest {
   }
 
   @Test
+  void aRemovedMembersLeaseIsHonouredAfterItsGrantorsRestart() {
+    int removed = rig.follower(0);
+    List<Integer> rest = List.of(rig.leader(), rig.follower(1));
+    rig.put("a", "one");
+    rig.server(removed).node().pause();
+    rig.until(() -> rig.group().inSync().size() == 2);
+    rest.forEach(rig::start);
+
+    rig.until(
+        () -> rest.stream().allMatch(id -> rig.group().inSync().contains(rig.server(id).self())));
+
+    assertThat(rig.canAnswer(removed, 0)).isFalse();
+    rig.put("a", "two");
+  }
+
+  @Test
   void aMemberThatWakesFromAPauseAnswersNothingUntilItHasCaughtUp() {
     int sleeper = rig.follower(0);
     rig.put("a", "one");
