@@ -22,6 +22,11 @@ public final class Means {
   private static final float LEAST_HOT = 0.15f;
   static final float MOST_HOT = 0.27f;
 
+  /** With few words past the floor the rule does better, and moves can start further from 1.3x. */
+  private static final float MOST_HOT_WITH_NO_WORDS = 0.21f;
+
+  private static final float MANY_WORDS = 1_500;
+
   public static final Means NONE = new Means(SteeredWords.NONE, new float[1], Set.of());
 
   private final SteeredWords words;
@@ -54,7 +59,7 @@ public final class Means {
     this.mean = mean;
     rounded = IntStream.range(0, mean.length).map(slot -> Math.round(mean[slot])).toArray();
     int rarest = rarestTracked(rounded);
-    hot = Math.clamp(USUAL_EXCESS / rarest, LEAST_HOT, MOST_HOT);
+    hot = Math.clamp(USUAL_EXCESS / rarest, LEAST_HOT, mostHot(rounded));
     tie = 1f / rarest;
     level = new float[mean.length];
     step = new float[mean.length];
@@ -66,6 +71,12 @@ public final class Means {
       step[slot] = 1 / scale;
       coolUpTo[slot] = (int) (level[slot] + hot * scale);
     }
+  }
+
+  private static float mostHot(int[] means) {
+    float many =
+        Math.min(1, Arrays.stream(means).filter(each -> each >= FLOOR).count() / MANY_WORDS);
+    return MOST_HOT - (1 - many) * (MOST_HOT - MOST_HOT_WITH_NO_WORDS);
   }
 
   private static int rarestTracked(int[] means) {

@@ -1,32 +1,39 @@
 package io.evenkeel.simulate;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.client.ClusterClient;
 import io.evenkeel.client.Request;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
-import org.HdrHistogram.Histogram;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * Measures what balance buys. Edits put one phrase into a tenth of the listings at random, and
  * another into as many with twice its share on one server. Once the cluster has moved what it will,
- * searches for each are timed one at a time, on the busiest server alone and on all.
+ * searches for each are timed on the busiest server alone, and on all, flat out and near the peak.
  */
 final class HotWord {
-  private static final int MOST_PER_SERVER = 5_000;
+  private static final int PAGE = 10_000;
   private static final int BULK = 500;
-  private static final int WARM_UP_ROUNDS = 500;
-  private static final int TIMED_ROUNDS = 1_000;
+  private static final int CLIENTS = 16;
+  private static final int ROUNDS = 3;
+  private static final Duration STEP = Duration.ofSeconds(5);
 
-  private record Probe(String label, Request request, Histogram micros) {}
+  /** Both words are also timed at this part of the scattered one's top rate. */
+  private static final double NEAR_PEAK = 0.7;
 
   private HotWord() {}
 
   static String play(LiveRun run, LiveScenario.Setting setting) {
     int servers = setting.servers().size();
-    int mean = (int) Math.min(MOST_PER_SERVER, setting.listings() / servers / 10);
+    int mean = (int) (setting.listings() / servers / 10);
     var random = new SplittableRandom(1);
     write(
         run,
@@ -49,79 +56,97 @@ final class HotWord {
     run.watchFor(5);
     run.cluster.awaitNoMoves();
     run.cluster.refresh();
-    var probes = new ArrayList<>(probes(run, "scattered"));
-    probes.addAll(probes(run, "doubled"));
-    time(run, probes, WARM_UP_ROUNDS);
-    probes.forEach(probe -> probe.micros().reset());
-    time(run, probes, TIMED_ROUNDS);
-    return probes.stream().map(HotWord::describe).collect(Collectors.joining("; "));
+    return Stream.of("match", "match_phrase")
+        .flatMap(kind -> time(run, kind).stream())
+        .collect(Collectors.joining("<br>"));
   }
 
   /** The two phrases take even and odd listings, so that neither's edits undo the other's. */
   private static List<Long> oddListingsOn(LiveRun run, String server, int count) {
-    String body =
-        "{\"query\":{\"terms\":{\"lot\":[\"lot1\",\"lot3\"]}},\"_source\":false,\"size\":"
-            + count
-            + "}";
-    JsonNode answer =
-        run.cluster
-            .client()
-            .send(Request.post(LiveListings.searchOn(server), body))
-            .orThrow()
-            .json();
-    return answer.findValues("_id").stream().map(JsonNode::asLong).toList();
+    var found = new ArrayList<Long>();
+    for (int before = -1; before < found.size() && found.size() < count; ) {
+      before = found.size();
+      String body =
+          """
+          {"query": {"terms": {"lot": ["lot1", "lot3"]}}, "_source": false, "size": %d,
+           "sort": ["number"], "search_after": [%d]}"""
+              .formatted(Math.min(PAGE, count - before), found.isEmpty() ? -1 : found.getLast());
+      Request page = Request.post(LiveListings.searchOn(server), body);
+      run.cluster
+          .client()
+          .send(page)
+          .orThrow()
+          .json()
+          .findValues("_id")
+          .forEach(id -> found.add(id.asLong()));
+    }
+    return found;
   }
 
   private static void write(LiveRun run, String word, List<Long> numbers) {
-    for (int from = 0; from < numbers.size(); from += BULK) {
-      run.writes.writeAll(
-          numbers.subList(from, Math.min(numbers.size(), from + BULK)), word + " " + word);
-    }
+    numbers.stream().gather(Gatherers.windowFixed(BULK)).toList().parallelStream()
+        .forEach(bulk -> run.writes.writeAll(bulk, word + " " + word));
   }
 
-  private static List<Probe> probes(LiveRun run, String word) {
-    JsonNode counts = run.cluster.word(word).path("counts");
-    var busiest =
-        counts
-            .propertyStream()
-            .max((a, b) -> Integer.compare(a.getValue().asInt(), b.getValue().asInt()))
-            .orElseThrow();
-    double mean = counts.valueStream().mapToInt(JsonNode::asInt).average().orElseThrow();
-    String label =
-        String.format(Locale.ROOT, "%s at %.2fx", word, busiest.getValue().asInt() / mean);
-    var probes = new ArrayList<Probe>();
-    for (String kind : List.of("match", "match_phrase")) {
-      String body =
-          "{\"query\":{\"%s\":{\"text\":\"%s %2$s\"}},\"track_total_hits\":true,\"_source\":false}"
-              .formatted(kind, word);
-      probes.add(
-          new Probe(
-              label + ", " + kind + ", busiest",
-              Request.post(LiveListings.searchOn(busiest.getKey()), body),
-              new Histogram(3)));
-      probes.add(
-          new Probe("all", Request.post(LiveListings.INDEX + "/_search", body), new Histogram(3)));
-    }
-    return probes;
-  }
-
-  /** The probes take turns, so that drift in the machine's speed hits all alike. */
-  private static void time(LiveRun run, List<Probe> probes, int rounds) {
-    for (int round = 0; round < rounds; round++) {
-      for (Probe probe : probes) {
-        long start = System.nanoTime();
-        run.cluster.client().send(probe.request()).orThrow();
-        probe.micros().recordValue((System.nanoTime() - start) / 1_000);
+  /** The two words take turns, so that drift in the machine's speed hits both alike. */
+  private static List<String> time(LiveRun run, String kind) {
+    List<Subject> subjects =
+        Stream.of("scattered", "doubled").map(word -> Subject.of(run.cluster, word, kind)).toList();
+    subjects.forEach(subject -> subject.onAll().flatOut(CLIENTS));
+    double nearPeak = NEAR_PEAK * subjects.getFirst().onAll().flatOut(CLIENTS).answeredPerSecond();
+    var lines = new ArrayList<String>();
+    for (int round = 0; round < ROUNDS; round++) {
+      for (Subject subject : subjects) {
+        lines.add(
+            "%s: busiest alone %s; flat out %s; near peak %s"
+                .formatted(
+                    subject.label(),
+                    subject.onBusiest().flatOut(1).summary(),
+                    subject.onAll().flatOut(CLIENTS).summary(),
+                    subject.onAll().atRate(nearPeak).summary()));
       }
     }
+    return lines;
   }
 
-  private static String describe(Probe probe) {
-    return String.format(
-        Locale.ROOT,
-        "%s p50 %.2f p99 %.2f ms",
-        probe.label(),
-        probe.micros().getValueAtPercentile(50) / 1e3,
-        probe.micros().getValueAtPercentile(99) / 1e3);
+  /** One kind of search for one word, and the server that has most of the word. */
+  private record Subject(
+      ClusterClient client, String word, String kind, String busiest, double ratio) {
+    static Subject of(LiveCluster cluster, String word, String kind) {
+      JsonNode counts = cluster.word(word).path("counts");
+      var most =
+          counts
+              .propertyStream()
+              .max(Comparator.comparingInt(count -> count.getValue().asInt()))
+              .orElseThrow();
+      double mean = counts.valueStream().mapToInt(JsonNode::asInt).average().orElseThrow();
+      return new Subject(
+          cluster.client(), word, kind, most.getKey(), most.getValue().asInt() / mean);
+    }
+
+    String label() {
+      return String.format(Locale.ROOT, "%s at %.2fx, %s", word, ratio, kind);
+    }
+
+    SearchLoad onBusiest() {
+      return on(LiveListings.searchOn(busiest));
+    }
+
+    SearchLoad onAll() {
+      return on(LiveListings.INDEX + "/_search");
+    }
+
+    private SearchLoad on(String path) {
+      return new SearchLoad(client, () -> Request.post(path, body()), STEP);
+    }
+
+    /** The optional word keeps searches from repeating, and changes no match. */
+    private String body() {
+      return """
+          {"query": {"bool": {"must": {"%s": {"text": "%s %2$s"}}, "should": {"match": {"text": "%s"}}}},
+           "track_total_hits": true, "_source": false}"""
+          .formatted(
+              kind, word, LiveListings.word(ThreadLocalRandom.current().nextInt(20_000, 100_000)));
+    }
   }
 }
