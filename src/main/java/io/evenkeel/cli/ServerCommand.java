@@ -3,7 +3,6 @@ package io.evenkeel.cli;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.local.NodeLog;
-import io.evenkeel.runtime.Address;
 import io.evenkeel.server.Server;
 import java.io.IOException;
 import java.util.logging.Level;
@@ -11,7 +10,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 @Command(name = "server", description = "Run one server, which stores and searches listings.")
 final class ServerCommand extends NodeCommand {
@@ -22,20 +20,14 @@ final class ServerCommand extends NodeCommand {
   private static final java.util.logging.Logger VECTOR_LOG =
       java.util.logging.Logger.getLogger("org.apache.lucene.internal.vectorization");
 
-  @Option(
-      names = "--address",
-      required = true,
-      paramLabel = "HOST:PORT",
-      description = "Where other nodes reach it.")
-  private String address = "";
-
+  @Mixin private AddressOption address = new AddressOption();
   @Mixin private Location location = new Location();
   @Mixin private MetricsOption metrics = new MetricsOption();
 
   @Override
   AutoCloseable start(ClusterConfig cluster) throws IOException {
     VECTOR_LOG.setLevel(Level.SEVERE);
-    NodeConfig node = node(Address.parse(address), location.machine(), location.zone());
+    NodeConfig node = node(address.get(), location.machine(), location.zone());
     metrics.serve(node, settings());
     Server server = Server.start(cluster, node);
     server.joined().thenAccept(version -> LOG.info("{}{}{}", name(), NodeLog.JOINED, version));
