@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.tree.Question;
@@ -11,30 +12,21 @@ import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.apache.lucene.index.IndexReader;
 
 /**
- * A server's part: it counts its own terms when asked and, while it is the root, decides when to
- * recount. Recounts are kept rare, because they cost CPU and change every plan. Confined to a loop.
+ * A server's part: it counts its own terms when asked and, while it is the root, has the whole
+ * cluster count again when that is due. Confined to a loop.
  */
 public final class Publisher {
   private static final Duration PERIOD = Duration.ofSeconds(1);
-  private static final Duration MAX_AGE = Duration.ofMinutes(10);
   private static final Duration SIZE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(30);
   private static final int VERSIONS_KEPT = 16;
-
-  /** Below this many listings a recount is so cheap that any change earns one. */
-  private static final int SMALL_INDEX = 10_000;
-
-  private static final double DRIFT_UNDER_WRITES = 0.05;
-  private static final double DRIFT_AT_REST = 0.002;
-
-  /** Under writes, recounts take at most one part in this many of the time. */
-  private static final int REST_FACTOR = 10;
 
   /** Lends out the index of the listings that this server serves. */
   public interface ServingIndex {
@@ -62,17 +54,14 @@ public final class Publisher {
   private final MapSource maps;
   private final Deque<Published> versions = new ArrayDeque<>();
   private CompletableFuture<Void> lastReview = completedFuture(null);
-  private Size lastSeen = new Size(0, 0);
-  private Size lastCounted = lastSeen;
+  private final Recounts recounts;
   private boolean askedReviewWaits;
-  private long countedAtNanos;
-  private long restUntilNanos;
 
   private Publisher(Loop loop, Tree tree, MapSource maps) {
     this.loop = loop;
     this.tree = tree;
     this.maps = maps;
-    restUntilNanos = loop.nowNanos();
+    recounts = new Recounts(loop.nowNanos());
   }
 
   /** Counting runs on the executor, and may take a second. */
@@ -138,25 +127,19 @@ public final class Publisher {
         .thenComposeAsync(
             gathered -> {
               Size size = gathered.answer();
-              return size != null && isDue(size, asked)
+              return size != null && isDue(size, gathered.missing(), asked)
                   ? recount(index, size)
                   : completedFuture(null);
             },
             loop);
   }
 
-  private boolean isDue(Size size, boolean asked) {
-    boolean atRest = asked || size.equals(lastSeen);
-    lastSeen = size;
-    double drift = Math.abs(size.listings - lastCounted.listings) / (size.listings + 1.0);
-    // Resting is for a load under way. Once it ends, the last count is not left standing.
-    boolean rested = atRest || loop.nowNanos() - restUntilNanos >= 0;
-    return versions.isEmpty()
-        || (rested
-            && !size.equals(lastCounted)
-            && (size.listings < SMALL_INDEX
-                || drift >= (atRest ? DRIFT_AT_REST : DRIFT_UNDER_WRITES)
-                || loop.nowNanos() - countedAtNanos > MAX_AGE.toNanos()));
+  private boolean isDue(Size size, List<Integer> missing, boolean asked) {
+    boolean whole =
+        missing.isEmpty()
+            && maps.current().servers().stream()
+                .noneMatch(server -> server.state() == ServerInfo.State.DOWN);
+    return recounts.isDue(size, whole, asked, loop.nowNanos()) || versions.isEmpty();
   }
 
   private CompletableFuture<Void> recount(IndexInfo index, Size size) {
@@ -164,14 +147,10 @@ public final class Publisher {
     return tree.gather(new AskCounts(), COUNT_TIMEOUT)
         .thenAcceptAsync(
             gathered -> {
-              countedAtNanos = loop.nowNanos();
-              restUntilNanos =
-                  countedAtNanos
-                      + Math.min(
-                          REST_FACTOR * (countedAtNanos - startNanos), COUNT_TIMEOUT.toNanos());
+              recounts.ended(startNanos, loop.nowNanos());
               TermCounts counts = gathered.answer();
               if (counts != null) {
-                lastCounted = size;
+                recounts.counted(size);
                 keep(Published.of(index.id(), counts));
               }
             },

@@ -1,0 +1,63 @@
+package io.evenkeel.statistics;
+
+import io.evenkeel.statistics.Publisher.Size;
+import java.time.Duration;
+
+/**
+ * When to count the terms again. That is kept rare, because it costs CPU and changes every plan.
+ */
+final class Recounts {
+  private static final Duration MAX_AGE = Duration.ofMinutes(10);
+
+  /** Below this many listings a recount is so cheap that any change earns one. */
+  private static final int SMALL_INDEX = 10_000;
+
+  private static final double DRIFT_UNDER_WRITES = 0.05;
+  private static final double DRIFT_AT_REST = 0.002;
+
+  /** Under writes, recounts take at most one part in this many of the time. */
+  private static final int REST_FACTOR = 10;
+
+  private static final Duration LONGEST_REST = Duration.ofSeconds(30);
+
+  private Size lastSeen = new Size(0, 0);
+  private Size lastCounted = lastSeen;
+  private long countedAtNanos;
+  private long restUntilNanos;
+
+  Recounts(long nowNanos) {
+    restUntilNanos = nowNanos;
+  }
+
+  /**
+   * Judges the index's present size.
+   *
+   * @param whole whether every server is in it. If not, a fall may be only their absence, and a
+   *     recount would tax the others just when they cover for them
+   * @param asked whether a client has refreshed
+   */
+  boolean isDue(Size size, boolean whole, boolean asked, long nowNanos) {
+    boolean atRest = asked || size.equals(lastSeen);
+    lastSeen = size;
+    long growth = size.listings() - lastCounted.listings();
+    double drift = (whole ? Math.abs(growth) : growth) / (size.listings() + 1.0);
+    // Resting is for a load under way. Once it ends, the last count is not left standing.
+    boolean rested = atRest || nowNanos - restUntilNanos >= 0;
+    return rested
+        && !size.equals(lastCounted)
+        && (size.listings() < SMALL_INDEX
+            || drift >= (atRest ? DRIFT_AT_REST : DRIFT_UNDER_WRITES)
+            || nowNanos - countedAtNanos > MAX_AGE.toNanos());
+  }
+
+  /** For every recount, whether or not it gave counts. */
+  void ended(long startNanos, long nowNanos) {
+    countedAtNanos = nowNanos;
+    restUntilNanos =
+        nowNanos + Math.min(REST_FACTOR * (nowNanos - startNanos), LONGEST_REST.toNanos());
+  }
+
+  void counted(Size size) {
+    lastCounted = size;
+  }
+}

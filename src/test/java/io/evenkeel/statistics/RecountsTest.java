@@ -1,0 +1,39 @@
+package io.evenkeel.statistics;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.statistics.Publisher.Size;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RecountsTest {
+  private static final long SOON = Duration.ofSeconds(5).toNanos();
+
+  private final Recounts recounts = new Recounts(0);
+
+  @BeforeEach
+  void countAMillion() {
+    recounts.ended(0, 0);
+    recounts.counted(new Size(1_000_000, 1));
+  }
+
+  @Test
+  void aSmallChangeWaitsUntilWritesRest() {
+    assertThat(recounts.isDue(new Size(1_010_000, 2), true, false, SOON)).isFalse();
+    assertThat(recounts.isDue(new Size(1_010_000, 2), true, false, SOON)).isTrue();
+  }
+
+  @Test
+  void anAbsentServerIsNotTakenForDeletes() {
+    assertThat(recounts.isDue(new Size(900_000, 2), false, false, SOON)).isFalse();
+    assertThat(recounts.isDue(new Size(900_000, 3), true, false, SOON)).isTrue();
+  }
+
+  @Test
+  void growthAndAgeStillCountWhileAServerIsAbsent() {
+    assertThat(recounts.isDue(new Size(1_100_000, 2), false, false, SOON)).isTrue();
+    assertThat(recounts.isDue(new Size(900_000, 3), false, false, Duration.ofMinutes(11).toNanos()))
+        .isTrue();
+  }
+}
