@@ -16,6 +16,11 @@ import java.util.List;
 
 /** Checks history files and prints one report on them all. */
 final class Verdict {
+  static final int BROKEN = 1;
+
+  /** Uneven deletes can cause this at any time, and it must not hide a wrong answer. */
+  static final int BRIEFLY_UNBALANCED = 3;
+
   private static final int EXAMPLES = 3;
   private static final int EVIDENCE_CHARACTERS = 900;
 
@@ -42,7 +47,19 @@ final class Verdict {
         out.printf("  %1$tT.%1$tL %2$s%n", example.time() / 1000, evidence);
       }
     }
-    out.println(violations.isEmpty() ? "\nEvery promise held." : "\nPromises were broken.");
-    return violations.isEmpty() ? 0 : 1;
+    return conclude(violations, out);
+  }
+
+  private static int conclude(List<Violation> violations, PrintWriter out) {
+    if (violations.isEmpty()) {
+      out.println("\nEvery promise held.");
+      return 0;
+    }
+    if (violations.stream().allMatch(each -> each.promise() == Promise.BALANCED)) {
+      out.println("\nA word was briefly above 1.3x. Every other promise held.");
+      return BRIEFLY_UNBALANCED;
+    }
+    out.println("\nPromises were broken.");
+    return BROKEN;
   }
 }

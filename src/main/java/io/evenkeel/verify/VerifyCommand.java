@@ -130,7 +130,7 @@ public final class VerifyCommand implements Callable<Integer> {
     }
     recordLocally(folder, history);
     int exit = Verdict.print(List.of(history), List.of(), out());
-    if (exit == 0) {
+    if (exit != Verdict.BROKEN) {
       IOUtils.rm(folder.resolve("nodes"));
     }
     return exit;

@@ -75,7 +75,7 @@ public final class Observer {
       if (!session.listings().isGuest()) {
         var exporter = new Exporter(session);
         await(Promise.RECOVERS, "a whole export", RECOVERY_LIMIT, () -> exporter.step(EXPORT_PAGE));
-        await(Promise.BALANCED, "balance in the real indexes", BALANCE_LIMIT, this::isBalanced);
+        await(Promise.LEVELLED, "balance in the real indexes", BALANCE_LIMIT, this::isBalanced);
       }
     }
   }

@@ -49,6 +49,7 @@ public final class Availability {
   private long looks;
   private double worstRatio;
   private double worstGreenRatio;
+  private long longestSpellMicros;
   private double worstFrom32;
   private long looksOverFrom32;
   private long moved;
@@ -59,6 +60,7 @@ public final class Availability {
     history.stream().filter(Fault.class::isInstance).map(Fault.class::cast).forEach(struck::add);
     struck.stream().filter(fault -> !faults.contains(fault)).forEach(faults::add);
     Map<String, Stall> stalls = new HashMap<>();
+    var spell = new BalanceCheck.Spell();
     for (Event event : history) {
       if (event instanceof Query query) {
         add(query, during(struck, query.call().start(), query.call().end()));
@@ -66,6 +68,7 @@ public final class Availability {
         add(write, stalls, struck);
       } else if (event instanceof Health health) {
         add(health);
+        longestSpellMicros = Math.max(longestSpellMicros, spell.extend(health));
       }
     }
   }
@@ -83,6 +86,8 @@ public final class Availability {
     lines.add(
         "The worst word peaked at %.2fx in %d looks, and at %.2fx in the %d that were green."
             .formatted(worstRatio, looks, worstGreenRatio, greenLooks));
+    lines.add(
+        "The longest spell of those above 1.3x was %.1f s.".formatted(longestSpellMicros / 1e6));
     lines.add(
         "With words too new to be tracked, those peaked at %.2fx, and %d were above 1.3x."
             .formatted(worstFrom32, looksOverFrom32));
@@ -126,7 +131,7 @@ public final class Availability {
       greenLooks++;
       worstFrom32 = Math.max(worstFrom32, health.from32());
       looksOverFrom32 += health.from32() > Health.PROMISED_RATIO ? 1 : 0;
-      worstGreenRatio = Math.max(worstGreenRatio, Math.max(health.ratio(), health.counted()));
+      worstGreenRatio = Math.max(worstGreenRatio, health.worst());
     }
   }
 

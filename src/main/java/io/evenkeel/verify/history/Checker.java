@@ -30,11 +30,13 @@ public final class Checker {
 
   private final Findings findings;
   private final ReadCheck reads;
+  private final BalanceCheck balance;
   private final Map<Question, Answer> rightAnswers = new HashMap<>();
 
   private Checker(Findings findings) {
     this.findings = findings;
     reads = new ReadCheck(findings);
+    balance = new BalanceCheck(findings);
   }
 
   public static void check(List<Event> history, Findings findings) {
@@ -82,7 +84,7 @@ public final class Checker {
         boolean whole = export.missing().isEmpty() && export.repeated().isEmpty();
         findings.check(Promise.EXPORTED, whole, export.call().end(), export::toString);
       }
-      case Health health -> checkBalance(health);
+      case Health health -> balance.check(health);
       case Query query when query.call().status() != 200 -> checkFailure(query.call(), query);
       case Search search -> {
         checkCoverage(search);
@@ -95,13 +97,6 @@ public final class Checker {
       case Awaited(long time, Promise promise, boolean came, String what) ->
           findings.check(promise, came, time, () -> what);
       case Header _, Fault _, End _ -> {}
-    }
-  }
-
-  private void checkBalance(Health health) {
-    if (health.green()) {
-      boolean level = Math.max(health.ratio(), health.counted()) <= Health.PROMISED_RATIO;
-      findings.check(Promise.BALANCED, level, health.time(), health::toString);
     }
   }
 

@@ -146,6 +146,10 @@ public sealed interface Event {
       long moved)
       implements Event {
     public static final double PROMISED_RATIO = 1.3;
+
+    double worst() {
+      return Math.max(ratio, counted);
+    }
   }
 
   /** A fault, from its start until the cluster was whole again or the next one began. */

@@ -14,7 +14,8 @@ public enum Promise {
   EXPORTED("An export has each lasting listing once"),
   CLEAR_ERRORS("A failure is a 429, 503 or 504"),
   RECOVERS("The cluster recovers by itself"),
-  BALANCED("A healthy cluster's worst word is within 1.3x");
+  LEVELLED("A word above 1.3x is back within 15 s of health"),
+  BALANCED("A healthy cluster's worst word is always within 1.3x");
 
   private final String words;
 

@@ -208,6 +208,16 @@ class CheckerTest {
     assertThat(broken(new Health(0, true, "a", 1.1, 1.31, 0, 0))).containsExactly(Promise.BALANCED);
   }
 
+  @Test
+  void anExcessThatOutlastsFifteenGreenSecondsIsCaught() {
+    var first = new Health(0, true, "a", 1.4, 0, 0, 0);
+    var late = new Health(15_000_001, true, "b", 1.4, 0, 0, 0);
+
+    assertThat(broken(first, late)).containsExactly(Promise.BALANCED, Promise.LEVELLED);
+    assertThat(broken(first, new Health(1, true, "a", 1.2, 0, 0, 0), late))
+        .containsExactly(Promise.BALANCED);
+  }
+
   private static Sweep sweep(long millis, int shade, int status, long deleted) {
     return new Sweep(call(millis, status), "b", shade, 9, deleted, false);
   }
