@@ -30,6 +30,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Pacing frames](frame-pacing.md)
 - [Asking each server for few hits](few-hits-per-server.md)
 - [Hedging on and off](hedging.md)
+- [Servers that are alive but cannot keep up](slow-servers.md)
 - [Shedding searches](overload.md)
 - [Relays or flat fan-out](relays.md)
 

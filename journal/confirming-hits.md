@@ -38,3 +38,23 @@ message wakes a thread, which is why all figures are higher than in the first pr
 This is the best case: the whole corpus fits the cache. With millions of listings the gain depends on
 how skewed the hits are, and we have not measured it apart. We expected the network threads to gain
 from smaller and fewer messages, and they hardly did.
+
+## Caching only what a page shows (7df8710)
+
+At 2.4M listings the cache held 73,000 whole listings and missed about half the time. Each miss put 3.3 KB
+into the router's old generation, and each hit was scanned again to cut out the six fields shown. Together that
+was a sixth of the router's CPU.
+
+A cache ten times as large, tried first to see what there was to gain, cut the reading threads from 55 to 35 ms
+a second per server. To get that without the memory, the read now carries the search's `_source` filter, the
+server cuts the listing, and the router caches the cut. An edited hit is read again whole, to be matched.
+
+| 12 servers, flat out, one run each on a busy machine | Router µs per search | Reading threads, µs per search and server |
+|---|---|---|
+| Whole listings (85885c4) | 461, 445 | 24 |
+| Excerpts | 395 | 17 |
+
+The second row also has other changes to the router, and a cache that was still filling.
+
+Not built: letting the owner vouch for its hits in its answer, to skip the second round trip. A frame has
+hundreds of hits, so some miss on nearly every server and the messages would be sent anyway.

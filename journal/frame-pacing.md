@@ -26,4 +26,38 @@ searches/s. One cluster, with the rule switched while it ran, in three alternati
 flat-out rate. But it tunes itself to full CPU at any load. We then expected one frame at a time to fix
 that, and it hardly helped: the round trip is too short to gather anything.
 
-The full-size comparison with OpenSearch was made before this change.
+## A gap that grows with the rate (85885c4)
+
+At full size, 12 servers of 200,000 listings on 12 cores at 2,500 searches/s, with the gap switched while
+it ran. One run of 15 s each; the machine's other cores were busy.
+
+| Gap | Server µs per search | p99, ms |
+|---|---|---|
+| 4 ms | 296 | 196 |
+| 12 ms | 258 | 167 |
+| 20 ms | 261 | 136 |
+
+Nothing is saved past 12 ms, so the gap now rises to that at 2,400 searches/s. It follows the arrival rate
+and not the last frame's size, which feeds on itself and flips between the least gap and the most. Cheap and
+costly plans leave together: 3% of searches are phrases, and alone they made a quarter as many frames again.
+
+## Holding frames back when servers are busy (74669b1)
+
+A frame used to stop holding back the next after 10 ms. That was meant for one stalled server, but on
+saturated virtual machines it sent up to 16 small frames to servers that had finished none. Now a frame holds
+until half of its servers have answered. One stalled server delays nothing, and a busy cluster gets larger frames.
+
+## Scheduling: three tries that did nothing
+
+At 2,300 searches/s a quarter of the CPU was idle, yet search threads waited for a core as long as they ran,
+and the median search took 40 ms. We tried these from outside, on the running cluster, for 12 s each.
+
+| Change | p50, ms | p99, ms |
+|---|---|---|
+| None, before and after | 44, 36 | 152, 145 |
+| A 0.1 ms scheduler slice for network, read and router threads | 47 | 176 |
+| Searches, indexing and the compiler as batch work, with a lower priority | 40 | 224 |
+| Each server pinned to one core (against 52 and 62 unpinned, at a busier time) | 61 | 184 |
+
+The likely cause was the test bed: the machine's other 20 cores were overloaded, and Linux then stops looking
+for an idle core on a wake-up. We did not confirm it. Tails are since measured only on a quiet machine.

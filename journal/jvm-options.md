@@ -48,6 +48,34 @@ nor was this comparison at 200,000 listings.
 Transparent huge pages are on for servers: they made the search kernel 8% faster, for about 15 MB
 more when idle. They cost a router 48 MB, with no gain measured, so they are off there.
 
+### At full size
+
+Twelve servers of 200,000 listings in one cluster each got different options, so all saw the same 2,300
+searches/s and the same noise. CPU is in ms a second, over 25 s.
+
+| Collector | Searches | Collector | All threads | Pauses: sum, longest ms | RSS, MB |
+|---|---|---|---|---|---|
+| G1 | 293 | 13 | 582 | 215, 31 | 1,480 |
+| G1, one thread | 288 | 27 | 606 | 531, 46 | 1,315 |
+| Serial | 289 | 15 | 583 | 512, 75 | 1,371 |
+| ZGC, soft limit 800 MB | 344 | 59 | 697 | 25, 5 | 1,477 |
+| Shenandoah | 346 | 55 | 679 | 39, 30 | 1,620 |
+| Shenandoah, generational | 343 | 102 | 728 | 50, 14 | 1,650 |
+
+The concurrent collectors remove the pauses for 17 to 25% more CPU, most of it in the kernel's own loops. G1 stays.
+
+## Inlining less (702b5c6)
+
+After a restart, compiling took 35 to 60% of a server's CPU for a minute. The same method, two runs:
+
+| Options | Compiler's CPU in 4 minutes, s | Searches, ms a second |
+|---|---|---|
+| Defaults | 33; 34 to 36 | 293; 311 to 319 |
+| `MaxInlineLevel=6`, `InlineSmallCode=1000` (chosen) | 26; 26 to 28 | 299; 308 to 310 |
+| `MaxInlineLevel=5`, `InlineSmallCode=600`, `FreqInlineSize=100` | 18 | 319 |
+| Higher thresholds for the optimizing compiler | 28 | 314, and a third more in indexing and the network |
+| No tiered compilation | 21 | 312 |
+
 ## Class-data sharing: not used
 
 An archive of the classes that a real cluster loads was tried twice, on seven nodes.
