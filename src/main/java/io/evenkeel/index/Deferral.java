@@ -45,10 +45,13 @@ final class Deferral {
   }
 
   boolean allowed(long nowNanos) {
+    return isUnsearchedLoad(nowNanos) && nowNanos - refreshedNanos < LONGEST_NANOS;
+  }
+
+  boolean isUnsearchedLoad(long nowNanos) {
     return isHeavy(nowNanos)
         && nowNanos - heavySinceNanos >= LONG_NANOS
-        && nowNanos - searchedNanos >= UNSEARCHED_NANOS
-        && nowNanos - refreshedNanos < LONGEST_NANOS;
+        && nowNanos - searchedNanos >= UNSEARCHED_NANOS;
   }
 
   private boolean isHeavy(long nowNanos) {

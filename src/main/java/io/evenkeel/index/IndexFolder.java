@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.apache.lucene.document.NumericDocValuesField;
-import org.apache.lucene.index.ConcurrentMergeScheduler;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.IndexWriter;
@@ -23,7 +22,6 @@ import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.MultiDocValues;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.SegmentInfos;
-import org.apache.lucene.index.TieredMergePolicy;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FSDirectory;
@@ -38,29 +36,18 @@ final class IndexFolder implements Closeable {
   private static final double BUFFER_MIB = 24;
 
   /** With 1 GB, a batch is about 10,000 listings of 400 words. */
-  private static final int BATCHES_IN_HEAP = 22;
-
-  /** Lucene's default of 16 would rewrite that much for every few small refreshes. */
-  private static final double SMALLEST_TIER_MIB = 1;
+  private static final long BATCH_BYTES = HEAP_BYTES / 22;
 
   /** What an index is for, which decides what it is worth spending on it. */
   enum Duty {
-    SERVING(8, 33, 9, 100),
-    STANDBY(12, 50, 16, 2);
+    SERVING(8, 33, 9),
+    STANDBY(12, 50, 16);
 
     private final int segmentsPerTier;
     private final int deletedPercent;
     private final int cachePercentOfHeap;
 
-    /** Standby leaves a full batch's segment as it is: merging costs half as much as indexing. */
-    private final int largestSegmentPercentOfHeap;
-
-    Duty(
-        int segmentsPerTier,
-        int deletedPercent,
-        int cachePercentOfHeap,
-        int largestSegmentPercentOfHeap) {
-      this.largestSegmentPercentOfHeap = largestSegmentPercentOfHeap;
+    Duty(int segmentsPerTier, int deletedPercent, int cachePercentOfHeap) {
       this.segmentsPerTier = segmentsPerTier;
       this.deletedPercent = deletedPercent;
       this.cachePercentOfHeap = cachePercentOfHeap;
@@ -69,16 +56,19 @@ final class IndexFolder implements Closeable {
 
   private final Directory directory;
   private final IndexWriter writer;
+  private final Merging merging;
   private final BatchingWriter documents;
   private final Kernel kernel;
   private Segments segments = Segments.none();
   private long nextSerial;
 
-  private IndexFolder(Path path, Directory directory, IndexWriter writer, Duty duty, Clock clock) {
+  private IndexFolder(
+      Path path, Directory directory, IndexWriter writer, Merging merging, Duty duty, Clock clock) {
+    this.merging = merging;
     this.kernel = new Kernel(path, HEAP_BYTES * duty.cachePercentOfHeap / 100, clock);
     this.directory = directory;
     this.writer = writer;
-    this.documents = new BatchingWriter(writer, HEAP_BYTES / BATCHES_IN_HEAP);
+    this.documents = new BatchingWriter(writer, BATCH_BYTES);
   }
 
   /** Opens what the folder holds if it is intact and of that index, and otherwise empties it. */
@@ -88,9 +78,14 @@ final class IndexFolder implements Closeable {
       IOUtils.rm(path);
     }
     var directory = new StagingDirectory(path);
-    var writer = new IndexWriter(directory, config(duty));
+    var merging = new Merging(duty.segmentsPerTier, duty.deletedPercent);
+    var config =
+        new IndexWriterConfig(LuceneLayout.ANALYZER)
+            .setRAMBufferSizeMB(BUFFER_MIB)
+            .setCommitOnClose(false);
+    var writer = new IndexWriter(directory, merging.applyTo(config));
     writer.setLiveCommitData(label.entrySet());
-    var folder = new IndexFolder(path, directory, writer, duty, clock);
+    var folder = new IndexFolder(path, directory, writer, merging, duty, clock);
     try {
       folder.nextSerial = lastSerial(folder.refresh().reader()) + 1;
       return folder;
@@ -125,35 +120,6 @@ final class IndexFolder implements Closeable {
     }
   }
 
-  private static IndexWriterConfig config(Duty duty) {
-    var policy =
-        new TieredMergePolicy()
-            .setFloorSegmentMB(SMALLEST_TIER_MIB)
-            .setSegmentsPerTier(duty.segmentsPerTier)
-            .setMaxMergeAtOnce(duty.segmentsPerTier)
-            .setMaxMergedSegmentMB((HEAP_BYTES >> 20) * duty.largestSegmentPercentOfHeap / 100d)
-            .setDeletesPctAllowed(duty.deletedPercent);
-    policy.setMaxCFSSegmentSizeMB(StagingDirectory.SMALL_MIB); // A larger copy saves few files.
-    var merges =
-        new ConcurrentMergeScheduler() {
-          // The default would end the process. The indexer learns of it from its next call.
-          @Override
-          protected void handleMergeException(Throwable cause) {
-            if (cause instanceof Error error) {
-              throw error;
-            }
-            LOG.warn("a merge of the search index failed: {}", cause.toString());
-          }
-        };
-    merges.setMaxMergesAndThreads(8, 2);
-    return new IndexWriterConfig(LuceneLayout.ANALYZER)
-        .setRAMBufferSizeMB(BUFFER_MIB)
-        .setMergeScheduler(merges)
-        .setMergePolicy(policy)
-        .setMaxFullFlushMergeWaitMillis(0)
-        .setCommitOnClose(false);
-  }
-
   /** Reads every byte, and throws if a checksum is wrong. */
   static void verify(IndexReader reader) throws IOException {
     for (LeafReaderContext leaf : reader.leaves()) {
@@ -174,6 +140,15 @@ final class IndexFolder implements Closeable {
 
   void remove(String id) throws IOException {
     documents.remove(ListingFields.idTerm(id));
+  }
+
+  /** Whether to leave the segments of full batches, each over half of this limit, unmerged. */
+  void postponeLargeMerges(boolean postpone) {
+    if (postpone) {
+      merging.limitTo(BATCH_BYTES * 4 / 9);
+    } else {
+      merging.liftLimit();
+    }
   }
 
   /** Removes the listings of such roles, among the roles that the last refresh saw. */

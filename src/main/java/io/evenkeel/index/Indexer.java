@@ -210,6 +210,7 @@ final class Indexer implements AutoCloseable {
     if (pace.takeHurry() && backlog.peek() != null) {
       pace.hurry();
     }
+    current.indexes().standby().postponeLargeMerges(deferral.isUnsearchedLoad(now));
     Snapshot snapshot = current.snapshot(defer);
     pace.published(now, clock.nowNanos());
     publisher.accept(snapshot);

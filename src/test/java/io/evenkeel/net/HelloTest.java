@@ -1,0 +1,22 @@
+package io.evenkeel.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenkeel.runtime.Address;
+import io.evenkeel.wire.ByteReader;
+import org.junit.jupiter.api.Test;
+
+class HelloTest {
+  @Test
+  void aPeerWithAnotherWireVersionIsRefusedByItsNumber() {
+    var hello = new Hello("ours", new Address("a.example", 1), false);
+    byte[] frame = hello.encode().toByteArray();
+    assertThat(Hello.read(new ByteReader(frame), "ours")).isEqualTo(hello);
+
+    frame[7] = 99;
+
+    assertThatThrownBy(() -> Hello.read(new ByteReader(frame), "ours"))
+        .hasMessage("it speaks wire version 99, not " + Hello.WIRE_VERSION);
+  }
+}
