@@ -41,7 +41,7 @@ final class IndexFolder implements Closeable {
   /** What an index is for, which decides what it is worth spending on it. */
   enum Duty {
     SERVING(8, 33, 9),
-    STANDBY(12, 50, 16);
+    STANDBY(12, 50, 11);
 
     private final int segmentsPerTier;
     private final int deletedPercent;

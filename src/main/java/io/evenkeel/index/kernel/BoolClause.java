@@ -85,7 +85,7 @@ final class BoolClause implements Clause {
       }
     }
     for (Clause clause : parts.mustNot()) {
-      Words.andNot(matched, clause.match(window, readsValues ? matched : candidates), out, size);
+      Bitmaps.andNot(matched, clause.match(window, readsValues ? matched : candidates), out, size);
       matched = out;
     }
     return matched;
@@ -95,7 +95,7 @@ final class BoolClause implements Clause {
     if (left == null) {
       return found;
     }
-    Words.and(left, found, out, size);
+    Bitmaps.and(left, found, out, size);
     return out;
   }
 
@@ -113,7 +113,7 @@ final class BoolClause implements Clause {
     for (Clause clause : parts.should()) {
       long[] found = clause.match(window, candidates);
       for (int count = parts.least(); count > 0; count--) {
-        Words.orBoth(atLeast[count - 1], found, atLeast[count], size);
+        Bitmaps.orBoth(atLeast[count - 1], found, atLeast[count], size);
       }
     }
     return atLeast[parts.least()];
@@ -159,7 +159,7 @@ final class BoolClause implements Clause {
 
   @Override
   public void keepReaching(float target, long[] positions, int words) {
-    Words.and(positions, matched, positions, words);
+    Bitmaps.and(positions, matched, positions, words);
     for (Clause clause : scoring) {
       float own = target - (ceiling * TopByScore.SLACK - clause.ceiling());
       if (own > 0) {

@@ -4,6 +4,7 @@ import io.evenkeel.index.lucene.ListingFields;
 import io.evenkeel.query.plan.Node;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Turns one search's nodes into clauses, and fetches the postings and columns that they read. */
 final class ClauseCompiler {
@@ -16,6 +17,8 @@ final class ClauseCompiler {
   private final Edition edition;
   private final Scratch scratch;
   private int clauses;
+  private String lastField = NO_FIELD;
+  private @Nullable Lengths lastLengths;
 
   ClauseCompiler(Edition edition, Scratch scratch) {
     this.edition = edition;
@@ -76,7 +79,7 @@ final class ClauseCompiler {
     long[] slots = edition.deriveIfRepeated(new RangeSlots(field, min, max));
     return slots != null
         ? new Filters.Slots(slots, scratch)
-        : new Filters.Range(edition.derive(new NumberColumn.Of(field)).range(min, max), scratch);
+        : new Filters.Range(edition.derive(new NumberColumn.Of(field)), min, max, scratch);
   }
 
   private Clause radius(Node.Distance radius) throws IOException, Declined {
@@ -112,7 +115,12 @@ final class ClauseCompiler {
   private Clause term(PostingsSource source, float weight, float averageLength)
       throws IOException, Declined {
     Postings postings = edition.derive(source);
-    Lengths lengths = edition.derive(new Lengths.Of(source.field()));
+    Lengths lengths = lastLengths;
+    if (lengths == null || !source.field().equals(lastField)) {
+      lengths = edition.derive(new Lengths.Of(source.field()));
+      lastLengths = lengths;
+      lastField = source.field();
+    }
     return postings.clause(
         TermWeight.of(ordinary(weight), ordinary(averageLength), lengths), scratch);
   }

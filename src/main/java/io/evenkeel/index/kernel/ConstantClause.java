@@ -42,7 +42,7 @@ final class ConstantClause implements Clause {
 
   @Override
   public void keepReaching(float target, long[] positions, int words) {
-    Words.and(positions, matched, positions, words);
+    Bitmaps.and(positions, matched, positions, words);
   }
 
   @Override

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The cache of postings and columns. Thread-safe. */
 final class Derivations {
-  private static final int MOST_WARMED = 4_000;
+  private static final int MOST_WARMED = 2_000;
 
   /** A value is hot if it has one in this many of all uses. */
   private static final int HOT_APART = 4_000;

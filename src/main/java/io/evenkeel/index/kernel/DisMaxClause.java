@@ -40,7 +40,7 @@ final class DisMaxClause implements Clause {
     for (int i = 0; i < matched.length; i++) {
       matched[i] = choices[i].match(window, candidates);
     }
-    return Words.any(matched, window.size(), scratch);
+    return Bitmaps.any(matched, window.size(), scratch);
   }
 
   @Override
@@ -80,7 +80,7 @@ final class DisMaxClause implements Clause {
       if (choice.ceiling() >= target) {
         System.arraycopy(positions, 0, reaching, 0, words);
         choice.keepReaching(target, reaching, words);
-        Words.or(any, reaching, any, words);
+        Bitmaps.or(any, reaching, any, words);
       }
     }
     System.arraycopy(any, 0, positions, 0, words);

@@ -25,11 +25,11 @@ final class Filters {
       for (int i = 0; i < matched.length; i++) {
         matched[i] = choices[i].match(window, candidates);
       }
-      return Words.any(matched, window.size(), scratch);
+      return Bitmaps.any(matched, window.size(), scratch);
     }
   }
 
-  record Range(NumberColumn.Range range, Scratch scratch) implements Clause {
+  record Range(NumberColumn column, long min, long max, Scratch scratch) implements Clause {
     @Override
     public boolean readsValues() {
       return true;
@@ -37,11 +37,7 @@ final class Filters {
 
     @Override
     public long[] match(Window window, long[] candidates) {
-      long[] out = scratch.longs(window.size());
-      for (int i = 0; i < window.size(); i++) {
-        out[i] = range.within(window.words()[i], candidates[i]);
-      }
-      return out;
+      return column.inRange(new Matches(window, candidates, scratch), min, max).positions();
     }
   }
 

@@ -16,8 +16,14 @@ public final class Habits {
     this.sources = new ArrayDeque<>(sources);
   }
 
-  /** The costly values that the model uses most, as many as half fill the follower's cache. */
-  public static Habits of(Edition model, Edition follower) {
+  /**
+   * The costly values that the model uses most, as many as half fill the follower's cache. The
+   * follower also starts on a lexicon that only the model has, as covers will need those terms.
+   */
+  public static Habits of(Edition model, Edition follower) throws IOException {
+    for (String field : model.lexicons().fields()) {
+      follower.lexicons().startWriting(field, follower);
+    }
     double scale = (double) follower.table().capacity() / model.table().capacity();
     long bytes = (long) (0.5 * follower.derivations().maxBytes() / scale);
     return new Habits(model.derivations().mostUsed(bytes));

@@ -59,7 +59,7 @@ public final class KernelSearch {
     Window window = query.narrow(whole);
     long[] candidates = window.gather(visible, scratch);
     long[] positions = scratch.longs(window.size());
-    Words.and(candidates, query.match(window, candidates), positions, window.size());
+    Bitmaps.and(candidates, query.match(window, candidates), positions, window.size());
     var matches = new Matches(window, positions, scratch);
     if (matches.count() == 0) {
       return Partial.EMPTY;

@@ -27,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  * filled by one thread, and once finished any may read it.
  */
 final class Lexicon implements Closeable {
-  /** A term, without postings if they are too common to list. */
-  private record Entry(byte[] term, SparsePostings.@Nullable Packed postings) {}
+  private record Entry(byte[] term, SparsePostings.Packed postings) {}
 
   private static final Codec<Entry> CODEC = Codec.of(Entry.class);
   private static final int OFFSET_BITS = 40;
@@ -65,10 +64,9 @@ final class Lexicon implements Closeable {
     return ends.size();
   }
 
-  /** Adds a term with its postings, or with none to say that they are not here. */
-  void add(BytesRef term, @Nullable SparsePostings postings) throws IOException {
+  void add(BytesRef term, SparsePostings postings) throws IOException {
     byte[] text = BytesRef.deepCopyOf(term).bytes;
-    byte[] entry = CODEC.encode(new Entry(text, postings == null ? null : postings.pack()));
+    byte[] entry = CODEC.encode(new Entry(text, postings.pack()));
     OutputStream open = Objects.requireNonNull(out);
     open.write(entry);
     open.write(ByteBuffer.allocate(Integer.BYTES).putInt(checksum(entry, entry.length)).array());
@@ -86,14 +84,14 @@ final class Lexicon implements Closeable {
     }
   }
 
-  /** The term's postings, which are the caller's to extend, or null if they are not here. */
-  @Nullable SparsePostings find(byte[] term) throws IOException {
+  /** The term's postings, which are the caller's to extend. */
+  SparsePostings find(byte[] term) throws IOException {
     long key = key(term);
     for (int cell = byHash.home(key); byHash.slot(cell) >= 0; cell = byHash.next(cell)) {
       int number = byHash.slot(cell);
       Entry entry = (ends.get(number) & ~OFFSET_MASK) == key ? read(number) : null;
       if (entry != null && Arrays.equals(entry.term(), term)) {
-        return entry.postings() == null ? null : entry.postings().unpack();
+        return entry.postings().unpack();
       }
     }
     return SparsePostings.empty(words, Peaks.none(words, 1, 1));

@@ -9,6 +9,7 @@ import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /** Copies one field's postings from Lucene to a lexicon, on a fraction of a core. */
 final class LexiconWriter {
@@ -17,38 +18,55 @@ final class LexiconWriter {
   /** It rests this many times as long as it has worked. */
   private static final int REST = 2;
 
-  private LexiconWriter() {}
+  private final Lexicon lexicon;
+  private final Edition edition;
+  private final String field;
+  private final Lengths lengths;
+  private final int[] slots;
+  private @Nullable PostingsEnum docs;
+
+  LexiconWriter(Lexicon lexicon, Edition edition, String field) throws IOException, Declined {
+    this.lexicon = lexicon;
+    this.edition = edition;
+    this.field = field;
+    this.lengths = edition.deriveForOther(new Lengths.Of(field));
+    this.slots = edition.slotsByDocument();
+  }
 
   /** Returns whether it has finished the lexicon. It gives up once that is no longer wanted. */
-  static boolean fill(
-      Lexicon lexicon, Edition edition, String field, Lengths lengths, BooleanSupplier wanted)
-      throws IOException {
+  boolean fill(BooleanSupplier wanted) throws IOException {
     Terms terms = MultiTerms.getTerms(edition.reader(), field);
     TermsEnum each = terms == null ? TermsEnum.EMPTY : terms.iterator();
-    int[] slots = edition.slotsByDocument();
-    int words = edition.table().words();
-    PostingsEnum docs = null;
-    long sliceStart = System.nanoTime();
-    for (BytesRef term = each.next(); term != null; term = each.next()) {
-      if (PostingsBuilder.isCommon(each.docFreq(), words)) {
-        lexicon.add(term, null);
-      } else {
-        docs = each.postings(docs, PostingsEnum.FREQS);
-        var builder = new PostingsBuilder(0, edition.extent().size(), lengths);
-        for (int doc = docs.nextDoc(); doc < slots.length; doc = docs.nextDoc()) {
-          builder.add(slots[doc], docs.freq());
-        }
-        lexicon.add(term, builder.sparse(words));
+    while (copySlice(each)) {
+      if (!wanted.getAsBoolean()) {
+        return false;
       }
-      if (System.nanoTime() - sliceStart > SLICE_NANOS) {
-        if (!wanted.getAsBoolean()) {
-          return false;
-        }
-        LockSupport.parkNanos(REST * SLICE_NANOS);
-        sliceStart = System.nanoTime();
-      }
+      LockSupport.parkNanos(REST * SLICE_NANOS);
     }
     lexicon.finish();
     return true;
+  }
+
+  /** Returns whether there may be more terms. */
+  private boolean copySlice(TermsEnum each) throws IOException {
+    long started = System.nanoTime();
+    while (System.nanoTime() - started < SLICE_NANOS) {
+      BytesRef term = each.next();
+      if (term == null) {
+        return false;
+      }
+      lexicon.add(term, read(each));
+    }
+    return true;
+  }
+
+  private SparsePostings read(TermsEnum term) throws IOException {
+    PostingsEnum reused = term.postings(docs, PostingsEnum.FREQS);
+    docs = reused;
+    var builder = new PostingsBuilder(0, edition.extent().size(), lengths);
+    for (int doc = reused.nextDoc(); doc < slots.length; doc = reused.nextDoc()) {
+      builder.add(slots[doc], reused.freq());
+    }
+    return builder.sparse(edition.table().words());
   }
 }

@@ -84,11 +84,21 @@ final class Lexicons implements AutoCloseable {
   /** Notes that a search has read that many postings of one of the field's terms from Lucene. */
   synchronized void readFromLucene(String field, int postings, Edition edition) throws IOException {
     FROM_LUCENE.inc();
-    if (closed || writing || attempted.contains(field)) {
-      return;
+    if (!attempted.contains(field)
+        && 3 * charge(field, postings, edition) > edition.reader().getSumDocFreq(field)) {
+      startWriting(field, edition);
     }
-    long all = edition.reader().getSumDocFreq(field);
-    if (all > 0 && 3 * charge(field, postings, edition) > all && edition.reader().tryIncRef()) {
+  }
+
+  /** The fields that have a lexicon. */
+  Set<String> fields() {
+    return Set.copyOf(finished.keySet());
+  }
+
+  /** Does nothing if another is being written, or the field has been tried. */
+  synchronized void startWriting(String field, Edition edition) throws IOException {
+    boolean free = !closed && !writing && !attempted.contains(field);
+    if (free && edition.reader().getSumDocFreq(field) > 0 && edition.reader().tryIncRef()) {
       attempted.add(field);
       writing = true;
       long maxTerms = termsLeft;
@@ -119,12 +129,11 @@ final class Lexicons implements AutoCloseable {
     Lexicon lexicon = null;
     boolean whole = false;
     try {
-      Lengths lengths = edition.deriveForOther(new Lengths.Of(field));
+
       var open = new Lexicon(folder, edition);
       lexicon = open;
       whole =
-          LexiconWriter.fill(
-              open, edition, field, lengths, () -> !closed && open.terms() <= maxTerms);
+          new LexiconWriter(open, edition, field).fill(() -> !closed && open.terms() <= maxTerms);
     } catch (Declined _) {
       // The table has just been replaced.
     } catch (IOException | RuntimeException e) {

@@ -17,6 +17,20 @@ final class Matches {
     this.scratch = scratch;
   }
 
+  /** The slots past {@code covered}, from the start of their first word. For no one search. */
+  static Matches added(Extent covered, Edition edition) {
+    int size = edition.extent().size();
+    int firstWord = covered.size() >>> 6;
+    long[] positions = new long[Words.toHold(size) - firstWord];
+    long[] summary = new long[Words.toHold(Words.toHold(size))];
+    for (int i = 0; i < positions.length; i++) {
+      positions[i] = Words.below(size, firstWord + i);
+      Words.set(summary, firstWord + i);
+    }
+    Window window = Window.of(summary, summary.length, new int[positions.length]);
+    return new Matches(window, positions, Scratch.NONE);
+  }
+
   Window window() {
     return window;
   }
@@ -31,7 +45,7 @@ final class Matches {
 
   int count() {
     if (count < 0) {
-      count = Words.count(positions, window.size());
+      count = Bitmaps.count(positions, window.size());
     }
     return count;
   }
@@ -59,7 +73,7 @@ final class Matches {
 
   /** How many also match the clause. */
   int countAlso(Clause clause) {
-    return Words.countBoth(positions, clause.match(window, positions), window.size());
+    return Bitmaps.countBoth(positions, clause.match(window, positions), window.size());
   }
 
   /** Those that also match the clause. */
@@ -93,13 +107,13 @@ final class Matches {
 
   private Matches and(long[] others) {
     long[] both = scratch.longs(window.size());
-    Words.and(positions, others, both, window.size());
+    Bitmaps.and(positions, others, both, window.size());
     return new Matches(window, both, scratch);
   }
 
   private Matches andNot(long[] others) {
     long[] rest = scratch.longs(window.size());
-    Words.andNot(positions, others, rest, window.size());
+    Bitmaps.andNot(positions, others, rest, window.size());
     return new Matches(window, rest, scratch);
   }
 }

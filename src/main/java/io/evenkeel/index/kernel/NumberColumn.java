@@ -2,7 +2,6 @@ package io.evenkeel.index.kernel;
 
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.function.LongPredicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -121,41 +120,35 @@ final class NumberColumn {
     return hasBin(last + 1) ? fromFirst.notAmong(fromBin[last + 1]) : fromFirst;
   }
 
-  Range range(long min, long max) {
-    return new Range(min, max);
+  /** The candidates that have a value from {@code min} to {@code max}. */
+  Matches inRange(Matches candidates, long min, long max) {
+    int low = binOf(min);
+    int high = binOf(max);
+    Matches found = inBins(candidates, low, high);
+    if (min != lowest(low)) {
+      dropOutside(inBins(found, low, low), min, max, found.positions());
+    }
+    if (max != highest(high)) {
+      dropOutside(inBins(found, high, high), min, max, found.positions());
+    }
+    Window window = candidates.window();
+    for (int i = 0; values.anyHasSeveral() && i < window.size(); i++) {
+      found.positions()[i] |=
+          values.severalWithAny(
+              window.words()[i], candidates.positions()[i], value -> value >= min && value <= max);
+    }
+    return found;
   }
 
-  /** The values from {@code min} to {@code max}. */
-  final class Range {
-    private final long min;
-    private final long max;
-    private final long[] mayReachMin;
-    private final long[] reachMin;
-    private final long[] mayPassMax;
-    private final long[] passMax;
-    private final LongPredicate contains;
-
-    private Range(long min, long max) {
-      this.min = min;
-      this.max = max;
-      int low = binOf(min);
-      int high = binOf(max);
-      mayReachMin = fromBin[low];
-      reachMin = fromBin[min == lowest(low) ? low : low + 1];
-      mayPassMax = fromBin[max == highest(high) ? high + 1 : high];
-      passMax = fromBin[high + 1];
-      contains = value -> value >= min && value <= max;
-    }
-
-    /** Those of a word's slots that have such a value. */
-    long within(int word, long slots) {
-      long found = slots & reachMin[word] & ~mayPassMax[word];
-      long unsure = slots & mayReachMin[word] & ~passMax[word] & ~found;
-      for (; unsure != 0; unsure &= unsure - 1) {
-        long value = values.first(Words.lowest(word, unsure));
-        found |= value >= min && value <= max ? unsure & -unsure : 0;
+  private void dropOutside(Matches unsure, long min, long max, long[] positions) {
+    Occupied words = unsure.occupied();
+    for (int i = 0; i < words.size(); i++) {
+      int index = words.indexes()[i];
+      int word = words.window().words()[index];
+      for (long rest = words.positions()[index]; rest != 0; rest &= rest - 1) {
+        long value = values.first(Words.lowest(word, rest));
+        positions[index] &= value >= min && value <= max ? -1 : ~(rest & -rest);
       }
-      return found | values.severalWithAny(word, slots, contains);
     }
   }
 }

@@ -42,7 +42,7 @@ abstract class PostingsClause implements Clause {
 
   @Override
   public final void keepReaching(float target, long[] positions, int words) {
-    Words.and(positions, matched, positions, words);
+    Bitmaps.and(positions, matched, positions, words);
   }
 
   @Override

@@ -13,6 +13,7 @@ import org.apache.lucene.search.TermStatistics;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.search.similarities.Similarity;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /** Something whose matches Lucene finds once for each document, and the kernel then remembers. */
 sealed interface PostingsSource extends Source<Postings> {
@@ -55,12 +56,13 @@ sealed interface PostingsSource extends Source<Postings> {
       throws IOException, Declined {
     // A bitmap saves a search time by the entry, and takes the room of dozens of other terms.
     int words = edition.table().words();
-    if (!(postings instanceof SparsePostings sparse)
-        || sparse.count() < words * Math.max(0.25, usesApart / 1_000d)) {
-      return postings;
-    }
+    boolean pays = postings.count() >= words * Math.max(0.25, usesApart / 1_000d);
+    return pays && postings instanceof SparsePostings ? asDense(postings, edition) : postings;
+  }
+
+  default Postings asDense(Postings postings, Edition edition) throws IOException, Declined {
     PostingsBuilder builder = builder(0, edition);
-    sparse.renumber(slot -> slot, builder);
+    postings.renumber(slot -> slot, builder);
     return builder.dense(edition.table());
   }
 
@@ -78,7 +80,7 @@ sealed interface PostingsSource extends Source<Postings> {
   record OfTerm(String field, String text) implements PostingsSource {
     @Override
     public Postings create(Edition edition) throws IOException, Declined {
-      Postings postings = edition.lexicons().read(this, edition);
+      Postings postings = fromLexicon(edition);
       if (postings == null) {
         postings = PostingsSource.super.create(edition);
         edition.lexicons().readFromLucene(field, postings.count(), edition);
@@ -89,8 +91,15 @@ sealed interface PostingsSource extends Source<Postings> {
     @Override
     public Postings renumber(Postings earlier, Extent covered, Edition edition)
         throws IOException, Declined {
-      Postings postings = edition.lexicons().read(this, edition);
+      Postings postings = earlier instanceof DensePostings ? null : fromLexicon(edition);
       return postings != null ? postings : PostingsSource.super.renumber(earlier, covered, edition);
+    }
+
+    private @Nullable Postings fromLexicon(Edition edition) throws IOException, Declined {
+      Postings listed = edition.lexicons().read(this, edition);
+      return listed != null && PostingsBuilder.isCommon(listed.count(), edition.table().words())
+          ? asDense(listed, edition)
+          : listed;
     }
 
     @Override

@@ -17,10 +17,10 @@ record RangeSlots(String field, long min, long max) implements Source<long[]> {
   @Override
   public long[] extend(long[] bitmap, Extent covered, Edition edition)
       throws IOException, Declined {
-    NumberColumn.Range range = edition.deriveForOther(new NumberColumn.Of(field)).range(min, max);
-    int size = edition.extent().size();
-    for (int word = covered.size() >>> 6; word < Words.toHold(size); word++) {
-      bitmap[word] |= range.within(word, Words.below(size, word));
+    NumberColumn column = edition.deriveForOther(new NumberColumn.Of(field));
+    Matches found = column.inRange(Matches.added(covered, edition), min, max);
+    for (int i = 0; i < found.window().size(); i++) {
+      bitmap[found.window().words()[i]] |= found.positions()[i];
     }
     return bitmap;
   }

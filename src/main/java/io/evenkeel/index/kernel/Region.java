@@ -28,16 +28,16 @@ record Region(long[] summary, long[] words) {
         throws IOException, Declined {
       PointColumn column = edition.deriveForOther(new PointColumn.Of(radius.field()));
       var circle = new Circle(radius);
-      int size = edition.extent().size();
-      int firstWord = covered.size() >>> 6;
+      Matches added = Matches.added(covered, edition);
+      Window near = column.narrow(added.window(), circle, added.scratch());
       long[] summary = region.summary.clone();
-      long[] words = Arrays.copyOf(region.words, region.words.length + 1);
+      long[] words = Arrays.copyOf(region.words, region.words.length + near.size());
       int count = region.words.length;
-      for (int word = firstWord; word < Words.toHold(size); word++) {
-        long bits = column.within(circle, word, Words.below(size, word));
+      for (int i = 0; i < near.size(); i++) {
+        int word = near.words()[i];
+        long bits = column.within(circle, word, Words.below(edition.extent().size(), word));
         if (bits != 0) {
           count += Words.get(summary, word) ? 0 : 1;
-          words = count > words.length ? Arrays.copyOf(words, 2 * count) : words;
           words[count - 1] = bits;
           Words.set(summary, word);
         }
@@ -56,7 +56,7 @@ record Region(long[] summary, long[] words) {
       @Override
       public Window narrow(Window window) {
         long[] both = scratch.longs(window.summarySize());
-        Words.and(summary, window.summary(), both, window.summarySize());
+        Bitmaps.and(summary, window.summary(), both, window.summarySize());
         return Window.of(both, window.summarySize(), scratch.ints(window.size()));
       }
 

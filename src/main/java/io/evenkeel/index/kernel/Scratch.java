@@ -9,16 +9,29 @@ import java.util.function.IntFunction;
  * is at least as long as asked, holds anything, and is the caller's until the next {@link #reset}.
  */
 final class Scratch {
-  private static final ThreadLocal<Scratch> OF_THREAD = ThreadLocal.withInitial(Scratch::new);
-  private static final int SMALL_KEPT = 48;
-  private static final int LARGE_KEPT = 3;
-  private static final int LARGE = 10_000;
 
-  private final Pool<long[]> longs = new Pool<>(long[]::new, SMALL_KEPT);
-  private final Pool<int[]> ints = new Pool<>(int[]::new, SMALL_KEPT);
-  private final Pool<int[]> largeInts = new Pool<>(int[]::new, LARGE_KEPT);
-  private final Pool<float[]> floats = new Pool<>(float[]::new, SMALL_KEPT);
-  private final Pool<double[]> doubles = new Pool<>(double[]::new, SMALL_KEPT);
+  private static final int SMALL_KEPT = 48;
+  private static final int LARGE_KEPT = 4;
+  private static final int LARGE = 10_000;
+  private static final ThreadLocal<Scratch> OF_THREAD =
+      ThreadLocal.withInitial(() -> new Scratch(SMALL_KEPT, LARGE_KEPT));
+
+  /** Keeps nothing, so any thread may use it at any time. */
+  static final Scratch NONE = new Scratch(0, 0);
+
+  private final Pool<long[]> longs;
+  private final Pool<int[]> ints;
+  private final Pool<int[]> largeInts;
+  private final Pool<float[]> floats;
+  private final Pool<double[]> doubles;
+
+  private Scratch(int smallKept, int largeKept) {
+    longs = new Pool<>(long[]::new, smallKept);
+    ints = new Pool<>(int[]::new, smallKept);
+    largeInts = new Pool<>(int[]::new, largeKept);
+    floats = new Pool<>(float[]::new, smallKept);
+    doubles = new Pool<>(double[]::new, smallKept);
+  }
 
   /** This thread's arrays, all free again. */
   static Scratch reset() {

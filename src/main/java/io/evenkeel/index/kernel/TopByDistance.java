@@ -24,7 +24,7 @@ final class TopByDistance {
       if (ranking.limit() < NumericUtils.doubleToSortableLong(meters - 1)) {
         return;
       }
-      Words.andNot(left, ring, left, window.size());
+      Bitmaps.andNot(left, ring, left, window.size());
     }
     ranking.offerAll(new Matches(window, left, matches.scratch()));
   }

@@ -47,7 +47,7 @@ record Window(long[] summary, int summarySize, int[] words, int size) {
   /** How many slots are both among the positions and in the bitmap of slots. */
   int countBoth(long[] positions, long[] bitmap) {
     if (isPrefix()) {
-      return Words.countBoth(positions, bitmap, size);
+      return Bitmaps.countBoth(positions, bitmap, size);
     }
     int count = 0;
     for (int i = 0; i < size; i++) {
