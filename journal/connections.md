@@ -70,3 +70,14 @@ Three more faults came from that run, or from reading the code with it in mind:
 - When one end closed an idle connection, the other reported it unreachable, and failed the calls on the
   second connection too.
 - Host names were looked up on the network's thread.
+
+| Run of 200 servers | Cores | Evictions logged | Outcome |
+|---|---|---|---|
+| JDK's TLS (`3de0f46`) | 18, shared | 11,124 | 4,000 listings loaded in 69 s. No search was measured. |
+| BoringSSL (`f98ce66`) | 18, shared | 1,987 | 12,000 loaded in 61 s, and the load was cut short. No search was measured. |
+| The same, with patience (`187675f`) | 32, shared | 37, and 39 after two were killed | 20,000 loaded in 26 s. Searches ran ([figures](../docs/scale.md)). |
+
+The third run had more cores too, so it does not show what the patience was worth. Its first searches,
+on cold servers, still saturated the machine for 20 s, and the forwarding router reached 263 connections
+before it fell back to 65. The direct one kept 403. Between the two, in two runs each, the searches'
+medians were 77 and 58 ms against 63 and 66, which is noise.
