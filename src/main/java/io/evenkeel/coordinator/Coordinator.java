@@ -59,7 +59,7 @@ public final class Coordinator {
     List<Member> founders =
         IntStream.range(0, cluster.coordinators().size()).mapToObj(i -> new Member(i, 0)).toList();
     LogStore.create(
-        disk,
+        new RecordFile(disk),
         new Stored.Identity(cluster.clusterId(), founders.get(index), Roster.founding(founders)),
         List.of());
   }

@@ -34,12 +34,10 @@ final class LogStore implements RaftStore {
     this.file = file;
     this.identity = identity;
     records.forEach(this::replay);
-    rewrite(); // Also drops a torn tail, which would hide everything appended after it.
   }
 
-  /** The store on the disk, or null if there is none. It must be that coordinator's. */
-  static @Nullable LogStore open(Disk disk, String clusterId, int index) {
-    var file = new RecordFile(disk);
+  /** The store in the file, or null if there is none. It takes writes after a {@link #rewrite}. */
+  static @Nullable LogStore open(RecordFile file, String clusterId, int index) {
     List<Stored> records = file.read();
     if (records.isEmpty()) {
       return null;
@@ -49,7 +47,7 @@ final class LogStore implements RaftStore {
       throw new IllegalStateException(
           "%s belongs to %s of cluster %s, not to %s of cluster %s."
               .formatted(
-                  disk,
+                  file,
                   Member.name(identity.self().index()),
                   identity.clusterId(),
                   Member.name(index),
@@ -59,8 +57,10 @@ final class LogStore implements RaftStore {
   }
 
   /** Replaces whatever the disk holds, in one step. */
-  static LogStore create(Disk disk, Identity identity, List<Stored> records) {
-    return new LogStore(new RecordFile(disk), identity, records);
+  static LogStore create(RecordFile file, Identity identity, List<Stored> records) {
+    var store = new LogStore(file, identity, records);
+    store.rewrite();
+    return store;
   }
 
   private void replay(Stored record) {
@@ -78,7 +78,12 @@ final class LogStore implements RaftStore {
     }
   }
 
-  private void rewrite() {
+  /** Whether the file may differ from the memory, which holds all that was ever acknowledged. */
+  boolean needsRewrite() {
+    return file.isSuspect();
+  }
+
+  void rewrite() {
     var records = new ArrayList<Stored>(List.of(identity, vote));
     if (checkpoint != null) {
       records.add(checkpoint);

@@ -1,7 +1,9 @@
 package io.evenkeel.coordinator;
 
 import io.evenkeel.runtime.Loop;
+import io.microraft.exception.RaftStoreException;
 import io.microraft.executor.RaftNodeExecutor;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -56,8 +58,16 @@ final class LoopExecutor implements RaftNodeExecutor, InstantSource {
   }
 
   private void run(Runnable task) {
-    if (!stopped) {
-      task.run();
+    try {
+      if (!stopped) {
+        task.run();
+      }
+    } catch (RaftStoreException failure) {
+      if (!(failure.getCause() instanceof UncheckedIOException)) {
+        throw failure;
+      }
+      // The node has ended. The store remembers the failure, and gets a new node once it is mended.
+      stop();
     }
   }
 }

@@ -13,6 +13,7 @@ import io.evenkeel.coordinator.Survey.Report;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import io.microraft.MembershipChangeMode;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
@@ -33,34 +34,30 @@ import org.slf4j.LoggerFactory;
 final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final Duration PAUSE = Duration.ofMillis(200);
+  private static final Duration DISK_PAUSE = Duration.ofSeconds(1);
   private static final Duration ADMIT_TIMEOUT = Duration.ofSeconds(2);
 
   /** Puts a refounded log above any that the old group's lost members could bring back. */
   private static final int REFOUNDING_TERM_GAP = 100_000;
 
-  private final RaftRunner.Parts parts;
   private final ClusterConfig cluster;
   private final int index;
-  private final Disk disk;
   private final Loop loop;
   private final Calls calls;
   private final Excuses excuses;
-  private @Nullable LogStore store;
-  private @Nullable RaftRunner runner;
-
+  private final Seat seat;
   // True while the store was made in this run and no leader has listed it: it has never voted.
   private boolean unlisted;
   private String activity = "is asking the other coordinators what they hold";
 
   Membership(RaftRunner.Parts parts, int index, Disk disk, Calls calls, Excuses excuses) {
-    this.parts = parts;
     this.index = index;
-    this.disk = disk;
+
     this.calls = calls;
     this.excuses = excuses;
     cluster = parts.cluster();
     loop = parts.loop();
-    store = LogStore.open(disk, cluster.clusterId(), index);
+    seat = new Seat(parts, index, disk);
   }
 
   void start() {
@@ -70,14 +67,13 @@ final class Membership {
   }
 
   @Nullable RaftRunner runner() {
-    return runner;
+    return seat.runner();
   }
 
   /** Whether it votes and is in touch with a leader. */
   boolean isWorking() {
-    return runner != null
-        && runner.inTouch()
-        && runner.committedRoster().voters().contains(requireNonNull(store).self());
+    RaftRunner runner = runner();
+    return runner != null && runner.inTouch() && seat.isAmong(runner.committedRoster().voters());
   }
 
   /** What it is doing or waiting for while it is not working. */
@@ -86,30 +82,23 @@ final class Membership {
   }
 
   private CompletableFuture<Report> report() {
-    RaftRunner leader = runner;
+    RaftRunner leader = runner();
     if (leader == null || leader.leader() != index) {
-      return completedFuture(ownReport(null));
+      return completedFuture(new Report(seat.holding(), null));
     }
-    Roster founders = requireNonNull(store).founders();
+    Roster founders = seat.store().founders();
     return leader
         .confirmLead()
         .handleAsync(
             (_, failure) ->
-                ownReport(
+                new Report(
+                    seat.holding(),
                     failure == null ? new Lead(index, leader.committedRoster(), founders) : null),
             loop);
   }
 
-  private Report ownReport(@Nullable Lead lead) {
-    if (store == null) {
-      return new Report(null, null);
-    }
-    store.flush();
-    return new Report(
-        new Survey.Holding(store.self(), store.term(), store.last(), store.roster()), lead);
-  }
-
   private CompletableFuture<Admit.Reply> admit(Admit request) {
+    RaftRunner runner = runner();
     if (runner == null || runner.committedRoster().logIndex() != request.rosterIndex()) {
       return completedFuture(new Admit.Reply(false));
     }
@@ -119,32 +108,57 @@ final class Membership {
   }
 
   private void step() {
+    whileDiskWorks(this::survey);
+  }
+
+  /** A full or failing disk takes this coordinator out only until it can be written again. */
+  private void whileDiskWorks(Runnable task) {
+    try {
+      seat.mend();
+      task.run();
+    } catch (UncheckedIOException failure) {
+      seat.interrupt();
+      announce("cannot write its store, and keeps trying: " + failure.getMessage());
+      loop.schedule(DISK_PAUSE, this::step);
+    }
+  }
+
+  private void survey() {
+    RaftRunner runner = runner();
     if (runner != null && runner.hasEnded()) {
       stopRaft();
     } else if (runner != null && runner.mustStepDown()) {
-      restartRaft(runner);
+      seat.restart();
     }
-    if (isWorking() || (runner != null && runner.leader() == index)) {
+    if (isWorking() || takesItselfForLeader()) {
       loop.schedule(PAUSE, this::step);
       return;
     }
     Replies.onLoop(
         Surveyor.survey(cluster.coordinators(), index, loop, calls),
         loop,
-        findings -> {
-          Lead lead = requireNonNull(findings).lead();
-          if (lead != null) {
-            join(lead, requireNonNull(findings.reports().get(lead.leader())));
-          } else {
-            judge(findings);
-            loop.schedule(PAUSE, this::step);
-          }
-        });
+        findings -> whileDiskWorks(() -> act(requireNonNull(findings))));
+  }
+
+  private boolean takesItselfForLeader() {
+    RaftRunner runner = runner();
+    return runner != null && runner.leader() == index;
+  }
+
+  private void act(Surveyor.Findings findings) {
+    Lead lead = findings.lead();
+    if (lead != null) {
+      join(lead, requireNonNull(findings.reports().get(lead.leader())));
+    } else {
+      judge(findings);
+      loop.schedule(PAUSE, this::step);
+    }
   }
 
   private void join(Lead lead, Report leaders) {
+    RaftRunner runner = runner();
     Member listed = lead.roster().at(index);
-    if (runner != null && listed != null && listed.equals(requireNonNull(store).self())) {
+    if (runner != null && listed != null && listed.equals(seat.store().self())) {
       unlisted = false;
       announce("is catching up with " + Member.name(lead.leader()));
       // The promotion must find the learner's own admission applied, and so on its disk.
@@ -162,13 +176,11 @@ final class Membership {
       announce("is rejoining with a fresh store, since the others went on without it");
       ask(lead, listed, REMOVE_MEMBER);
     } else {
-      if (runner == null
-          || !unlisted
-          || !requireNonNull(store).founders().equals(lead.founders())) {
-        startFresh(newMember(), lead.founders(), List.of());
+      if (runner == null || !unlisted || !seat.store().founders().equals(lead.founders())) {
+        seat.startFresh(newMember(), lead.founders(), List.of());
         unlisted = true;
       }
-      ask(lead, requireNonNull(store).self(), ADD_LEARNER);
+      ask(lead, seat.store().self(), ADD_LEARNER);
     }
   }
 
@@ -177,14 +189,12 @@ final class Membership {
    * nobody is in a later term, and the leader's log has whatever this disk may have lost.
    */
   private boolean mayResumeUnder(Lead lead) {
-    return cluster.coordinators().size() == 3
-        && store != null
-        && lead.roster().voters().contains(store.self());
+    return cluster.coordinators().size() == 3 && seat.isAmong(lead.roster().voters());
   }
 
   private void resumeUnder(Survey.Holding leaders) {
-    requireNonNull(store).abstainIn(leaders.term());
-    runner = new RaftRunner(parts, store, leaders.last());
+    seat.store().abstainIn(leaders.term());
+    seat.start(leaders.last());
   }
 
   private void ask(Lead lead, Member member, MembershipChangeMode mode) {
@@ -196,11 +206,12 @@ final class Membership {
   }
 
   private void judge(Surveyor.Findings findings) {
+    RaftRunner runner = runner();
     if (runner != null && runner.inTouch()) {
       return;
     }
     var reports = new TreeMap<>(findings.reports());
-    reports.put(index, ownReport(null));
+    reports.put(index, new Report(seat.holding(), null));
     catchUpWithTerm(Verdict.highestTerm(reports));
     switch (Verdict.of(index, reports, excuses.use())) {
       case Verdict.Wait(String reason) ->
@@ -215,34 +226,30 @@ final class Membership {
    * a refused pre-vote. If the best log were in the lowest term, nobody could ever be elected.
    */
   private void catchUpWithTerm(int term) {
-    if (runner != null && runner.leader() < 0 && requireNonNull(store).term() < term) {
-      store.enterTerm(term);
-      restartRaft(runner);
+    RaftRunner runner = runner();
+    if (runner != null && runner.leader() < 0 && seat.store().term() < term) {
+      seat.store().enterTerm(term);
+      seat.restart();
     }
-  }
-
-  /** The store has been in this process's hands throughout, so no survey is needed. */
-  private void restartRaft(RaftRunner running) {
-    running.stop();
-    requireNonNull(store).flush();
-    runner = new RaftRunner(parts, store, running.floor());
   }
 
   private void resume(int highestTerm, Position floor) {
     announce("is electing a leader");
+    RaftRunner runner = runner();
     if (runner != null) {
       runner.lowerFloor(floor);
       return;
     }
-    requireNonNull(store).enterTerm(highestTerm + 1);
-    runner = new RaftRunner(parts, store, floor);
+    seat.store().enterTerm(highestTerm + 1);
+    seat.start(floor);
   }
 
   private void refound(int term) {
     announce("is starting a new Raft group from its own log");
-    var inherit = new Operation.Inherit(requireNonNull(store).replayAll(cluster.groupSize()));
+    var inherit = new Operation.Inherit(seat.store().replayAll(cluster.groupSize()));
     Member self = newMember();
-    startFresh(
+    unlisted = false;
+    seat.startFresh(
         self,
         Roster.founding(List.of(self)),
         List.of(new Stored.Vote(term, null), new Stored.Entry(1, term, inherit)));
@@ -252,18 +259,8 @@ final class Membership {
     return new Member(index, loop.random().nextLong() | 1);
   }
 
-  private void startFresh(Member self, Roster founders, List<Stored> records) {
-    stopRaft();
-    store =
-        LogStore.create(disk, new Stored.Identity(cluster.clusterId(), self, founders), records);
-    runner = new RaftRunner(parts, store, Position.START);
-  }
-
   private void stopRaft() {
-    if (runner != null) {
-      runner.stop();
-    }
-    runner = null;
+    seat.stop();
     unlisted = false;
   }
 

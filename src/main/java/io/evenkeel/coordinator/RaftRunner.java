@@ -87,8 +87,10 @@ final class RaftRunner implements Transport {
         .build();
   }
 
+  /** A failed write is mended by whoever owns the store. Anything else ends the process. */
   private void reported(RaftNodeReport report) {
-    if (report.getReason() == RaftNodeReport.RaftNodeReportReason.FATAL_FAILURE) {
+    if (report.getReason() == RaftNodeReport.RaftNodeReportReason.FATAL_FAILURE
+        && !store.needsRewrite()) {
       executor.execute(
           () -> {
             throw new IllegalStateException("The coordinator cannot go on with its store.");

@@ -2,6 +2,8 @@ package io.evenkeel.coordinator;
 
 import io.evenkeel.wire.Codec;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +26,9 @@ final class RecordFile {
 
   private final Disk disk;
   private boolean dirty;
+
+  /** Whether the file may end in a torn record, which would hide everything appended after it. */
+  private boolean suspect = true;
 
   RecordFile(Disk disk) {
     this.disk = disk;
@@ -72,23 +77,44 @@ final class RecordFile {
   void append(List<? extends Stored> records) {
     var out = new ByteArrayOutputStream();
     records.forEach(record -> frame(out, record));
-    disk.append(out.toByteArray());
+    onSoundFile(() -> disk.append(out.toByteArray()));
     dirty = true;
   }
 
   void sync() {
     if (dirty) {
-      disk.sync();
+      onSoundFile(disk::sync);
       dirty = false;
     }
+  }
+
+  private void onSoundFile(Runnable write) {
+    if (suspect) {
+      throw new UncheckedIOException(new IOException("an earlier write to " + disk + " failed"));
+    }
+    suspect = true;
+    write.run();
+    suspect = false;
+  }
+
+  /** Whether it takes nothing but a replacement, because a write failed or none was made yet. */
+  boolean isSuspect() {
+    return suspect;
   }
 
   void replace(List<Stored> records) {
     var out = new ByteArrayOutputStream();
     out.writeBytes(header(MAGIC, FORMAT));
     records.forEach(record -> frame(out, record));
+    suspect = true;
     disk.replace(out.toByteArray());
+    suspect = false;
     dirty = false;
+  }
+
+  @Override
+  public String toString() {
+    return disk.toString();
   }
 
   private static void frame(ByteArrayOutputStream out, Stored record) {

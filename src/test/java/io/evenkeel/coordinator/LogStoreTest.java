@@ -64,8 +64,10 @@ class LogStoreTest {
   @Test
   void aStoreOfAnotherFormatOrClusterIsRefusedAndLeftAlone() {
     filled(disk);
-    assertThatThrownBy(() -> LogStore.open(disk, "other", 0)).hasMessageContaining("belongs to");
-    assertThatThrownBy(() -> LogStore.open(disk, "cluster", 1)).hasMessageContaining("belongs to");
+    assertThatThrownBy(() -> LogStore.open(new RecordFile(disk), "other", 0))
+        .hasMessageContaining("belongs to");
+    assertThatThrownBy(() -> LogStore.open(new RecordFile(disk), "cluster", 1))
+        .hasMessageContaining("belongs to");
 
     byte[] newer = ByteBuffer.wrap(disk.read()).putInt(4, 99).array();
     disk.replace(newer);
@@ -81,14 +83,20 @@ class LogStoreTest {
   }
 
   private static LogStore filled(Disk disk) {
-    LogStore store = LogStore.create(disk, new Stored.Identity("cluster", SELF, ROSTER), List.of());
+    LogStore store =
+        LogStore.create(
+            new RecordFile(disk), new Stored.Identity("cluster", SELF, ROSTER), List.of());
     store.persistLogEntries(List.of(entry(1, 1), entry(2, 1), entry(3, 1), entry(4, 1)));
     store.flush();
     return store;
   }
 
   private static LogStore open(Disk disk) {
-    return LogStore.open(disk, "cluster", 0);
+    LogStore store = LogStore.open(new RecordFile(disk), "cluster", 0);
+    if (store != null) {
+      store.rewrite();
+    }
+    return store;
   }
 
   private static Stored.Entry entry(long index, int term) {

@@ -150,6 +150,26 @@ class RejoinTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFullDiskTakesACoordinatorOutOnlyUntilItHasRoomEvenIfAnotherHasDied(boolean leader) {
+    forEachSeed(
+        split -> {
+          int full = leader ? split.a : split.b;
+          split.rig.world.heal();
+          split.all.disk(full).fill(true);
+          split.rig.pin("while-full");
+          split.rig.await(
+              "the report", () -> split.all.get(full).standing().detail().contains("cannot write"));
+          split.all.cutPower(split.c);
+          split.all.disk(full).fill(false);
+
+          split.rig.pin("later");
+
+          assertThat(split.rig.leadersMap().pinnedWords()).contains("kept", "while-full", "later");
+        });
+  }
+
   @Test
   void aCrashAtAnyPointOfARejoinStartsItAgain() {
     forEachSeed(

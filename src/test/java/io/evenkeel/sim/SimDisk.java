@@ -2,6 +2,8 @@ package io.evenkeel.sim;
 
 import io.evenkeel.coordinator.Disk;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
@@ -9,6 +11,25 @@ import java.util.random.RandomGenerator;
 public final class SimDisk implements Disk {
   private final ByteArrayOutputStream contents = new ByteArrayOutputStream();
   private int syncedBytes;
+  private boolean full;
+
+  /** While it is full, an append is torn, and a sync or a replacement fails. */
+  public void fill(boolean isFull) {
+    full = isFull;
+  }
+
+  /** Swaps the contents behind the coordinator's back. */
+  public void restore(byte[] bytes) {
+    contents.reset();
+    contents.writeBytes(bytes);
+    syncedBytes = bytes.length;
+  }
+
+  private void failIfFull() {
+    if (full) {
+      throw new UncheckedIOException(new IOException("no space left"));
+    }
+  }
 
   /** Keeps a random part of what was not synced, and may garble its last byte. */
   public void losePower(RandomGenerator random) {
@@ -16,7 +37,7 @@ public final class SimDisk implements Disk {
     if (kept.length > syncedBytes && random.nextBoolean()) {
       kept[kept.length - 1] ^= 0x55;
     }
-    replace(kept);
+    restore(kept);
   }
 
   @Override
@@ -26,19 +47,20 @@ public final class SimDisk implements Disk {
 
   @Override
   public void append(byte[] bytes) {
-    contents.writeBytes(bytes);
+    contents.write(bytes, 0, full ? bytes.length / 2 : bytes.length);
+    failIfFull();
   }
 
   @Override
   public void sync() {
+    failIfFull();
     syncedBytes = contents.size();
   }
 
   @Override
   public void replace(byte[] bytes) {
-    contents.reset();
-    append(bytes);
-    sync();
+    failIfFull();
+    restore(bytes);
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.replication.SimServer;
 import io.evenkeel.sim.SimCoordinators;
+import io.evenkeel.sim.SimDisk;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.store.MemoryDisk;
 import java.time.Duration;
@@ -42,6 +43,7 @@ final class Faults {
     COORDINATOR_PAUSED,
     COORDINATOR_OLD_DISK,
     COORDINATOR_EMPTY_DISK,
+    COORDINATOR_DISK_FULL,
     ALL_COORDINATORS_DOWN,
     ROUTER_KILLED,
     ROUTER_PAUSED,
@@ -113,6 +115,7 @@ final class Faults {
       case COORDINATOR_PAUSED -> pause(kind, coordinators.node(coordinator));
       case COORDINATOR_OLD_DISK -> swapDisk(kind, coordinator, coordinatorBackups.get(coordinator));
       case COORDINATOR_EMPTY_DISK -> swapDisk(kind, coordinator, null);
+      case COORDINATOR_DISK_FULL -> fillDisk(kind, coordinator);
       case ALL_COORDINATORS_DOWN -> stopCoordinators(kind);
       case ROUTER_KILLED -> spells.during(kind, router, router::kill, router::startIfDown);
       case ROUTER_PAUSED -> pause(kind, router.node);
@@ -218,8 +221,14 @@ final class Faults {
   private void swapDisk(Kind kind, int coordinator, byte[] backup) {
     if (losses.ofCoordinator(coordinator)) {
       byte[] contents = backup == null ? new byte[0] : backup;
-      stopCoordinator(kind, coordinator, () -> coordinators.disk(coordinator).replace(contents));
+      stopCoordinator(kind, coordinator, () -> coordinators.disk(coordinator).restore(contents));
     }
+  }
+
+  private void fillDisk(Kind kind, int coordinator) {
+    SimDisk disk = coordinators.disk(coordinator);
+    spells.during(
+        kind, coordinators.address(coordinator), () -> disk.fill(true), () -> disk.fill(false));
   }
 
   private void addServer() {

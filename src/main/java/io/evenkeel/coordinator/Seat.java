@@ -1,0 +1,97 @@
+package io.evenkeel.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This coordinator's store, and the Raft node that runs on it, if any does. A method that writes
+ * throws {@link java.io.UncheckedIOException} when the disk fails.
+ */
+final class Seat {
+  private final RaftRunner.Parts parts;
+  private final RecordFile file;
+  private @Nullable LogStore store;
+  private @Nullable RaftRunner runner;
+
+  /** The vote floor of a node that was stopped only because the disk failed. */
+  private @Nullable Position interruptedAt;
+
+  Seat(RaftRunner.Parts parts, int index, Disk disk) {
+    this.parts = parts;
+    file = new RecordFile(disk);
+    store = LogStore.open(file, parts.cluster().clusterId(), index);
+  }
+
+  @Nullable RaftRunner runner() {
+    return runner;
+  }
+
+  /** The store, which must exist. */
+  LogStore store() {
+    return requireNonNull(store);
+  }
+
+  /** Whether there is a store, and it is one of those members'. */
+  boolean isAmong(List<Member> members) {
+    return store != null && members.contains(store.self());
+  }
+
+  /** What the store holds, or null if there is none. */
+  Survey.@Nullable Holding holding() {
+    if (store == null) {
+      return null;
+    }
+    if (!store.needsRewrite()) {
+      store.flush();
+    }
+    return new Survey.Holding(store.self(), store.term(), store.last(), store.roster());
+  }
+
+  void start(Position floor) {
+    runner = new RaftRunner(parts, store(), floor);
+  }
+
+  /** Replaces the store with that of a new member, and starts a node on it. */
+  void startFresh(Member self, Roster founders, List<Stored> records) {
+    stop();
+    var identity = new Stored.Identity(parts.cluster().clusterId(), self, founders);
+    store = LogStore.create(file, identity, records);
+    start(Position.START);
+  }
+
+  void stop() {
+    if (runner != null) {
+      runner.stop();
+    }
+    runner = null;
+  }
+
+  /** The store has been in this process's hands throughout, so no survey is needed. */
+  void restart() {
+    interrupt();
+    mend();
+  }
+
+  /** Stops the node until {@link #mend} succeeds. */
+  void interrupt() {
+    if (runner != null) {
+      interruptedAt = runner.floor();
+      stop();
+    }
+  }
+
+  /** Rewrites a store that needs it, and starts a node that was interrupted. */
+  void mend() {
+    if (store != null && store.needsRewrite()) {
+      interrupt();
+      store.rewrite();
+    }
+    if (interruptedAt != null) {
+      store().flush();
+      start(interruptedAt);
+      interruptedAt = null;
+    }
+  }
+}
