@@ -18,9 +18,25 @@ lowest sum of `exp(30 * load) / max(mean, 32)`. Both are in 1200fd2, as `simulat
 | | Sum | 1.283x | 0 of 66 | 134 |
 
 The sum is a little better everywhere, and clearly better near the floor, because it attends to all
-of a listing's words and not only one. The worst load stays: it is the rule that the project set out
-to build, and it needs no exponentials on the write path. If small clusters must hold 1.3x in every
-second, the sum is the change to make.
+of a listing's words and not only one.
+
+## The sum as a tie-break
+
+Near the floor, worst loads are a few whole listings over a mean of about 32, so candidates are
+often within one listing of each other, and the choice between them was close to chance. 96 simulated
+servers of 5,000 listings in steady traffic, one seed:
+
+| Rule | Peak | Mean of the 66 s | Seconds above 1.3x | Moved |
+|---|---|---|---|---|
+| Worst load | 1.310x | 1.288x | 5 | 13,410 |
+| Worst load; the sum decides within a third of a listing | 1.294x | 1.276x | 0 | 2,662 |
+| Worst load; the sum decides within one listing | 1.288x | 1.271x | 0 | 770 |
+| The sum alone | 1.291x | 1.271x | 0 | 619 |
+
+The third is the default (a4a0c61). It has nearly all of the sum's gain, and a candidate that is
+clearly better in the worst word still always wins. The tolerance is one listing of the rarest
+tracked word, not a fixed 1/32: at 200,000 listings a server every load is under 0.05, and a fixed
+one would have made it the sum rule by another name.
 
 ## Tried on the worst load
 

@@ -23,8 +23,20 @@ seed, moves on:
 | 6 | 1.274x | 0 | 1,497 | 1.120x |
 | 12 | 1.196x | 0 | 1,235 | 1.133x |
 
-The default is 6, which is what the full-size runs measured, and it leaves little room at 2,000
-servers. 12 looks the better trade, but its cost at 200,000 listings a server has not been measured.
+12 looked the better trade, and that did not repeat on more servers. With the 9,000-word list and the
+tie-break, one seed:
+
+| Cluster and traffic | Peak with 6 | Peak with 12 |
+|---|---|---|
+| 400 servers of 20,000, bursts | 1.279x | 1.263x |
+| 400 servers of 20,000, steady | 1.126x | 1.137x |
+| 60 servers of 200,000, steady | 1.040x | 1.040x |
+| 100 servers of 6,000, steady | 1.279x | 1.284x |
+| 100 servers of 6,000, bursts | 1.65x | 1.51x |
+| 48 servers growing 2% a round to 3,000, without the tie-break; mean of the last third | 1.268x | 1.276x |
+
+12 gains a little in bursts and loses a little in steady traffic, where it is noise on words that
+recur by chance. Neither changes a pass into a miss, so 6 stays.
 
 ## Weighting every word was wrong
 

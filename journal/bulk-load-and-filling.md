@@ -1,0 +1,52 @@
+# The promise in a first load, and while a server fills
+
+A green cluster was above 1.3x in two cases: 2.11x on six servers while empty ones filled, and 1.5x
+to 1.7x early in a bulk load.
+
+## An empty server
+
+When a quarter more servers join, every mean falls by a fifth before one listing can move.
+
+| Option | Verdict |
+|---|---|
+| Leave new servers out of the mean | The report would look level and an audit would not. Rejected. |
+| Yellow whenever a word is above 1.3x | Makes the promise true by definition. Rejected. |
+| The coordinators end the state when their handovers end | They know no counts, and a group that only grows has no handover. Rejected by reasoning. |
+| A flag in the map, which the census root clears from the totals | Chosen (495fcce). |
+
+The flag is also set when a server is marked down, because one that returns after an hour of writes
+is as empty as a new one. It ends on totals alone, or when the server stops gaining, so it also ends
+under hashing, where nothing levels totals.
+
+## A first load
+
+The guesses were a stale word list and a late first census. Both exist, but neither is the cause. A
+word with a mean of 32 has room for 9 listings more, and the rule uses 8 of them with fresh counts.
+What matters is how much the cluster grows between two rounds of reports. Simulated with no moves, the worst
+word's mean from 1,000 to 3,000 listings a server:
+
+| Growth a round | 4 servers | 48 servers | 48, by the sum | 48, weight 1 |
+|---|---|---|---|---|
+| 2% | 1.20x | 1.27x | 1.24x | 1.26x |
+| 10% | 1.40x | 1.46x | 1.45x | 1.46x |
+| 30% | 1.53x | 1.65x | 1.67x | 1.68x |
+| 100% | 1.59x | 1.60x | 1.55x | 2.08x |
+
+No rule or weight helps. And one bulk of 1,000 into four servers of 100 is 250% in one round.
+
+| Option | Verdict |
+|---|---|
+| Pace the load to 3% a round | About 150 rounds from 32 to 3,000 listings a server. At 100 ms a round, a first load of a few thousand listings would take 10 to 20 s, in parts of 1 to 20 writes. Estimated, not built. |
+| The router places the first listings | Exact with one router, blind with two. Rejected by reasoning. |
+| The floor leaves out the last 15 s of growth, and moves level the load meanwhile | Chosen (a4a0c61). |
+
+**This narrows the promise and does not cure the excess.** The words are as uneven as before in those
+seconds, and are not called tracked. The floor depends on counts of listings alone, is within a few
+percent of 32 in ordinary traffic, and the report gives the ratio under the fixed floor beside it.
+Three first loads on real local servers, on two busy cores:
+
+| Servers | Listings | Load took | Tracked words' peak | Peak with the floor at 32 | Under 1.3x, after the load |
+|---|---|---|---|---|---|
+| 4 | 6,000 | 14 s | 1.26x | 1.75x | 2 s |
+| 6 | 12,000 | 14 s | 1.26x | 1.51x | 4 s |
+| 6 | 36,000 | 26 s | 1.27x | 1.58x | 4 s |
