@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenkeel.corpus.Corpus;
 import io.evenkeel.corpus.Job;
+import io.evenkeel.schema.PlacementWords;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.wire.Hashes;
 import java.util.HashMap;
@@ -23,8 +24,10 @@ final class HashBaseline {
     for (long number = 0; number < corpus.size(); number++) {
       Job job = corpus.job(number);
       int server = (int) Math.unsignedMultiplyHigh(Hashes.of(job.id()), servers);
-      schema.words(
-          job.json(), Integer.MAX_VALUE, (_, word) -> counts(word.utf8ToString())[server]++);
+      PlacementWords words = schema.words(job.json(), Integer.MAX_VALUE);
+      for (int i = 0; i < words.hashes().length; i++) {
+        counts(new String(words.spelling(i), UTF_8))[server]++;
+      }
     }
   }
 

@@ -16,8 +16,11 @@ final class StagingDirectory extends NRTCachingDirectory {
   static final double SMALL_MIB = 4;
   private static final double ALL_MIB = 16;
 
-  /** A segment's bare name starts that of a temporary file. */
-  private static final Pattern STORED_FIELDS = Pattern.compile("_\\w+(\\.fd[tmx])?");
+  /**
+   * Small files that come with no size: stored fields, which no listing has, their temporary files,
+   * and deletes.
+   */
+  private static final Pattern UNSIZED = Pattern.compile("_\\w+(\\.fd[tmx]|\\.liv)?");
 
   StagingDirectory(Path path) throws IOException {
     super(FSDirectory.open(path), SMALL_MIB, ALL_MIB);
@@ -25,8 +28,7 @@ final class StagingDirectory extends NRTCachingDirectory {
 
   @Override
   protected boolean doCacheWrite(String name, IOContext context) {
-    // Stored fields are opened before their segment's size is known, but no listing has any.
-    return STORED_FIELDS.matcher(name).matches()
+    return UNSIZED.matcher(name).matches()
         || (!name.endsWith(".cfs") && super.doCacheWrite(name, context));
   }
 }

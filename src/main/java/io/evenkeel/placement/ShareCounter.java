@@ -6,13 +6,14 @@ import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Loop;
+import io.evenkeel.schema.PlacementWords;
 import io.evenkeel.schema.Schema;
-import io.evenkeel.schema.WordSink;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.store.StoreException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -22,8 +23,8 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.datasketches.frequencies.FrequentLongsSketch;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -105,26 +106,40 @@ final class ShareCounter {
 
   private void apply(int group, Change change, Schema schema) {
     changes++;
-    var before = new LongHashSet();
-    read(
-        change.before(),
-        schema,
-        (word, _) -> {
-          counts.remove(group, word);
-          before.add(word);
-        });
-    boolean isWrite = serves(change.after()) && !change.isMove();
-    writes += isWrite ? 1 : 0;
+    // An edit keeps most of its words, and their counts are left alone.
+    var lost = LongHashSet.from(wordsOf(change.before(), schema).hashes());
+    PlacementWords after = wordsOf(change.after(), schema);
+    long[] hashes = after.hashes();
+    int[] gainedAt =
+        IntStream.range(0, hashes.length).filter(i -> !lost.remove(hashes[i])).toArray();
+    long[] gained = Arrays.stream(gainedAt).mapToLong(i -> hashes[i]).toArray();
+    for (long word : lost.toArray()) {
+      counts.remove(group, word);
+    }
+    counts.add(group, gained, i -> after.spelling(gainedAt[i]));
+    if (serves(change.before())) {
+      counts.remove(group, SteeredWords.EVERY_LISTING);
+    }
+    if (serves(change.after())) {
+      countListing(group);
+      if (!change.isMove()) {
+        noteWrite(gained);
+      }
+    }
+  }
+
+  private void countListing(int group) {
+    counts.add(group, new long[] {SteeredWords.EVERY_LISTING}, _ -> new byte[0]);
+  }
+
+  private void noteWrite(long[] gained) {
+    writes++;
     SteeredWords list = steered.get();
-    read(
-        change.after(),
-        schema,
-        (word, name) -> {
-          counts.add(group, word, name);
-          if (isWrite && list.slotOf(word) < 0 && !before.contains(word)) {
-            written.update(word);
-          }
-        });
+    for (long word : gained) {
+      if (list.slotOf(word) < 0) {
+        written.update(word);
+      }
+    }
   }
 
   /** Takes what has happened since the last call. */
@@ -232,19 +247,22 @@ final class ShareCounter {
       if (listing.mappingVersion() > current.mappingVersion()) {
         return false;
       }
-      changes += serves(listing) ? 1 : 0;
-      read(listing, schema, (word, name) -> counts.add(group, word, name));
+      if (serves(listing)) {
+        changes++;
+        PlacementWords words = wordsOf(listing, schema);
+        counts.add(group, words.hashes(), words::spelling);
+        countListing(group);
+      }
     }
     return true;
   }
 
-  /** Gives the sink the listing's words, if this server serves it. */
-  private void read(@Nullable Listing listing, Schema schema, WordSink sink) {
+  /** The listing's words, if this server serves it. */
+  private PlacementWords wordsOf(@Nullable Listing listing, Schema schema) {
     byte[] source = listing == null ? null : listing.source();
-    if (listing != null && source != null && serves(listing)) {
-      sink.accept(SteeredWords.EVERY_LISTING, new BytesRef());
-      schema.words(source, listing.mappingVersion(), sink);
-    }
+    return listing != null && source != null && serves(listing)
+        ? schema.words(source, listing.mappingVersion())
+        : PlacementWords.NONE;
   }
 
   private boolean serves(@Nullable Listing listing) {

@@ -7,9 +7,9 @@ import com.carrotsearch.hppc.IntIntHashMap;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.LongIntHashMap;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.ArrayUtil;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,15 +55,23 @@ final class WordCounts {
   private int[] totals = new int[1];
   private byte[] @Nullable [] names = new byte[1][];
 
-  void add(int group, long word, BytesRef name) {
-    int number = numberOf(word);
-    if (change(group, word, number, 1) == NAMED_FROM) {
-      names[number] = BytesRef.deepCopyOf(name).bytes;
+  /** Counts distinct words once more. Their names, in UTF-8, are asked for by index and seldom. */
+  void add(int group, long[] words, IntFunction<byte[]> nameAt) {
+    // A loop that does nothing else lets the processor wait for several cache misses at once.
+    int[] numbered = new int[words.length];
+    for (int i = 0; i < words.length; i++) {
+      numbered[i] = numberOf(words[i]);
+    }
+    GroupCounts counts = of(group);
+    for (int i = 0; i < words.length; i++) {
+      if (change(counts, words[i], numbered[i], 1) == NAMED_FROM) {
+        names[numbered[i]] = nameAt.apply(i);
+      }
     }
   }
 
   void remove(int group, long word) {
-    change(group, word, numberOf(word), -1);
+    change(of(group), word, numberOf(word), -1);
   }
 
   /** Forgets a group, and returns the number of listings that were counted for it. */
@@ -76,7 +84,7 @@ final class WordCounts {
     for (long word : numbers.keys().toArray()) {
       int number = numbers.get(word);
       if (counts.get(number) != 0) {
-        change(group, word, number, -counts.get(number));
+        change(counts, word, number, -counts.get(number));
       }
     }
     byGroup.remove(group);
@@ -119,8 +127,8 @@ final class WordCounts {
   }
 
   /** Returns the word's new total. */
-  private int change(int group, long word, int number, int amount) {
-    of(group).add(number, amount);
+  private int change(GroupCounts group, long word, int number, int amount) {
+    group.add(number, amount);
     totals[number] += amount;
     int total = totals[number];
     if (total < NAMED_FROM && total - amount >= NAMED_FROM) {

@@ -139,7 +139,7 @@ public final class Schema {
 
   /** Checks a listing, and throws a 400 that names the cause if it cannot be indexed. */
   public Checked check(byte[] source) {
-    var words = new WordCollector(null);
+    var words = WordCollector.ofHashes();
     var unknown =
         new DynamicFields(definition.path("mappings").path("date_detection").asBoolean(true));
     new ListingReader(this, Integer.MAX_VALUE, words, unknown).read(root, parseSource(source));
@@ -159,12 +159,12 @@ public final class Schema {
 
   /** The hashes of the distinct placement words of a checked listing. */
   public long[] wordHashes(byte[] source, int mappingVersion) {
-    return read(source, mappingVersion, new WordCollector(null)).hashes();
+    return read(source, mappingVersion, WordCollector.ofHashes()).hashes();
   }
 
-  /** Passes on each distinct placement word of a checked listing. */
-  public void words(byte[] source, int mappingVersion, WordSink sink) {
-    read(source, mappingVersion, new WordCollector(sink));
+  /** The same with their spellings. */
+  public PlacementWords words(byte[] source, int mappingVersion) {
+    return read(source, mappingVersion, WordCollector.ofWords()).words();
   }
 
   /** The strings that a listing gives to each text and keyword field, copies included. */

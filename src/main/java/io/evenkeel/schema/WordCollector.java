@@ -1,20 +1,41 @@
 package io.evenkeel.schema;
 
+import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongHashSet;
 import io.evenkeel.wire.Hashes;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.util.BytesRef;
-import org.jspecify.annotations.Nullable;
+import org.apache.lucene.util.BytesRefBuilder;
 
 /** Collects a listing's distinct placement words. */
 final class WordCollector implements ValueSink {
-  private final LongHashSet seen = new LongHashSet(400);
-  private final LongArrayList hashes = new LongArrayList(400);
-  private final @Nullable WordSink sink;
+  private static final int USUAL_WORDS = 400;
 
-  WordCollector(@Nullable WordSink sink) {
-    this.sink = sink;
+  private final LongHashSet seen = new LongHashSet(USUAL_WORDS);
+  private final LongArrayList hashes = new LongArrayList(USUAL_WORDS);
+  private final boolean spelled;
+  private final BytesRefBuilder spellings = new BytesRefBuilder();
+  private final IntArrayList ends = new IntArrayList();
+
+  private WordCollector(boolean spelled) {
+    this.spelled = spelled;
+  }
+
+  static WordCollector ofHashes() {
+    return new WordCollector(false);
+  }
+
+  static WordCollector ofWords() {
+    var collector = new WordCollector(true);
+    collector.spellings.grow(8 * USUAL_WORDS);
+    collector.ends.ensureCapacity(USUAL_WORDS);
+    return collector;
+  }
+
+  /** Only for a collector {@linkplain #ofWords of words}. */
+  PlacementWords words() {
+    return new PlacementWords(hashes(), spellings.bytes(), ends.buffer);
   }
 
   /** The words' hashes, in order of first appearance. */
@@ -38,8 +59,9 @@ final class WordCollector implements ValueSink {
     long hash = Hashes.of(word.bytes, word.offset, word.length);
     if (seen.add(hash)) {
       hashes.add(hash);
-      if (sink != null) {
-        sink.accept(hash, word);
+      if (spelled) {
+        spellings.append(word);
+        ends.add(spellings.length());
       }
     }
   }

@@ -1,10 +1,10 @@
 package io.evenkeel.placement;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.Random;
-import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
 
 class WordCountsTest {
@@ -25,7 +25,7 @@ class WordCountsTest {
         Arrays.stream(plain).forEach(byGroup -> byGroup[group] = 0);
       } else if (random.nextBoolean()) {
         for (int i = 0; i < times; i++, plain[word][group]++) {
-          counts.add(group, word, new BytesRef("w" + word));
+          counts.add(group, new long[] {word}, _ -> ("w" + word).getBytes(UTF_8));
         }
       } else {
         for (int i = 0; i < times; i++, plain[word][group]--) {

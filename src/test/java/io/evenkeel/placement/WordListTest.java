@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.stream.LongStream;
-import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
 
 /** One server stands for the cluster. Word n starts with a count of 250 - n / 50. */
@@ -84,7 +83,7 @@ class WordListTest {
 
   private void add(long word, int times) {
     for (int i = 0; i < times; i++) {
-      counts.add(0, word, new BytesRef("word"));
+      counts.add(0, new long[] {word}, _ -> new byte[0]);
     }
   }
 

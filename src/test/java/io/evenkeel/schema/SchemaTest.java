@@ -186,10 +186,14 @@ class SchemaTest {
     byte[] listing =
         bytes("{'title':'Night nurse','body':'nurse, NURSE, café','city':'Austin','remote':true}");
     List<String> words = new ArrayList<>();
-    JOBS.words(listing, 0, (_, word) -> words.add(word.utf8ToString()));
+    PlacementWords found = JOBS.words(listing, 0);
+    for (int i = 0; i < found.hashes().length; i++) {
+      words.add(new String(found.spelling(i), UTF_8));
+    }
 
     assertThat(words).containsExactly("night", "nurse", "café", "city=Austin");
     assertThat(JOBS.check(listing).words())
+        .isEqualTo(found.hashes())
         .isEqualTo(words.stream().mapToLong(Hashes::of).toArray());
   }
 

@@ -38,7 +38,7 @@ public final class BatchingWriter {
 
   /** Adds a document after removing any with its key. If this throws, remove the key. */
   public void add(List<IndexableField> fields) throws IOException {
-    if (Math.max(++sinceFlush, inLastFlush) < MANY) {
+    if (Math.max(++sinceFlush / 4, inLastFlush) < MANY) {
       index.addDocument(fields);
       return;
     }
