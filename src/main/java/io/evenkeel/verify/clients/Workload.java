@@ -23,6 +23,7 @@ public final class Workload implements AutoCloseable {
   /** More frequent refreshes would hide an index that lags by over 2 s. */
   private static final Duration SWEEP_PAUSE = Duration.ofSeconds(2);
 
+  private static final int GUEST_SLOWDOWN = 20;
   private static final int LARGEST_EXPORT_PAGE = 1_500;
   private static final List<Integer> PAGE_SIZES = List.of(0, 10, 10, 150);
 
@@ -43,11 +44,16 @@ public final class Workload implements AutoCloseable {
     population.prepareIndex();
     var workload = new Workload(session, seed);
     var observer = new Observer(session);
-    workload.keep(LOOK_PAUSE, _ -> observer.look());
+    workload.keep(workload.rarerAsGuest(LOOK_PAUSE), _ -> observer.look());
     population.load();
     IntStream.range(0, clients).forEach(workload::startEditorAndReaders);
     workload.startTheRest(population);
     return workload;
+  }
+
+  /** For requests that give work to every server of what may be a very large cluster. */
+  private Duration rarerAsGuest(Duration pause) {
+    return session.listings().isGuest() ? pause.multipliedBy(GUEST_SLOWDOWN) : pause;
   }
 
   private void startEditorAndReaders(int number) {
@@ -64,7 +70,7 @@ public final class Workload implements AutoCloseable {
     var graveyard = new Graveyard(session);
     graveyard.dig();
     keepWriting(REPLAY_PAUSE, _ -> graveyard.replay());
-    keepWriting(SWEEP_PAUSE, new Sweeper(session)::step);
+    keepWriting(rarerAsGuest(SWEEP_PAUSE), new Sweeper(session)::step);
     keepWriting(WRITE_PAUSE, population::touchAnchors);
     if (!session.listings().isGuest()) {
       keepWriting(BALLAST_PAUSE, population::shiftBallast);
