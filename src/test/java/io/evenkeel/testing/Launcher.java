@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Runs {@code bin/evenkeel} as a person would. */
@@ -14,6 +15,11 @@ public final class Launcher {
   private Launcher() {}
 
   public static Outcome run(Object... arguments) {
+    return runWith(Map.of(), arguments);
+  }
+
+  /** Runs it with more environment variables, which the nodes that it starts inherit. */
+  public static Outcome runWith(Map<String, String> environment, Object... arguments) {
     var command = new ArrayList<String>();
     command.add(Path.of("bin/evenkeel").toAbsolutePath().toString());
     Stream.of(arguments).map(Object::toString).forEach(command::add);
@@ -24,6 +30,7 @@ public final class Launcher {
           new ProcessBuilder(command).redirectOutput(out.toFile()).redirectError(err.toFile());
       builder.environment().put("EVENKEEL_NO_BUILD", "1");
       builder.environment().put("EVENKEEL_BRIEF", "1");
+      builder.environment().putAll(environment);
       int exit = builder.start().onExit().join().exitValue();
       var outcome = new Outcome(exit, Files.readString(out), Files.readString(err));
       Files.delete(out);
