@@ -40,14 +40,16 @@ final class IndexFolder implements Closeable {
 
   /** What an index is for, which decides what it is worth spending on it. */
   enum Duty {
-    SERVING(8, 33, 9),
-    STANDBY(12, 50, 11);
+    SERVING(8, 33, 9, 3),
+    STANDBY(12, 50, 11, 6);
 
     private final int segmentsPerTier;
     private final int deletedPercent;
     private final int cachePercentOfHeap;
+    private final int tailPercent;
 
-    Duty(int segmentsPerTier, int deletedPercent, int cachePercentOfHeap) {
+    Duty(int segmentsPerTier, int deletedPercent, int cachePercentOfHeap, int tailPercent) {
+      this.tailPercent = tailPercent;
       this.segmentsPerTier = segmentsPerTier;
       this.deletedPercent = deletedPercent;
       this.cachePercentOfHeap = cachePercentOfHeap;
@@ -65,7 +67,8 @@ final class IndexFolder implements Closeable {
   private IndexFolder(
       Path path, Directory directory, IndexWriter writer, Merging merging, Duty duty, Clock clock) {
     this.merging = merging;
-    this.kernel = new Kernel(path, HEAP_BYTES * duty.cachePercentOfHeap / 100, clock);
+    this.kernel =
+        new Kernel(path, HEAP_BYTES * duty.cachePercentOfHeap / 100, duty.tailPercent, clock);
     this.directory = directory;
     this.writer = writer;
     this.documents = new BatchingWriter(writer, BATCH_BYTES);

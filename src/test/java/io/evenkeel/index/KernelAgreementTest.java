@@ -159,12 +159,12 @@ class KernelAgreementTest {
       var own = new Selection.Owners(0, Set.of(0));
       var part =
           new Part(
-              Segments.none().next(reader, new Kernel(folder, 60_000, () -> 0)),
+              Segments.none().next(reader, new Kernel(folder, 60_000, 3, () -> 0)),
               new Selection(Map.of(0, own, 1, own, 2, own)));
       Sample.some(200, new RandomPlans(random)::plan).forEach(plan -> compare(part, plan));
 
       assertThat(compared.get()).isPositive();
-      assertThat(new Kernel(folder, 6_000, () -> 0).advance(reader)).isNull();
+      assertThat(new Kernel(folder, 6_000, 3, () -> 0).advance(reader)).isNull();
     }
   }
 

@@ -16,9 +16,9 @@ class WarmingTest {
   @TempDir Path folder;
 
   @Test
-  void theFirstCoverOfAPhraseThatSearchesUseNeedsNoLucene() throws IOException {
+  void theFirstCoverOfAPhrasePrefixThatSearchesUseNeedsNoLucene() throws IOException {
     var words = List.of(new Node.Phrase.Word("w0", 0), new Node.Phrase.Word("w1", 1));
-    Plan plan = Plan.of(new Node.Phrase("body", words, 0, 2, 20), 10);
+    Plan plan = Plan.of(new Node.PhrasePrefix(new Node.Phrase("body", words, 0, 2, 20)), 10);
     var random = new Random(1);
     try (var server = new IndexedServer(folder, Sample.MAPPINGS).start()) {
       for (int i = 0; i < 300; i++) {

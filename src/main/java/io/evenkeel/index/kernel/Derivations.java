@@ -72,7 +72,7 @@ final class Derivations {
     List<Candidate> candidates = new ArrayList<>();
     for (Derivation<?> each : cache.asMap().values()) {
       int uses = each.recentUses();
-      if (uses > 0 && (each.bytes() > CHEAP_BYTES || each.source().usesWithout() > 0)) {
+      if (uses > 0 && (each.bytes() > CHEAP_BYTES || each.source().isCostly())) {
         candidates.add(new Candidate(each.source(), uses, each.bytes()));
       }
     }

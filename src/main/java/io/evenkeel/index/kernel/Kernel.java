@@ -1,5 +1,6 @@
 package io.evenkeel.index.kernel;
 
+import com.carrotsearch.hppc.BitMixer;
 import io.evenkeel.runtime.Clock;
 import java.io.Closeable;
 import java.io.IOException;
@@ -28,6 +29,7 @@ public final class Kernel implements Closeable {
   private static final long LAST_TABLE_NANOS = Duration.ofMillis(600).toNanos();
 
   private final Path folder;
+  private final int tailPercent;
   private final long maxDocuments;
   private final Clock clock;
   private final Derivations derivations;
@@ -43,9 +45,11 @@ public final class Kernel implements Closeable {
 
   /**
    * Spends at most {@code cacheBytes} on postings and columns, and less than that on the table. Its
-   * temporary files go in the folder.
+   * temporary files go in the folder. A tail is long from between one and two times {@code
+   * tailPercent} of the table.
    */
-  public Kernel(Path folder, long cacheBytes, Clock clock) {
+  public Kernel(Path folder, long cacheBytes, int tailPercent, Clock clock) {
+    this.tailPercent = tailPercent;
     this.folder = folder;
     this.maxDocuments = Math.min(cacheBytes / CACHE_BYTES_PER_DOCUMENT, Arrivals.MAX_COUNT / 2);
     this.derivations = new Derivations(cacheBytes);
@@ -63,11 +67,17 @@ public final class Kernel implements Closeable {
       int tail = numbering.size() - sortedSize;
       long spans = (now - spanStartNanos) / RATE_SPAN_NANOS;
       long perSpan = (numbering.size() - sizeAtSpanStart) / spans;
-      untidy = tail > LEAST_TAIL + sortedSize / 32 && tail > perSpan * CALM_SPANS;
+      untidy = tail > longTail() && tail > perSpan * CALM_SPANS;
       spanStartNanos = now;
       sizeAtSpanStart = numbering.size();
     }
     return untidy;
+  }
+
+  /** It varies from table to table, or servers loaded together would all renumber together. */
+  private int longTail() {
+    int least = sortedSize / 100 * tailPercent;
+    return LEAST_TAIL + least + Math.floorMod(BitMixer.mix(sortedSize), least + 1);
   }
 
   /** The edition of a reader, usable while that is open, or null if the index is too large. */

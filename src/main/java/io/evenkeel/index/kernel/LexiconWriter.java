@@ -16,7 +16,7 @@ final class LexiconWriter {
   private static final long SLICE_NANOS = Duration.ofMillis(1).toNanos();
 
   /** It rests this many times as long as it has worked. */
-  private static final int REST = 2;
+  private static final int REST = 3;
 
   private final Lexicon lexicon;
   private final Edition edition;
@@ -64,9 +64,8 @@ final class LexiconWriter {
     PostingsEnum reused = term.postings(docs, PostingsEnum.FREQS);
     docs = reused;
     var builder = new PostingsBuilder(0, edition.extent().size(), lengths);
-    for (int doc = reused.nextDoc(); doc < slots.length; doc = reused.nextDoc()) {
-      builder.add(slots[doc], reused.freq());
-    }
+    reused.nextDoc();
+    builder.add(reused, slots);
     return builder.sparse(edition.table().words());
   }
 }

@@ -1,7 +1,9 @@
 package io.evenkeel.index.kernel;
 
 import com.carrotsearch.hppc.IntIntHashMap;
+import java.io.IOException;
 import java.util.Arrays;
+import org.apache.lucene.index.PostingsEnum;
 
 /** Collects slots in any order, for postings to read in ascending order. */
 final class PostingsBuilder {
@@ -57,6 +59,26 @@ final class PostingsBuilder {
     waiting[waitingEnd++] = frequency;
     if (waitingEnd == WAITING) {
       addWaiting();
+    }
+  }
+
+  /** Adds a term's documents from the one that it is on, under their slots. */
+  void add(PostingsEnum docs, int[] slotOfDoc) throws IOException {
+    for (int doc = docs.docID(); doc < slotOfDoc.length; ) {
+      int start = waitingEnd;
+      int end = start;
+      for (; doc < slotOfDoc.length && end < WAITING; doc = docs.nextDoc()) {
+        waiting[end++] = doc;
+        waiting[end++] = docs.freq();
+      }
+      // In a loop of their own, these cache misses overlap.
+      for (int i = start; i < end; i += 2) {
+        waiting[i] = slotOfDoc[waiting[i]];
+      }
+      waitingEnd = end;
+      if (end == WAITING) {
+        addWaiting();
+      }
     }
   }
 

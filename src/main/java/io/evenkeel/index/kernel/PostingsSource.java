@@ -114,19 +114,11 @@ sealed interface PostingsSource extends Source<Postings> {
             TermFinder finder = idle != null ? idle : new TermFinder(segment.reader(), field);
             PostingsEnum docs = finder.find(term, hash);
             if (docs != null) {
-              add(docs, firstDoc, slots.slots(), builder);
+              docs.advance(firstDoc);
+              builder.add(docs, slots.slots());
             }
             slots.idleFinders().put(field, finder);
           });
-    }
-
-    /** Has a loop of its own, as the shared one calls too many kinds of iterator to be inlined. */
-    private static void add(PostingsEnum docs, int firstDoc, int[] slots, PostingsBuilder builder)
-        throws IOException {
-      int first = firstDoc == 0 ? docs.nextDoc() : docs.advance(firstDoc);
-      for (int doc = first; doc < slots.length; doc = docs.nextDoc()) {
-        builder.add(slots[doc], docs.freq());
-      }
     }
   }
 
@@ -138,7 +130,18 @@ sealed interface PostingsSource extends Source<Postings> {
   record OfNode(String field, Node node, boolean counted) implements PostingsSource {
     @Override
     public int usesWithout() {
-      return 1;
+      // Lucene would have to read most of a phrase too, and a search of its own costs as much
+      // again.
+      return node instanceof Node.Phrase
+              || node instanceof Node.Synonyms
+              || node instanceof Node.Exists
+          ? 0
+          : 1;
+    }
+
+    @Override
+    public boolean isCostly() {
+      return true;
     }
 
     @Override

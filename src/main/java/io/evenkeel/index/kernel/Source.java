@@ -28,4 +28,9 @@ interface Source<T> {
   default int usesWithout() {
     return 0;
   }
+
+  /** Whether deriving it takes long even if the value is small. */
+  default boolean isCostly() {
+    return false;
+  }
 }

@@ -2,10 +2,12 @@ package io.evenkeel.query.lucene;
 
 import io.evenkeel.query.plan.Node;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.SlowImpactsEnum;
@@ -27,6 +29,7 @@ import org.apache.lucene.search.TermStatistics;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.search.similarities.Similarity;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +38,6 @@ import org.jspecify.annotations.Nullable;
  * {@link MultiPhraseQuery} of those terms would.
  */
 final class PhrasePrefixQuery extends Query {
-  /** A Lucene union visits all its members at every match, so many terms go in a tree of them. */
-  private static final int UNION_SIZE = 16;
-
   private final Node.Phrase phrase;
 
   PhrasePrefixQuery(Node.Phrase phrase) {
@@ -60,7 +60,7 @@ final class PhrasePrefixQuery extends Query {
       @Override
       protected @Nullable PhraseMatcher getPhraseMatcher(
           LeafReaderContext leaf, Similarity.SimScorer scorer, boolean offsets) throws IOException {
-        var slots = slots(Terms.getTerms(leaf.reader(), phrase.field()).iterator());
+        var slots = slots(leaf.reader());
         if (slots.length == 0) {
           return null;
         }
@@ -73,50 +73,77 @@ final class PhrasePrefixQuery extends Query {
   }
 
   /** The postings for each position, or none if the segment lacks the words of any. */
-  private PhraseQuery.PostingsAndFreq[] slots(TermsEnum dictionary) throws IOException {
+  private PhraseQuery.PostingsAndFreq[] slots(LeafReader segment) throws IOException {
+    TermsEnum dictionary = Terms.getTerms(segment, phrase.field()).iterator();
     int[] positions =
         phrase.words().stream().mapToInt(Node.Phrase.Word::position).distinct().toArray();
     var slots = new PhraseQuery.PostingsAndFreq[positions.length];
+    var candidates = new FixedBitSet(segment.maxDoc());
+    candidates.set(0, candidates.length());
     for (int i = 0; i < slots.length; i++) {
-      Map<Term, PostingsEnum> found = new TreeMap<>();
-      for (Node.Phrase.Word word : phrase.words()) {
-        if (word.position() == positions[i]) {
-          find(dictionary, new BytesRef(word.text()), i == slots.length - 1, found);
-        }
-      }
-      if (found.isEmpty()) {
+      PhraseQuery.PostingsAndFreq slot =
+          i < slots.length - 1
+              ? words(dictionary, positions[i], candidates)
+              : completions(dictionary, positions[i], candidates);
+      if (slot == null) {
         return new PhraseQuery.PostingsAndFreq[0];
       }
-      PostingsEnum union = union(List.copyOf(found.values()));
-      slots[i] =
-          new PhraseQuery.PostingsAndFreq(
-              union, new SlowImpactsEnum(union), positions[i], List.copyOf(found.keySet()));
+      slots[i] = slot;
     }
     return slots;
   }
 
-  private void find(
-      TermsEnum dictionary, BytesRef word, boolean prefix, Map<Term, PostingsEnum> found)
-      throws IOException {
-    BytesRef term =
-        dictionary.seekCeil(word) == TermsEnum.SeekStatus.END ? null : dictionary.term();
-    while (term != null && (prefix ? StringHelper.startsWith(term, word) : term.equals(word))) {
-      found.put(new Term(phrase.field(), term), dictionary.postings(null, PostingsEnum.POSITIONS));
-      term = dictionary.next();
+  /** Any of a position's words. Clears the candidates that have none. */
+  private PhraseQuery.@Nullable PostingsAndFreq words(
+      TermsEnum dictionary, int position, FixedBitSet candidates) throws IOException {
+    var documents = new FixedBitSet(candidates.length());
+    Map<Term, PostingsEnum> found = new TreeMap<>();
+    for (BytesRef word : textsAt(position)) {
+      if (dictionary.seekExact(word)) {
+        documents.or(dictionary.postings(null, PostingsEnum.NONE));
+        found.put(
+            new Term(phrase.field(), word), dictionary.postings(null, PostingsEnum.POSITIONS));
+      }
     }
+    candidates.and(documents);
+    if (candidates.scanIsEmpty()) {
+      return null;
+    }
+    List<PostingsEnum> each = List.copyOf(found.values());
+    var any = each.size() == 1 ? each.getFirst() : new MultiPhraseQuery.UnionPostingsEnum(each);
+    return slot(any, position, found.keySet());
   }
 
-  private static PostingsEnum union(List<PostingsEnum> members) {
-    if (members.size() == 1) {
-      return members.getFirst();
+  /** Any term that starts with one of a position's words, in the candidates. */
+  private PhraseQuery.@Nullable PostingsAndFreq completions(
+      TermsEnum dictionary, int position, FixedBitSet candidates) throws IOException {
+    var completions = new Completions(candidates);
+    Set<Term> found = new LinkedHashSet<>();
+    PostingsEnum reused = null;
+    for (BytesRef prefix : textsAt(position)) {
+      BytesRef term =
+          dictionary.seekCeil(prefix) == TermsEnum.SeekStatus.END ? null : dictionary.term();
+      for (; term != null && StringHelper.startsWith(term, prefix); term = dictionary.next()) {
+        if (found.add(new Term(phrase.field(), term))) {
+          reused = dictionary.postings(reused, PostingsEnum.POSITIONS);
+          completions.add(reused);
+        }
+      }
     }
-    List<PostingsEnum> unions = new ArrayList<>();
-    for (int start = 0; start < members.size(); start += UNION_SIZE) {
-      unions.add(
-          new MultiPhraseQuery.UnionPostingsEnum(
-              members.subList(start, Math.min(members.size(), start + UNION_SIZE))));
-    }
-    return union(unions);
+    return completions.cost() == 0 ? null : slot(completions, position, found);
+  }
+
+  private List<BytesRef> textsAt(int position) {
+    return phrase.words().stream()
+        .filter(word -> word.position() == position)
+        .map(word -> new BytesRef(word.text()))
+        .toList();
+  }
+
+  private static PhraseQuery.PostingsAndFreq slot(
+      PostingsEnum postings, int position, Set<Term> terms) {
+    return new PhraseQuery.PostingsAndFreq(
+        postings, new SlowImpactsEnum(postings), position, List.copyOf(terms));
   }
 
   @Override
