@@ -39,7 +39,7 @@ it ran. One run of 15 s each; the machine's other cores were busy.
 
 Nothing is saved past 12 ms, so the gap now rises to that at 2,400 searches/s. It follows the arrival rate
 and not the last frame's size, which feeds on itself and flips between the least gap and the most. Cheap and
-costly plans leave together: 3% of searches are phrases, and alone they made a quarter as many frames again.
+costly plans leave together: 3% of searches are phrases, and alone they would make about a quarter as many frames again.
 
 ## Holding frames back when servers are busy (74669b1)
 

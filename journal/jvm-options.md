@@ -62,7 +62,7 @@ searches/s and the same noise. CPU is in ms a second, over 25 s.
 | Shenandoah | 346 | 55 | 679 | 39, 30 | 1,620 |
 | Shenandoah, generational | 343 | 102 | 728 | 50, 14 | 1,650 |
 
-The concurrent collectors remove the pauses for 17 to 25% more CPU, most of it in the kernel's own loops. G1 stays.
+The concurrent collectors remove the pauses for 17 to 25% more CPU, up to half of it in the searches themselves. G1 stays.
 
 ## Inlining less (702b5c6)
 
