@@ -23,11 +23,11 @@ public final class FanOut {
 
   public FanOut(Loop loop, Calls calls, MapSource maps, Tuning tuning) {
     this.loop = loop;
-    pace = new Pace(tuning.leastGap(), loop.nowNanos());
+    pace = new Pace(tuning.spacing(), loop.nowNanos());
     var dispatcher =
         new Dispatcher(calls.self(), loop, new Peers(loop, calls, maps), ownership, tuning);
-    cheap = new Lane(loop, dispatcher, false, this::sendSoon);
-    costly = new Lane(loop, dispatcher, true, this::sendSoon);
+    cheap = new Lane(loop, dispatcher, false, pace::took, this::sendSoon);
+    costly = new Lane(loop, dispatcher, true, _ -> {}, this::sendSoon);
   }
 
   /** The servers that own a share at that version. Use it before the next call. */

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * The cheap or the costly plans that wait for a frame. Only a few frames are out at a time. Equal
@@ -30,15 +31,23 @@ final class Lane {
   private final Loop loop;
   private final Dispatcher dispatcher;
   private final boolean isCostly;
+  private final LongConsumer whenAged;
   private final Runnable whenRoom;
   private final SequencedMap<Scope, Batch> waiting = new LinkedHashMap<>();
   private final List<Object> fresh = new ArrayList<>();
   private int framesOut;
 
-  Lane(Loop loop, Dispatcher dispatcher, boolean isCostly, Runnable whenRoom) {
+  /** {@code whenAged} learns for how many nanoseconds each frame was fresh. */
+  Lane(
+      Loop loop,
+      Dispatcher dispatcher,
+      boolean isCostly,
+      LongConsumer whenAged,
+      Runnable whenRoom) {
     this.loop = loop;
     this.dispatcher = dispatcher;
     this.isCostly = isCostly;
+    this.whenAged = whenAged;
     this.whenRoom = whenRoom;
   }
 
@@ -94,11 +103,14 @@ final class Lane {
   /** Counts a frame as out and fresh, and returns what ends its freshness. */
   private Runnable admit() {
     var ticket = new Object();
+    long sentAtNanos = loop.nowNanos();
     fresh.add(ticket);
     framesOut++;
     Runnable age =
         () -> {
-          fresh.remove(ticket);
+          if (fresh.remove(ticket)) {
+            whenAged.accept(loop.nowNanos() - sentAtNanos);
+          }
           whenRoom.run();
         };
     Loop.Timer timer = loop.schedule(FRESH_FOR, age);

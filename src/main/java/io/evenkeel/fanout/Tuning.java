@@ -1,17 +1,15 @@
 package io.evenkeel.fanout;
 
-import java.time.Duration;
-
 /**
  * The choices in a fan-out that change its speed and never its answers.
  *
  * @param directOwners up to this many owners are asked directly, and more through relays
  * @param hedgeFraction the share of requests that may be repeated elsewhere for being late
- * @param leastGap the least time between frames while searches overlap
+ * @param spacing how many times further apart frames leave than they take
  */
-public record Tuning(int directOwners, double hedgeFraction, Duration leastGap) {
+public record Tuning(int directOwners, double hedgeFraction, int spacing) {
   public Tuning(int directOwners, double hedgeFraction) {
-    this(directOwners, hedgeFraction, Duration.ofMillis(4));
+    this(directOwners, hedgeFraction, 2);
   }
 
   /** The defaults, unless the system properties below say otherwise. */
@@ -26,6 +24,6 @@ public record Tuning(int directOwners, double hedgeFraction, Duration leastGap) 
    * other relays' frames too, so it sends fewer.
    */
   public Tuning forRelay() {
-    return new Tuning(Integer.MAX_VALUE, hedgeFraction, leastGap.multipliedBy(2));
+    return new Tuning(Integer.MAX_VALUE, hedgeFraction, 2 * spacing);
   }
 }

@@ -1,6 +1,5 @@
 package io.evenkeel.fanout;
 
-import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.query.plan.Node;
@@ -44,20 +43,34 @@ class FanOutTest {
   }
 
   @Test
-  void oneClientIsNeverHeldBackButOverlappingSearchesShareFrames() {
-    rig.searchTimes.putAll(
-        IntStream.range(0, 12).boxed().collect(toMap(server -> server, _ -> Duration.ZERO)));
-    for (int i = 0; i < 20; i++) {
-      rig.search(Duration.ofNanos(2_100_000));
+  void oneClientIsNeverHeldBack() {
+    searchesTake(Duration.ofMillis(5));
+    for (int i = 0; i < 100; i++) {
+      rig.search(Duration.ofNanos(7_100_000));
     }
+  }
+
+  @Test
+  void overlappingSearchesShareFramesThatLeaveTwiceAsFarApartAsTheyTake() {
+    searchesTake(Duration.ZERO);
+    assertThat(framesOfABusySecond()).as("about 1 ms each").isBetween(450L, 600L);
+    searchesTake(Duration.ofMillis(3));
+    assertThat(framesOfABusySecond()).as("about 4 ms each").isBetween(120L, 145L);
+    searchesTake(Duration.ofMillis(15));
+    assertThat(framesOfABusySecond()).as("at most 12 ms apart").isBetween(80L, 90L);
+  }
+
+  private void searchesTake(Duration time) {
+    IntStream.range(0, 12).forEach(server -> rig.searchTimes.put(server, time));
+  }
+
+  private long framesOfABusySecond() {
     long before = rig.router.messagesSent();
-    for (int i = 0; i < 1000; i++) {
-      rig.begin(i % 50);
+    for (int i = 0; i < 2500; i++) {
+      rig.begin(i % 5);
       rig.world.runFor(Duration.ofNanos(400_000));
     }
-    assertThat((rig.router.messagesSent() - before) / 12)
-        .as("frames in 400 ms, from 4 ms apart to 12")
-        .isBetween(40L, 50L);
+    return (rig.router.messagesSent() - before) / 12;
   }
 
   @Test
@@ -238,7 +251,7 @@ class FanOutTest {
 
   @Test
   void aSearchThatIsSlowEverywhereStartsNoStorm() {
-    IntStream.range(0, 12).forEach(server -> rig.searchTimes.put(server, Duration.ofSeconds(3)));
+    searchesTake(Duration.ofSeconds(3));
     rig.assertComplete(rig.search(Duration.ofSeconds(4)));
     assertThat(rig.covers).isZero();
   }
