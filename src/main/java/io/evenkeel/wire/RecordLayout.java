@@ -1,82 +1,68 @@
 package io.evenkeel.wire;
 
+import static java.lang.invoke.MethodType.methodType;
+
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
-/** A record's components in order. Reading runs its constructor, so its own checks apply. */
+/**
+ * A record's components in order. Reading runs its constructor, so its own checks apply. Each
+ * direction is one method handle, which the JIT compiles as if it had been written for the record.
+ */
 final class RecordLayout implements Layout {
+  private record Parts(List<Layout> layouts, MethodHandle writer, MethodHandle reader) {}
+
+  private static final MethodType WRITE = methodType(void.class, ByteWriter.class, Object.class);
+  private static final MethodType READ = methodType(Object.class, ByteReader.class);
+
   private final Class<?> type;
   private final RecordComponent[] components;
-  private final MethodHandle[] getters;
-  private final MethodHandle constructor;
 
   // Found on first use, because a record may contain its own type.
-  private volatile Layout @Nullable [] layouts;
+  private volatile @Nullable Parts parts;
 
   RecordLayout(Class<?> type) {
     this.type = type;
     components = type.getRecordComponents();
-    getters = new MethodHandle[components.length];
-    Class<?>[] types =
-        Arrays.stream(components).map(RecordComponent::getType).toArray(Class[]::new);
-    try {
-      var lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
-      for (int i = 0; i < types.length; i++) {
-        getters[i] =
-            lookup.unreflect(components[i].getAccessor()).asType(MethodType.genericMethodType(1));
-      }
-      constructor =
-          lookup
-              .findConstructor(type, MethodType.methodType(void.class, types))
-              .asType(MethodType.genericMethodType(types.length))
-              .asSpreader(Object[].class, types.length);
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalArgumentException(type.getName() + " has no layout", e);
-    }
   }
 
   @Override
   public void write(ByteWriter out, @Nullable Object value) {
-    Layout[] parts = layouts();
-    if (parts.length == 0) {
+    MethodHandle writer = parts().writer();
+    if (components.length == 0) {
       out.writeByte(0);
     }
-    for (int i = 0; i < parts.length; i++) {
-      try {
-        parts[i].write(out, (Object) getters[i].invokeExact(value));
-      } catch (Error e) {
-        throw e;
-      } catch (Throwable e) {
-        throw new IllegalArgumentException(
-            "cannot write " + type.getSimpleName() + "." + components[i].getName(), e);
-      }
+    try {
+      writer.invokeExact(out, value);
+    } catch (Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new IllegalArgumentException("cannot write a " + type.getSimpleName(), e);
     }
   }
 
   @Override
   public Object read(ByteReader in) {
-    Layout[] parts = layouts();
-    if (parts.length == 0) {
+    MethodHandle reader = parts().reader();
+    if (components.length == 0) {
       in.readByte();
     }
     in.enter();
-    @Nullable Object[] arguments = new Object[parts.length];
-    for (int i = 0; i < parts.length; i++) {
-      arguments[i] = parts[i].read(in);
-    }
-    in.leave();
     try {
-      return (Object) constructor.invokeExact(arguments);
-    } catch (Error e) {
+      return (Object) reader.invokeExact(in);
+    } catch (Error | MalformedException e) {
       throw e;
     } catch (Throwable e) {
       throw new MalformedException("not a valid " + type.getSimpleName(), e);
+    } finally {
+      in.leave();
     }
   }
 
@@ -87,20 +73,51 @@ final class RecordLayout implements Layout {
     }
     var text = new StringJoiner(", ", type.getSimpleName() + "(", ")");
     for (int i = 0; i < components.length; i++) {
-      text.add(components[i].getName() + ": " + layouts()[i].describe(seen));
+      text.add(components[i].getName() + ": " + parts().layouts().get(i).describe(seen));
     }
     return text.toString();
   }
 
-  private Layout[] layouts() {
-    Layout[] found = layouts;
+  private Parts parts() {
+    Parts found = parts;
     if (found == null) {
-      found =
-          Arrays.stream(components)
-              .map(c -> Layouts.of(c.getAnnotatedType()))
-              .toArray(Layout[]::new);
-      layouts = found;
+      List<Layout> layouts =
+          Arrays.stream(components).map(each -> Layouts.of(each.getAnnotatedType())).toList();
+      try {
+        var lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
+        found = new Parts(layouts, writer(lookup, layouts), reader(lookup, layouts));
+      } catch (ReflectiveOperationException e) {
+        throw new IllegalArgumentException(type.getName() + " has no layout", e);
+      }
+      parts = found;
     }
     return found;
+  }
+
+  private MethodHandle writer(MethodHandles.Lookup own, List<Layout> layouts)
+      throws ReflectiveOperationException {
+    MethodHandle write = MethodHandles.lookup().findVirtual(Layout.class, "write", WRITE);
+    MethodHandle rest = MethodHandles.empty(WRITE);
+    for (int i = components.length - 1; i >= 0; i--) {
+      MethodHandle getter =
+          own.unreflect(components[i].getAccessor()).asType(MethodType.genericMethodType(1));
+      MethodHandle one = MethodHandles.filterArguments(write.bindTo(layouts.get(i)), 1, getter);
+      rest = MethodHandles.foldArguments(rest, one);
+    }
+    return rest;
+  }
+
+  private MethodHandle reader(MethodHandles.Lookup own, List<Layout> layouts)
+      throws ReflectiveOperationException {
+    MethodHandle read = MethodHandles.lookup().findVirtual(Layout.class, "read", READ);
+    Class<?>[] types =
+        Arrays.stream(components).map(RecordComponent::getType).toArray(Class[]::new);
+    MethodHandle constructor =
+        own.findConstructor(type, methodType(void.class, types))
+            .asType(MethodType.genericMethodType(types.length));
+    // Filters are applied from left to right.
+    MethodHandle[] reads = layouts.stream().map(read::bindTo).toArray(MethodHandle[]::new);
+    return MethodHandles.permuteArguments(
+        MethodHandles.filterArguments(constructor, 0, reads), READ, new int[types.length]);
   }
 }
