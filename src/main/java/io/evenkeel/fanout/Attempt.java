@@ -34,6 +34,7 @@ final class Attempt {
   private final Set<Try> failed = new HashSet<>();
   private final Set<Integer> refused = new HashSet<>();
   private final List<Integer> postponed = new ArrayList<>();
+  private final Map<Integer, Integer> timesTakenBack = new TreeMap<>();
   private long askAgainAtMillis;
   private long patientUntilMillis;
   private int callsMade;
@@ -101,7 +102,8 @@ final class Attempt {
   void chase() {
     for (Call call : List.copyOf(open)) {
       peers.doubt(call.server);
-      if (peers.isAvoided(call.server) && wouldGoElsewhere(call) && open.remove(call)) {
+      if (hasWaitedEnough(call) && wouldGoElsewhere(call) && open.remove(call)) {
+        call.units.forEach(unit -> timesTakenBack.merge(unit, 1, Integer::sum));
         assign(call.units);
       }
     }
@@ -112,6 +114,15 @@ final class Attempt {
       failed.removeIf(each -> units.contains(each.unit));
       assign(units);
     }
+  }
+
+  /**
+   * Taking a call back throws its work away. Where every server misses a probe now and then, a
+   * steady patience would pass the work round for ever, so it grows each time.
+   */
+  private boolean hasWaitedEnough(Call call) {
+    int times = timesTakenBack.getOrDefault(call.units.getFirst(), 0);
+    return times == 0 ? peers.isAvoided(call.server) : peers.isLongSilent(call.server, times);
   }
 
   private boolean wouldGoElsewhere(Call call) {

@@ -128,6 +128,11 @@ final class Peers {
     return isDoubtedFor(server, SILENT_MILLIS) || laggards.contains(server);
   }
 
+  /** Whether it has been silent for three times as long as usual, that many times over. */
+  boolean isLongSilent(int server, int times) {
+    return isDoubtedFor(server, (int) Math.min(LOST_MILLIS, SILENT_MILLIS * Math.pow(3, times)));
+  }
+
   boolean isLost(int server) {
     return isDoubtedFor(server, LOST_MILLIS);
   }

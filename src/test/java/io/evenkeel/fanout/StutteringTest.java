@@ -1,0 +1,36 @@
+package io.evenkeel.fanout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.sim.SimNode;
+import java.time.Duration;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Servers on busy machines, which all wait for a core now and then. */
+class StutteringTest {
+  private static final Duration STUTTER = Duration.ofMillis(120);
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void workIsNotPassedFromRelayToRelayForEver(long seed) {
+    var rig = new FanOutRig(seed, 100, new Tuning(4, 0.05));
+    IntStream.range(0, 100).forEach(server -> rig.searchTimes.put(server, Duration.ofMillis(300)));
+    var random = new Random(seed);
+    var answer = rig.begin(rig.shares());
+
+    int rounds = 0;
+    for (; rounds < 200 && !answer.isDone(); rounds++) {
+      var stalled = rig.servers.stream().filter(_ -> random.nextInt(3) == 0).toList();
+      stalled.forEach(SimNode::pause);
+      rig.world.runFor(STUTTER);
+      stalled.forEach(SimNode::resume);
+      rig.world.runFor(Duration.ofMillis(1));
+    }
+
+    assertThat(STUTTER.multipliedBy(rounds)).isLessThan(Duration.ofSeconds(2));
+    rig.assertComplete(answer.join());
+  }
+}
