@@ -20,9 +20,9 @@ public final class Habits {
    * The costly values that the model uses most, as many as half fill the follower's cache. The
    * follower also starts on a lexicon that only the model has, as covers will need those terms.
    */
-  public static Habits of(Edition model, Edition follower) throws IOException {
+  public static Habits of(Edition model, Edition follower) {
     for (String field : model.lexicons().fields()) {
-      follower.lexicons().startWriting(field, follower);
+      follower.lexicons().expect(field, follower);
     }
     double scale = (double) follower.table().capacity() / model.table().capacity();
     long bytes = (long) (0.5 * follower.derivations().maxBytes() / scale);

@@ -15,8 +15,21 @@ import org.jspecify.annotations.Nullable;
 final class LexiconWriter {
   private static final long SLICE_NANOS = Duration.ofMillis(1).toNanos();
 
-  /** It rests this many times as long as it has worked. */
-  private static final int REST = 3;
+  /** A slice runs over with a common term, and on a machine that has no core to spare. */
+  private static final long LONGEST_SLICE_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** How soon the lexicon is wanted. */
+  enum Pace {
+    NEEDED(3),
+    AHEAD(10);
+
+    /** The writer rests this many times as long as it has worked. */
+    private final int rest;
+
+    Pace(int rest) {
+      this.rest = rest;
+    }
+  }
 
   private final Lexicon lexicon;
   private final Edition edition;
@@ -34,22 +47,21 @@ final class LexiconWriter {
   }
 
   /** Returns whether it has finished the lexicon. It gives up once that is no longer wanted. */
-  boolean fill(BooleanSupplier wanted) throws IOException {
+  boolean fill(Pace pace, BooleanSupplier wanted) throws IOException {
     Terms terms = MultiTerms.getTerms(edition.reader(), field);
     TermsEnum each = terms == null ? TermsEnum.EMPTY : terms.iterator();
-    while (copySlice(each)) {
+    for (long started = System.nanoTime(); copySlice(each, started); started = System.nanoTime()) {
       if (!wanted.getAsBoolean()) {
         return false;
       }
-      LockSupport.parkNanos(REST * SLICE_NANOS);
+      LockSupport.parkNanos(pace.rest * Math.min(System.nanoTime() - started, LONGEST_SLICE_NANOS));
     }
     lexicon.finish();
     return true;
   }
 
   /** Returns whether there may be more terms. */
-  private boolean copySlice(TermsEnum each) throws IOException {
-    long started = System.nanoTime();
+  private boolean copySlice(TermsEnum each, long started) throws IOException {
     while (System.nanoTime() - started < SLICE_NANOS) {
       BytesRef term = each.next();
       if (term == null) {

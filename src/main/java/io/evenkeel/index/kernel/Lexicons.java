@@ -36,6 +36,12 @@ final class Lexicons implements AutoCloseable {
   private static final int COST_OF_SEGMENT = 100;
   private static final int COST_OF_POSTING = 4;
 
+  /** Common terms stay in the cache, so what they cost once says little about the future. */
+  private static final int MOST_POSTINGS_CHARGED = 1_500;
+
+  /** An account lasts until the table has grown by one part in this many. */
+  private static final int GROWTH_OF_ACCOUNT = 400;
+
   /** The cost of a field's reads since the table had that size. */
   private record Account(int sinceSize, long cost) {}
 
@@ -84,9 +90,24 @@ final class Lexicons implements AutoCloseable {
   /** Notes that a search has read that many postings of one of the field's terms from Lucene. */
   synchronized void readFromLucene(String field, int postings, Edition edition) throws IOException {
     FROM_LUCENE.inc();
-    if (!attempted.contains(field)
-        && 3 * charge(field, postings, edition) > edition.reader().getSumDocFreq(field)) {
-      startWriting(field, edition);
+    long all = edition.reader().getSumDocFreq(field);
+    if (all == 0) {
+      return; // Any number of such fields may be named.
+    }
+    long cost =
+        (long) COST_OF_SEGMENT * edition.reader().leaves().size()
+            + (long) COST_OF_POSTING * Math.min(postings, MOST_POSTINGS_CHARGED);
+    if (3 * charge(field, cost, edition) > all) {
+      startWriting(field, edition, LexiconWriter.Pace.NEEDED);
+    }
+  }
+
+  /**
+   * Notes that searches may soon need the field. That is acted on if writes are calm till the next.
+   */
+  synchronized void expect(String field, Edition edition) {
+    if (charge(field, 1, edition) > 1) {
+      startWriting(field, edition, LexiconWriter.Pace.AHEAD);
     }
   }
 
@@ -95,37 +116,32 @@ final class Lexicons implements AutoCloseable {
     return Set.copyOf(finished.keySet());
   }
 
-  /** Does nothing if another is being written, or the field has been tried. */
-  synchronized void startWriting(String field, Edition edition) throws IOException {
-    boolean free = !closed && !writing && !attempted.contains(field);
-    if (free && edition.reader().getSumDocFreq(field) > 0 && edition.reader().tryIncRef()) {
-      attempted.add(field);
-      writing = true;
-      long maxTerms = termsLeft;
-      Thread.ofPlatform()
-          .daemon()
-          .name("index-lexicon")
-          .start(() -> write(field, edition, maxTerms));
-    }
-  }
-
-  /** Starts afresh when the table has grown by 1%, as one that fills fast will soon be replaced. */
-  private long charge(String field, int postings, Edition edition) {
+  /** Adds to the field's account, which starts afresh if the table fills too fast to repay it. */
+  private long charge(String field, long cost, Edition edition) {
     int size = edition.extent().size();
-    long cost =
-        (long) COST_OF_SEGMENT * edition.reader().leaves().size()
-            + (long) COST_OF_POSTING * postings;
     Account old = accounts.get(field);
-    boolean current = old != null && size - old.sinceSize() <= size / 100;
-    var account =
-        old != null && current
+    Account account =
+        old != null && size - old.sinceSize() <= size / GROWTH_OF_ACCOUNT
             ? new Account(old.sinceSize(), old.cost() + cost)
             : new Account(size, cost);
     accounts.put(field, account);
     return account.cost();
   }
 
-  private void write(String field, Edition edition, long maxTerms) {
+  /** Does nothing if another is being written, or the field has been tried. */
+  private void startWriting(String field, Edition edition, LexiconWriter.Pace pace) {
+    if (!closed && !writing && !attempted.contains(field) && edition.reader().tryIncRef()) {
+      attempted.add(field);
+      writing = true;
+      long maxTerms = termsLeft;
+      Thread.ofPlatform()
+          .daemon()
+          .name("index-lexicon")
+          .start(() -> write(field, edition, pace, maxTerms));
+    }
+  }
+
+  private void write(String field, Edition edition, LexiconWriter.Pace pace, long maxTerms) {
     Lexicon lexicon = null;
     boolean whole = false;
     try {
@@ -133,7 +149,8 @@ final class Lexicons implements AutoCloseable {
       var open = new Lexicon(folder, edition);
       lexicon = open;
       whole =
-          new LexiconWriter(open, edition, field).fill(() -> !closed && open.terms() <= maxTerms);
+          new LexiconWriter(open, edition, field)
+              .fill(pace, () -> !closed && open.terms() <= maxTerms);
     } catch (Declined _) {
       // The table has just been replaced.
     } catch (IOException | RuntimeException e) {
