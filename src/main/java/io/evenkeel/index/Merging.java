@@ -37,7 +37,8 @@ final class Merging {
             LOG.warn("a merge of the search index failed: {}", cause.toString());
           }
         };
-    scheduler.setMaxMergesAndThreads(8, 2);
+    // Large merges take turns, to leave searches the core. Those under 50 MiB never wait.
+    scheduler.setMaxMergesAndThreads(8, 1);
     return config
         .setMergeScheduler(scheduler)
         .setMergePolicy(policy)

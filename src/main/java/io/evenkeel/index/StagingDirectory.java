@@ -3,7 +3,6 @@ package io.evenkeel.index;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
-import org.apache.lucene.store.FSDirectory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.NRTCachingDirectory;
 
@@ -23,7 +22,7 @@ final class StagingDirectory extends NRTCachingDirectory {
   private static final Pattern UNSIZED = Pattern.compile("_\\w+(\\.fd[tmx]|\\.liv)?");
 
   StagingDirectory(Path path) throws IOException {
-    super(FSDirectory.open(path), SMALL_MIB, ALL_MIB);
+    super(new MostlyMappedDirectory(path), SMALL_MIB, ALL_MIB);
   }
 
   @Override
