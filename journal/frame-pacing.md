@@ -37,7 +37,7 @@ it ran. One run of 15 s each; the machine's other cores were busy.
 | 12 ms | 258 | 167 |
 | 20 ms | 261 | 136 |
 
-Nothing is saved past 12 ms, so the gap now rises to that at 2,400 searches/s. It follows the arrival rate
+Nothing is saved past 12 ms, so the gap was made to rise to that at 2,400 searches/s. It followed the arrival rate
 and not the last frame's size, which feeds on itself and flips between the least gap and the most. Cheap and
 costly plans leave together: 3% of searches are phrases, and alone they would make about a quarter as many frames again.
 
@@ -46,6 +46,20 @@ costly plans leave together: 3% of searches are phrases, and alone they would ma
 A frame used to stop holding back the next after 10 ms. That was meant for one stalled server, but on
 saturated virtual machines it sent up to 16 small frames to servers that had finished none. Now a frame holds
 until half of its servers have answered. One stalled server delays nothing, and a busy cluster gets larger frames.
+
+## A gap that follows the frames' own time (8d25411)
+
+The rate is the wrong signal for a client that waits for each answer, such as a pool of connections: its rate
+settles where the gap holds it, with the CPU idle. So we built a second rule, a gap of twice the time that frames
+take, up to 12 ms, and switched between the two on one full-size cluster. Two alternating runs each, on a busy machine.
+
+| Rule | Searches/s with 2 connections | With 8 | With 32 | At a fixed 2,800/s: CPU µs per search | p99, ms |
+|---|---|---|---|---|---|
+| By the rate (74669b1) | 468, 467 | 1,229, 1,208 | 2,537, 2,454 | 3,057, 3,112 | 142, 147 |
+| By the frames' time | 561, 563 | 1,713, 1,609 | 3,162, 3,065 | 2,969, 3,009 | 161, 102 |
+
+It gives such clients a fifth to a third more, and loses nothing near the peak, where frames are slow and both rules
+wait 12 ms. Three times the frames' time could not be told from two.
 
 ## Scheduling: three tries that did nothing
 

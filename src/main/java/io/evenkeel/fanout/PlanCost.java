@@ -31,7 +31,13 @@ final class PlanCost {
       case Node.Constant constant -> leaves(constant.filter());
       case Node.TermSet set -> set.texts().size();
       case Node.NumberSet set -> set.values().size();
-      case Node.Phrase _, Node.Fuzzy _, Node.Prefix _, Node.TermRange _, Node.FunctionScore _ ->
+      case Node.Phrase _,
+          Node.PhrasePrefix _,
+          Node.Wildcard _,
+          Node.Fuzzy _,
+          Node.Prefix _,
+          Node.TermRange _,
+          Node.FunctionScore _ ->
           MAX_CHEAP_LEAVES + 1;
       default -> 1;
     };

@@ -1,5 +1,7 @@
 package io.evenkeel.fanout;
 
+import io.evenkeel.forward.ForwardingNetwork;
+
 /**
  * The choices in a fan-out that change its speed and never its answers.
  *
@@ -15,7 +17,7 @@ public record Tuning(int directOwners, double hedgeFraction, int spacing) {
   /** The defaults, unless the system properties below say otherwise. */
   public static Tuning fromSystemProperties() {
     return new Tuning(
-        Integer.getInteger("evenkeel.directOwners", 64),
+        Integer.getInteger("evenkeel.directOwners", ForwardingNetwork.DIRECT_SERVERS),
         Integer.getInteger("evenkeel.hedgePercent", 5) / 100.0);
   }
 
