@@ -23,7 +23,9 @@ public record Loader(Target target, Corpus corpus, Part part, int connections) {
 
   /** Tells {@code progress}, from any thread, how many listings are acknowledged so far. */
   public Loaded load(LongConsumer progress) {
-    target.awaitGreen();
+    if (part.whole()) {
+      target.awaitGreen(); // A part may start late, into a cluster that the others keep busy.
+    }
     var sender = new BulkSender(target, corpus);
     var nextBatch = new AtomicLong(part.index());
     var done = new AtomicLong();

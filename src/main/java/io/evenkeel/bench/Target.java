@@ -9,10 +9,12 @@ import io.evenkeel.client.Request;
 import io.evenkeel.client.Response;
 import io.evenkeel.corpus.Corpus;
 import java.time.Duration;
+import java.util.function.Predicate;
 
 /** The index under test, and all that differs between the engines. Thread-safe. */
 public final class Target implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
+  private static final int TRIES = 5;
 
   private final Endpoint endpoint;
   private final ClusterClient client;
@@ -87,7 +89,7 @@ public final class Target implements AutoCloseable {
   }
 
   void refresh() {
-    client.send(Request.post(path("/_refresh")).withTimeout(PATIENCE)).orThrow();
+    insist(Request.post(path("/_refresh")).withTimeout(PATIENCE), Response::ok).orThrow();
   }
 
   long count() {
@@ -102,11 +104,24 @@ public final class Target implements AutoCloseable {
   }
 
   private JsonNode search(String body) {
-    JsonNode answer = client.send(Request.post(searchPath(0), body)).orThrow().json();
+    Predicate<Response> complete = reply -> reply.ok() && Answer.isComplete(reply.json());
+    JsonNode answer = insist(Request.post(searchPath(0), body), complete).orThrow().json();
     if (!Answer.isComplete(answer)) {
       throw new CommandException("The cluster's answers are incomplete; check its health.");
     }
     return answer;
+  }
+
+  /**
+   * A large cluster's first searches can time out, and that should not end a run before it starts.
+   */
+  private Response insist(Request request, Predicate<Response> isGood) {
+    Response reply = client.send(request);
+    for (int tries = 1; tries < TRIES && !isGood.test(reply); tries++) {
+      Waits.pause(Duration.ofSeconds(1));
+      reply = client.send(request);
+    }
+    return reply;
   }
 
   @Override
