@@ -25,6 +25,9 @@ final class Derivations {
   /** A term this small takes Lucene little longer to read than to find. */
   private static final int CHEAP_BYTES = 2_000;
 
+  /** A phrase takes about this many times as long to derive as a term of its size. */
+  private static final long COSTLY_WORTH = 100;
+
   /** The values that the editions before a table go on using while that table is prepared. */
   private record Retired(long beforeTable, Map<Source<?>, Derivation<?>> derivations) {}
 
@@ -66,17 +69,18 @@ final class Derivations {
     return maxBytes;
   }
 
-  /** The sources that are costly to derive and were used lately, most used first. */
+  /** The sources that are costly to derive and were used lately, those that save most first. */
   List<Source<?>> mostUsed(long bytes) {
-    record Candidate(Source<?> source, int uses, int bytes) {}
+    record Candidate(Source<?> source, long worth, int bytes) {}
     List<Candidate> candidates = new ArrayList<>();
     for (Derivation<?> each : cache.asMap().values()) {
       int uses = each.recentUses();
       if (uses > 0 && (each.bytes() > CHEAP_BYTES || each.source().isCostly())) {
-        candidates.add(new Candidate(each.source(), uses, each.bytes()));
+        long worth = each.source().isCostly() ? COSTLY_WORTH * uses : uses;
+        candidates.add(new Candidate(each.source(), worth, each.bytes()));
       }
     }
-    candidates.sort(Comparator.comparingInt(Candidate::uses).reversed());
+    candidates.sort(Comparator.comparingLong(Candidate::worth).reversed());
     List<Source<?>> sources = new ArrayList<>();
     long left = bytes;
     for (Candidate candidate : candidates) {
