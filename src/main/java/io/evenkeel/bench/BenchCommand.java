@@ -3,7 +3,6 @@ package io.evenkeel.bench;
 import io.evenkeel.client.ClientOptions;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -104,13 +103,10 @@ public final class BenchCommand implements Callable<Integer> {
 
   private List<Result.Measurement> measure(
       Target target, Part part, CpuMeter cpu, List<Workload> workloads) {
-    var measured = new ArrayList<Result.Measurement>();
     try (var driver = new Driver(target, loading.corpus(), part, cpu, sampleSize)) {
-      for (Workload workload : workloads) {
-        measured.addAll(running.measure(driver, workload, report()));
-      }
+      var procedure = new Procedure(running, driver, report());
+      return workloads.stream().flatMap(workload -> procedure.measure(workload).stream()).toList();
     }
-    return measured;
   }
 
   private CpuMeter cpuMeter() throws IOException {
