@@ -8,7 +8,7 @@ import java.time.Duration;
  * thread the rest.
  */
 final class Deferral {
-  private static final int HEAVY_CHANGES = 100;
+  private static final int HEAVY_CHANGES = 400;
   private static final long HEAVY_WITHIN_NANOS = Duration.ofSeconds(4).toNanos();
   private static final long LONG_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long UNSEARCHED_NANOS = Duration.ofSeconds(30).toNanos();

@@ -1,6 +1,7 @@
 package io.evenkeel.index.batch;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -18,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 public final class BatchingWriter {
   /** A batch writes two segments, one of them on the heap, which fewer documents do not repay. */
   private static final int MANY = 100;
+
+  /**
+   * Writing a batch takes about as long as filling it, and a search may have to wait for that. So a
+   * slow or busy machine makes smaller ones.
+   */
+  private static final long LONGEST_FILLING_NANOS = Duration.ofMillis(1500).toNanos();
 
   private final IndexWriter index;
   private final long batchBytes;
@@ -45,7 +52,7 @@ public final class BatchingWriter {
     SegmentBatch filling = batch == null ? new SegmentBatch(index.getAnalyzer()) : batch;
     batch = filling;
     filling.add(fields);
-    if (filling.bytes() >= batchBytes) {
+    if (filling.bytes() >= batchBytes || filling.nanosSpent() >= LONGEST_FILLING_NANOS) {
       finishWriting();
       batch = null;
       var task =

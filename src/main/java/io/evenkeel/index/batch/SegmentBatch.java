@@ -36,6 +36,7 @@ final class SegmentBatch implements Closeable {
   private final IndexWriter rest;
   private final Map<String, TokenLog> texts = new HashMap<>();
   private long textBytes;
+  private long nanosSpent;
   private @Nullable TokenStream lastStream;
 
   SegmentBatch(Analyzer analyzer) throws IOException {
@@ -52,6 +53,7 @@ final class SegmentBatch implements Closeable {
 
   /** Adds a document. If this throws, remove its key. */
   void add(List<IndexableField> fields) throws IOException {
+    long startNanos = System.nanoTime();
     List<IndexableField> blanked = new ArrayList<>(fields);
     blanked.replaceAll(f -> isText(f) ? new TextField(f.name(), "", Field.Store.NO) : f);
     rest.addDocument(blanked);
@@ -67,6 +69,7 @@ final class SegmentBatch implements Closeable {
         textBytes += log.bytes() - before;
       }
     }
+    nanosSpent += System.nanoTime() - startNanos;
   }
 
   private static boolean isText(IndexableField field) {
@@ -75,6 +78,11 @@ final class SegmentBatch implements Closeable {
 
   void remove(Term key) throws IOException {
     rest.deleteDocuments(key);
+  }
+
+  /** How long adding its documents has taken. */
+  long nanosSpent() {
+    return nanosSpent;
   }
 
   /** About the memory that it will take while it is written. */
