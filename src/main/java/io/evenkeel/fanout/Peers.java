@@ -26,10 +26,7 @@ final class Peers {
   /** How long a server that owes an answer may say nothing before it is probed. */
   private static final int QUIET_MILLIS = 25;
 
-  /** How long a server may ignore a probe before its work goes to others. */
-  private static final int SILENT_MILLIS = 80;
-
-  /** How long it may do so before its work is given up, if nobody else can take it. */
+  /** How long it may ignore a probe before its work is given up, if nobody else can take it. */
   private static final int LOST_MILLIS = 1500;
 
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(30);
@@ -42,6 +39,7 @@ final class Peers {
   private final Map<Integer, Long> doubtedSinceMillis = new HashMap<>();
   private final Map<Integer, Long> heardAtMillis = new HashMap<>();
   private final Outages outages;
+  private final Patience patience;
   private final Laggards laggards = new Laggards();
   private long watchedMillis;
 
@@ -50,6 +48,7 @@ final class Peers {
     this.calls = calls;
     this.maps = maps;
     outages = new Outages(loop);
+    patience = new Patience(loop);
   }
 
   Laggards laggards() {
@@ -109,7 +108,7 @@ final class Peers {
     if (kind == CallException.Kind.UNREACHABLE) {
       heardAtMillis.remove(server);
       doubt(server);
-      doubtedSinceMillis.merge(server, watchedMillis - SILENT_MILLIS, Math::min);
+      doubtedSinceMillis.merge(server, watchedMillis - patience.millis(), Math::min);
     }
     return kind == CallException.Kind.TIMED_OUT;
   }
@@ -125,16 +124,29 @@ final class Peers {
 
   /** Whether it is silent or a laggard, so that its work goes to others if they can take it. */
   boolean isAvoided(int server) {
-    return isDoubtedFor(server, SILENT_MILLIS) || laggards.contains(server);
+    return isSilent(server) || laggards.contains(server);
   }
 
   /** Whether it has been silent for three times as long as usual, that many times over. */
   boolean isLongSilent(int server, int times) {
-    return isDoubtedFor(server, (int) Math.min(LOST_MILLIS, SILENT_MILLIS * Math.pow(3, times)));
+    return isDoubtedFor(
+        server, (int) Math.min(LOST_MILLIS, patience.millis() * Math.pow(3, times)));
   }
 
   boolean isLost(int server) {
     return isDoubtedFor(server, LOST_MILLIS);
+  }
+
+  private boolean isSilent(int server) {
+    return doubtedSinceMillis.containsKey(server) && isDoubtedFor(server, patience.millis());
+  }
+
+  private void probeAnswered(int server) {
+    if (isSilent(server) && !isLost(server)) {
+      patience.falseAlarm();
+    }
+    doubtedSinceMillis.remove(server);
+    heardAtMillis.put(server, watchedMillis);
   }
 
   private boolean isDoubtedFor(int server, int millis) {
@@ -152,11 +164,7 @@ final class Peers {
         .whenComplete(
             (reply, _) -> {
               if (reply != null) {
-                loop.execute(
-                    () -> {
-                      doubtedSinceMillis.remove(server);
-                      heardAtMillis.put(server, watchedMillis);
-                    });
+                loop.execute(() -> probeAnswered(server));
               } else {
                 loop.schedule(PROBE_PAUSE, () -> probe(server));
               }

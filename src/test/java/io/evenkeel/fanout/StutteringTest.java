@@ -6,6 +6,7 @@ import io.evenkeel.sim.SimNode;
 import java.time.Duration;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,14 +24,43 @@ class StutteringTest {
 
     int rounds = 0;
     for (; rounds < 200 && !answer.isDone(); rounds++) {
-      var stalled = rig.servers.stream().filter(_ -> random.nextInt(3) == 0).toList();
-      stalled.forEach(SimNode::pause);
-      rig.world.runFor(STUTTER);
-      stalled.forEach(SimNode::resume);
-      rig.world.runFor(Duration.ofMillis(1));
+      stutter(rig, random);
     }
 
     assertThat(STUTTER.multipliedBy(rounds)).isLessThan(Duration.ofSeconds(2));
     rig.assertComplete(answer.join());
+  }
+
+  @Test
+  void falseAlarmsSoonStopCausingCoversAndCalmRestoresQuickOnes() {
+    var rig = new FanOutRig(1, 12, new Tuning(64, 0));
+    var random = new Random(1);
+    assertThat(coversInStutters(rig, random, 10)).isPositive();
+    assertThat(coversInStutters(rig, random, 50)).as("about 750 if nothing adapts").isLessThan(200);
+
+    rig.world.runFor(Duration.ofSeconds(10));
+    rig.servers.get(3).pause();
+    rig.assertComplete(rig.search(Duration.ofMillis(150)));
+  }
+
+  private static int coversInStutters(FanOutRig rig, Random random, int rounds) {
+    rig.covers = 0;
+    for (int i = 0; i < rounds; i++) {
+      var answer = rig.begin(rig.shares());
+      stutter(rig, random);
+      rig.world.runUntil(answer::isDone, STUTTER);
+      rig.assertComplete(answer.join());
+      rig.world.runFor(Duration.ofMillis(30));
+    }
+    return rig.covers;
+  }
+
+  /** Stops a third of the servers for a moment. */
+  private static void stutter(FanOutRig rig, Random random) {
+    var stalled = rig.servers.stream().filter(_ -> random.nextInt(3) == 0).toList();
+    stalled.forEach(SimNode::pause);
+    rig.world.runFor(STUTTER);
+    stalled.forEach(SimNode::resume);
+    rig.world.runFor(Duration.ofMillis(1));
   }
 }
