@@ -16,7 +16,7 @@ final class LexiconWriter {
   private static final long SLICE_NANOS = Duration.ofMillis(1).toNanos();
 
   /** A slice runs over with a common term, and on a machine that has no core to spare. */
-  private static final long LONGEST_SLICE_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long LONGEST_SLICE_NANOS = Duration.ofMillis(3).toNanos();
 
   /** How soon the lexicon is wanted. */
   enum Pace {

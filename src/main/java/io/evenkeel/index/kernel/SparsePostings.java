@@ -98,16 +98,11 @@ record SparsePostings(char[] entries, int[] starts, int count, LargeFrequencies 
 
   /** Sets the bits of some of one run's entries, in arrays where the run starts at {@code at}. */
   private void spread(int from, int to, long[] bits, int[] lastEntry, int at) {
-    long word = 0;
-    int last = -1;
     for (int entry = from; entry < to; entry++) {
       int value = entries[entry];
-      int index = value >>> WORD_SHIFT;
-      // Keeping the word in a register spares each entry the wait for the last one's store.
-      word = (word & ~((last - index) >> 31)) | 1L << (value >>> 4);
-      bits[at + index] = word;
-      lastEntry[at + index] = entry;
-      last = index;
+      int index = at + (value >>> WORD_SHIFT);
+      bits[index] |= 1L << (value >>> 4);
+      lastEntry[index] = entry;
     }
   }
 
@@ -167,6 +162,10 @@ record SparsePostings(char[] entries, int[] starts, int count, LargeFrequencies 
         from = firstFrom(firstWord, from, to);
         to = firstFrom(endWord, starts[run], to);
       }
+      if (to - from > WORTH_SEARCHING * Long.bitCount(wanted)) {
+        findEach(wanted, from, to, bits, at);
+        return;
+      }
       Arrays.fill(bits, at + firstWord, at + endWord, 0);
       spread(from, to, bits, lastEntry, at);
       int next = at;
@@ -174,6 +173,21 @@ record SparsePostings(char[] entries, int[] starts, int count, LargeFrequencies 
         int word = at + Long.numberOfTrailingZeros(rest);
         bits[next] = bits[word];
         lastEntry[next++] = lastEntry[word];
+      }
+    }
+
+    /** The same for a few words among many entries. */
+    private void findEach(long wanted, int from, int to, long[] bits, int at) {
+      int next = at;
+      for (long rest = wanted; rest != 0; rest &= rest - 1) {
+        int word = Long.numberOfTrailingZeros(rest);
+        int entry = firstFrom(word, from, to);
+        long found = 0;
+        for (; entry < to && entries[entry] >>> WORD_SHIFT == word; entry++) {
+          found |= 1L << (entries[entry] >>> 4);
+        }
+        bits[next] = found;
+        lastEntry[next++] = entry - 1;
       }
     }
 
