@@ -53,3 +53,9 @@ small cluster can do, and holding frames back a little may pay. That was not tri
   ones too.
 - Searches that normally take over 100 ms, with more than 200 at once, look like a standing queue.
 - Refusing is not free. The router still reads and answers each request, on the same cores.
+
+## A backlog is not an overload
+
+Half a second of standing queue was too eager. On 12 machines at 70% of the peak, 572 of 372,000 searches got a
+429 in the seconds after a server was killed or frozen, though none took over 480 ms and the backlog was draining.
+A queue must now stand for 2.5 s. A real overload is still cut within a second, because its queue passes 500 ms of work.

@@ -21,6 +21,14 @@ class AdmissionTest {
   }
 
   @Test
+  void aBacklogThatDrainsWithinTwoSecondsIsNotShed() {
+    offer(CAPACITY - 1, 1000);
+    arrive(CAPACITY * 400);
+    offer(CAPACITY - 1, 5000);
+    assertThat(shed).isZero();
+  }
+
+  @Test
   void lastingOverloadIsShedWithAShortQueueAndEndsAtOnce() {
     offer(2 * CAPACITY, 3000);
     shed = 0;

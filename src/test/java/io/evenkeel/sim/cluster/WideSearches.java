@@ -49,7 +49,7 @@ final class WideSearches {
 
   private final SimCluster cluster;
   private final Tally tally;
-  private final Tuning tuning = Tuning.fromSystemProperties();
+  private final Tuning tuning = new Tuning(64, 0.05);
   private final Map<ServerProcess, SimServer> served = new HashMap<>();
   private final List<Router> routers = new ArrayList<>();
   private final Map<Long, Long> totalsByVersion = new HashMap<>();
