@@ -30,8 +30,9 @@ final class Evictions {
     Map<Replica, String> faults = faults(peers, Timing.SILENCE - 2 * Timing.HEARTBEAT);
     Group group = member.group();
     List<Replica> kept = without(faults::containsKey);
-    long limit = Timing.MINORITY_SILENCE + (host.neighbours.mostlySilent() ? Timing.SECOND : 0);
-    if (kept.size() * 2 > group.inSync().size() || !faults(peers, limit).isEmpty()) {
+
+    if (kept.size() * 2 > group.inSync().size()
+        || !faults(peers, Timing.MINORITY_SILENCE).isEmpty()) {
       String why = "evicting " + String.join(" and ", faults.values());
       member.proposer.change(group, leaderOf(group, kept), kept, false, why);
     }
@@ -60,7 +61,8 @@ final class Evictions {
     Leader leader = member.leader();
     if (host.ended(peer) || health == Health.STOPPED) {
       return "it has stopped";
-    } else if (host.neighbours.silenceNanos(peer) > silenceNanos) {
+    } else if (host.neighbours.silenceNanos(peer, member.group().inSync().size() == 2)
+        > silenceNanos) {
       return "it does not answer";
     } else if (health == Health.AILING && canSpare(peer)) {
       return "its disk or index is stuck";

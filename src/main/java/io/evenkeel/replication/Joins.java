@@ -53,7 +53,7 @@ final class Joins {
       if (group.replicaOn(server) == null
           && !host.ended(replica)
           && (linked.contains(replica)
-              ? host.neighbours.silenceNanos(replica) < Timing.STALL
+              ? host.neighbours.silenceNanos(replica, /* paired= */ false) < Timing.STALL
               : host.neighbours.inTouch(replica))) {
         found.add(replica);
       }

@@ -110,7 +110,7 @@ final class Leader {
   private boolean answers(Replica peer) {
     return !host.ended(peer)
         && host.neighbours.health(peer) != Health.STOPPED
-        && host.neighbours.silenceNanos(peer) < Timing.SILENCE;
+        && host.neighbours.silenceNanos(peer, /* paired= */ false) < Timing.SILENCE;
   }
 
   /** Whether this epoch's first entry is committed. */

@@ -77,12 +77,33 @@ final class Neighbours {
       peers.values().forEach(peer -> peer.excuse(gap, now));
     }
     if (now - beatNanos >= Timing.HEARTBEAT - Timing.TICK.toNanos() / 2) {
+      List<Neighbour> current = wanted.stream().map(peers::get).toList();
+      patience.review(current);
+      if (gap <= OWN_STALL && patience.seemsDeaf(current)) {
+        excuseDeafness(current, now);
+      }
       beatNanos = now;
       peers.entrySet().removeIf(each -> forgettable(each.getKey(), each.getValue(), now));
       peers.values().forEach(peer -> peer.answeredEarly = false);
-      patience.review(wanted.stream().map(peers::get).toList());
+
       beatAll();
     }
+  }
+
+  /**
+   * The network thread can be held up while this loop runs on, which is a stall all the same. It
+   * does not excuse a peer that fell silent well before the rest.
+   */
+  private void excuseDeafness(List<Neighbour> current, long now) {
+    long shortest =
+        current.stream()
+            .filter(Neighbour::hasAnswered)
+            .mapToLong(peer -> now - peer.answeredNanos)
+            .min()
+            .orElse(0);
+    current.stream()
+        .filter(peer -> now - peer.answeredNanos < shortest + Timing.SILENCE)
+        .forEach(peer -> peer.excuse(now - beatNanos, now));
   }
 
   private boolean forgettable(Replica replica, Neighbour peer, long now) {
@@ -188,15 +209,20 @@ final class Neighbours {
    * How long the peer has left this server unanswered, less this server's own stalls or its
    * patience, whichever is more. They are not added up, so that a server which stalls again and
    * again still evicts a dead peer before the lease from it ends.
+   *
+   * @param paired whether the two are a set by themselves, where patience must fit in the lease
    */
-  long silenceNanos(Replica replica) {
+  long silenceNanos(Replica replica, boolean paired) {
     Neighbour peer = peers.get(replica);
     long now = clock.nowNanos();
     if (peer == null || now - tickedNanos > OWN_STALL) {
       return 0;
     }
-    long allowed = Math.max(peer.excusedNanos, peer.hungUp ? 0 : patience.extraNanos());
-    return now - peer.answeredNanos - allowed;
+    long patient = peer.hungUp ? 0 : patience.extraNanos();
+    if (paired) {
+      patient = Math.min(patient, peer.held.pairNanos() - peer.answeredNanos - Timing.PAIR_LEASE);
+    }
+    return now - peer.answeredNanos - Math.max(peer.excusedNanos, patient);
   }
 
   Health health(Replica replica) {
@@ -212,11 +238,5 @@ final class Neighbours {
       }
     }
     return true;
-  }
-
-  /** Whether most of many neighbours are silent, which suggests that the fault is here. */
-  boolean mostlySilent() {
-    long silent = wanted.stream().filter(each -> silenceNanos(each) > Timing.SILENCE).count();
-    return wanted.size() > 4 && silent * 4 > wanted.size() * 3L;
   }
 }

@@ -1,18 +1,20 @@
 package io.evenkeel.replication;
 
+import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Clock;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * Gives silent peers longer while this server sees that things are slow all round. Evicting a
  * server that is only starved of CPU makes more work for everyone, and so more evictions.
  *
  * <p>Slow all round means that this server stalled, that peers on two machines were late and then
- * answered after all, or that more are late right now than the loss of one zone would explain. One
+ * answered after all, or that more were late together than the loss of one zone would explain. One
  * troubled machine earns nobody patience.
  */
 final class Patience {
@@ -22,6 +24,9 @@ final class Patience {
   /** With this much, a peer is still evicted before the extended lease from it ends. */
   private static final long MOST = 6 * Timing.SECOND;
 
+  /** After this long, the silence of nearly everyone is taken at face value. */
+  private static final long LONGEST_DEAFNESS = 15 * Timing.SECOND;
+
   /** Stands for this server among the machines. No machine has an empty name. */
   private static final String SELF = "";
 
@@ -29,11 +34,12 @@ final class Patience {
 
   private final Clock clock;
   private final Map<String, Delay> delays = new HashMap<>();
-  private boolean manyAreLate;
+  private long manyLateNanos;
   private long extraNanos;
 
   Patience(Clock clock) {
     this.clock = clock;
+    manyLateNanos = clock.nowNanos() - MOST;
   }
 
   /** What to add to the silence that gets a peer evicted. */
@@ -64,17 +70,35 @@ final class Patience {
   void review(Collection<Neighbour> peers) {
     long now = clock.nowNanos();
     delays.values().removeIf(delay -> now - delay.seenNanos > MEMORY);
-    var machines = new HashSet<String>();
-    var zones = new HashSet<String>();
-    for (Neighbour peer : peers) {
-      long silence = now - peer.answeredNanos;
-      if (silence > 3 * Timing.HEARTBEAT && silence < Timing.STALL && !peer.hungUp) {
-        machines.add(peer.server.machine());
-        zones.add(peer.server.zone());
-      }
+    List<Neighbour> late = lateFor(Timing.STALL, peers);
+    if (count(late, ServerInfo::machine) >= 3 && count(late, ServerInfo::zone) >= 2) {
+      manyLateNanos = now;
     }
-    manyAreLate = machines.size() >= 3 && zones.size() >= 2;
     update();
+  }
+
+  /** Whether nearly all of many neighbours are late, which suggests that the fault is here. */
+  boolean seemsDeaf(Collection<Neighbour> peers) {
+    List<Neighbour> late = lateFor(LONGEST_DEAFNESS, peers);
+    return peers.size() > 4
+        && 4 * late.size() > 3 * peers.size()
+        && (count(late, ServerInfo::zone) >= 2 || late.size() == peers.size());
+  }
+
+  /** The peers that have missed a heartbeat, but have been silent for less than that. */
+  private List<Neighbour> lateFor(long limitNanos, Collection<Neighbour> peers) {
+    long now = clock.nowNanos();
+    return peers.stream()
+        .filter(
+            peer ->
+                now - peer.answeredNanos > 3 * Timing.HEARTBEAT
+                    && now - peer.answeredNanos < limitNanos
+                    && !peer.hungUp)
+        .toList();
+  }
+
+  private static long count(List<Neighbour> peers, Function<ServerInfo, String> label) {
+    return peers.stream().map(peer -> label.apply(peer.server)).distinct().count();
   }
 
   private void update() {
@@ -87,6 +111,8 @@ final class Patience {
             .findFirst()
             .orElse(0L);
     long usual = Math.max(secondLongest, own == null ? 0 : own.nanos);
-    extraNanos = manyAreLate ? MOST : Math.clamp(3 * (usual - NOTICED), 0, MOST);
+    // The slowest of many are still silent when the rest have answered.
+    boolean manyWereLate = clock.nowNanos() - manyLateNanos < MOST;
+    extraNanos = manyWereLate ? MOST : Math.clamp(3 * (usual - NOTICED), 0, MOST);
   }
 }

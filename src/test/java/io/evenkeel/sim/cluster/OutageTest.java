@@ -130,6 +130,22 @@ class OutageTest {
   }
 
   @Test
+  void aServerThatHearsNobodyEvictsNobody() {
+    assertThat(overSeeds(SEEDS, OutageTest::deafAmongThePatient)).containsOnly(0L);
+  }
+
+  /** Its peers' proposals are lost, as if they were more patient. Returns the sets that it cut. */
+  private static long deafAmongThePatient(long seed) {
+    var run = new Outages(seed, 12, 1, 48).settle();
+    Address deaf = run.cluster.servers.getFirst().address;
+    run.runMillis(1_000);
+    run.world.filter(
+        (from, to, _) -> isServer(from) && (isServer(to) ? to.equals(deaf) : !from.equals(deaf)));
+    run.runMillis(12_000);
+    return run.changesOfSet();
+  }
+
+  @Test
   void writesAndReadsGoOnWithNoCoordinatorEvenThroughARestartedRouter() {
     var run = new Outages(1, 6, 1, 8).settle();
     IntStream.range(0, 3).forEach(run.cluster.coordinators::cutPower);
