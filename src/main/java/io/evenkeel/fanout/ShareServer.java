@@ -12,6 +12,7 @@ import io.evenkeel.replication.ShareGuard;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
+import io.evenkeel.wire.Codec;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -48,6 +49,15 @@ public final class ShareServer {
     this.index = index;
     this.guard = guard;
     this.mapWait = mapWait;
+  }
+
+  /**
+   * Has frames refused until they are served. A frame that the process could not read yet would be
+   * dropped, and its sender would wait out the timeout for a server that now answers probes.
+   */
+  public static void refuseFramesForNow() {
+    Codec.accept(AskShares.class);
+    Codec.accept(Protocol.AskRange.class);
   }
 
   public static void serve(

@@ -84,6 +84,7 @@ public final class ServerNode implements AutoCloseable {
 
   /** Returns once it listens. It joins the cluster in the background. */
   public static ServerNode start(ClusterConfig cluster, NodeConfig node) throws IOException {
+    ShareServer.refuseFramesForNow();
     var server = new ServerNode(cluster, node);
     var self =
         new Command.RegisterServer(
