@@ -3,7 +3,7 @@
 The project's one number is complete, correct searches per second per core with p99 under 100 ms.
 Whoever writes the benchmark can bend that number, so the corpus and the mix were fixed before
 Evenkeel could answer a search, and the tool was developed against OpenSearch. docs/bench.md is the
-manual. The runs below were on a shared, busy machine: they explain choices and are not results.
+manual. The runs below explain choices; the current figures are in docs/performance.md.
 
 ## The corpus
 
@@ -54,11 +54,77 @@ Three changes followed:
 
 - `bin/compare` warms both engines on every core before it pins them.
 - The warm-up goes on while the rate still climbs by 7% a round.
-- The rate above the peak must break twice. In the next run plain bisection would have stopped at 38
+- The rate above the peak had to break twice. In the next run plain bisection would have stopped at 38
   searches/s; the second try passed, and the search went on to 124.
 
 The same cost shows in `demo`. Ten JVMs on two busy cores took 3:13 with the optimizing compiler and
 1:16 without it.
+
+### Short steps, then whole steps
+
+The first search bracketed the peak with steps of 5 to 10 s, and confirmed it with a long one (last at
+`3de0f46`). We thought short steps would save time. They did the opposite. One collection or merge fails
+a short step, and a lucky one passes a rate that no long step holds. So the long steps then walked down
+from too high, a search took over 100 s, and many were cut off unconfirmed. `bin/compare` also restarted
+each engine for each run, which left OpenSearch cold.
+
+| Commit, seed | Searches/s with p99 under 100 ms | Evenkeel | OpenSearch |
+|---|---|---|---|
+| `d6be121`, 41 | Job, 3 shards | 1,492*, 1,408, 1,702* | 214*, 195*, 100 |
+| `423736f`, 77 | Job | 1,993, 2,179, 1,440 | Load cut off by our time limit |
+| | No search repeated | 899, 1,918, unfinished | |
+| | 4 writes per 3 searches | 755*, all unfinished | |
+
+\* A short step that no long one confirmed.
+
+Now every step is long, but ends the moment that it cannot hold. Too high a rate costs 1 to 4 s, so the
+search works down, and only one or two steps run their whole time. The engines stay up between rounds.
+At `ce08a44`, with seed 211 and 20 s steps on a machine that ran nothing else, all twelve searches finished:
+
+| Searches/s, and flat out in brackets | Evenkeel | OpenSearch |
+|---|---|---|
+| Job, 12 shards | 1,892 (2,931) | 76 (247) |
+| No search repeated | 1,602 (2,979) | 38 (246) |
+| 4 writes per 3 searches | 1,055 (1,766) | 55 (187) |
+| Job, 3 shards, three rounds | 2,452, 2,446, 1,544 (3,286, 3,277, 2,420) | 183, 232, 176 (521, 540, 391) |
+| Bulk load, listings/s | 6,655, 7,042 | 6,721 with 12 shards, 6,799 with 3 |
+
+In the third round both engines lost a quarter of their flat-out rate together, which points to the host.
+That is the reason to alternate.
+
+The flat-out rate used to stop its clock before the last 128 searches were answered. At 200 searches/s
+and 4 s rounds that overstates it by a sixth, so the clock now runs until they are in.
+
+## Tuning OpenSearch
+
+A ratio of 25 to 42 made us doubt the peer. With 12 shards it broke the limit at a third of its flat-out
+rate, and had 6 cores busy at 38 searches/s. We tried three changes, each on top of the last, one round each:
+
+| Change | Held | Flat out | Cores busy when it held |
+|---|---|---|---|
+| As loaded, with its merges done: 10 segments a copy | 76 | 247 | 8.1 |
+| Merged to one segment, and restarted | 62 | 190 | 5.9 |
+| Eager global ordinals for the 20,000 employers | 57 | 199 | 4.4 |
+| Three segments a tier | 94 | 352 | 5.6 |
+
+The rounds cannot tell the last change from the passing of time: the JVMs were still warming, and the host
+was busy. We kept all three, as the best figure came with them, and lengthened the warm-up. They are applied
+after the timed load, which they would slow. A forced merge flatters OpenSearch somewhat, since ongoing
+writes undo it within hours.
+
+## Earlier figures for Evenkeel alone
+
+At `457aa13`, with seed 93, in single 16 s runs on a busy machine. The peak was 1,927 searches/s.
+
+| Measure | Figure |
+|---|---|
+| p99 at 1,350 searches/s: healthy, a server frozen, a server killed | 44 and 61 ms, 162 ms, 247 ms with 52 shed |
+| Offered 3,850 searches/s | 3,251 answered, with a p99 of 260 ms |
+| A server's CPU per search at the peak: job, simple | 343 µs, 451 µs |
+| The router's CPU per search at the peak | 719 µs |
+| A server's resident size | 1.23 to 1.45 GB |
+| A server's threads at 1,350 searches/s | Searches 43%, network 13%, confirming hits 12%, indexing 12%, JIT 9%, replication 4%, the rest 7% |
+| Bulk load at `423736f`, against OpenSearch's | 6,024 and 6,836 listings/s |
 
 ## The load generator
 
