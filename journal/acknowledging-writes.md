@@ -31,7 +31,9 @@ things simple, which we had not expected:
 - A refresh names no positions. It waits for whatever each member has applied.
 
 Acknowledging at commit is one line less in `Leader.acknowledge`. With that line removed, 3 of 97
-scenario tests and 3 of 100 fault-simulator seeds fail.
+scenario tests and 3 of 100 fault-simulator seeds fail. It is what makes a lone write slower than
+OpenSearch's: two clusters that took turns, 1,500 writes each, had medians of 4.5 and 4.6 ms with the line,
+and 3.5 and 3.6 without.
 
 ## Other choices
 

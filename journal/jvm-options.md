@@ -28,6 +28,35 @@ The last row was the surprise: compiling is about 60% of a young server's CPU. T
 end before that pays back, so they run with `brief.options`. On two busy cores the demo went from
 3:13 to 1:16. Real clusters and benchmarks keep the optimizing compiler.
 
+## Fitting a full server in 1 GB
+
+With 200,000 listings served and 400,000 on standby, a server under searches was resident at 1.2 to 1.75 GB.
+
+| MB | Before | After | What changed |
+|---|---|---|---|
+| Heap, committed | 755 | 447 to 537 | Smaller kernel caches, and at most 30% kept free after marking, not 40% (1fbe14e) |
+| Mapped index files | 490 | 35 to 62 | Postings of large segments are read, not mapped (26f1cb4) |
+| RocksDB and the JVM's own `malloc` | 132 | 97 to 108 | |
+| Class data, the collector's tables, compiled code | 87 | 72 to 79 | |
+| Libraries | 45 | 45 | |
+| In all | 1,530 | 720 to 835 | |
+
+Those are three servers on four cores at 900 searches a second, from `/proc/PID/smaps`. Before, the live heap
+was 350 MB, and all but 50 of it the kernel's. Netty's buffers and the compiler's arenas were a few MB.
+
+Linux maps a file's neighbouring pages with the one that is touched, so whole files became resident. Not
+mapping them frees no page cache: the same pages stay there while memory allows, and are no longer counted
+against the process. It was first measured and refused, as the kernel then read every term that it lacked
+from those files. Once it had a file of its own for them, the cost was gone.
+
+| Mean µs in `IndexBenchmark` | Mapped | Read |
+|---|---|---|
+| Job mix, terms from Lucene | 62 | 66 |
+| Simple mix, terms from Lucene | 97 | 116 |
+| Job mix, terms from the kernel's file | 34, 33 | 33, 36 |
+| Simple mix, the same | 42 | 41 |
+| Job mix on Lucene alone | 1,151 | 1,258 |
+
 ## The collector
 
 Three servers with 60,000 listings shared four cores, at 100 searches/s, from a cold start. The

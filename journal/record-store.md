@@ -32,6 +32,20 @@ were run from a patched `RocksSettings`.
 - **LZ4** saves only 13%, because each listing is compressed alone. We kept it: it costs about 6 µs
   once, reads were no slower, and page cache is what keeps reads fast.
 
+## The log does not belong in blob files
+
+After a load, a quarter of a store was blob files of the log, nearly all dead: one live entry keeps a whole
+file. The log now stays in table files, where a compaction drops dead entries and copies the few others
+(a0b3e30). Collection starts at 16 MiB of garbage and not 64. After 165,000 writes to 60,000 listings of 1 KB,
+a store took 131 MB against 177. A load costs about 10 µs more a listing in compaction.
+
+## Reading a hit
+
+Under searches a read takes about 35 µs, against 20 in a loop, since every structure that it touches has
+left the CPU's caches. No part is over a sixth: the blob file, the table file, encoding the reply, waking
+the thread and the network's. A filter on the write buffer removed 6%. LZ4 is 2%, so it stays. The gain
+that is left is in [reading fewer](confirming-hits.md).
+
 ## Not built
 
 A listing reaches the write-ahead log twice, once as an entry and once when it is applied. Applying
