@@ -80,6 +80,9 @@ public final class IndexBenchmark implements Callable<Integer> {
   @Option(names = "--evict-mib", description = "read between frames, as a busy machine would")
   int evictMib;
 
+  @Option(names = "--check-every", description = "compare one search in so many with Lucene")
+  int checkEvery = 2_000;
+
   @Option(names = "--seed")
   long seed = 1;
 
@@ -88,6 +91,7 @@ public final class IndexBenchmark implements Callable<Integer> {
   private final Map<String, LongSummaryStatistics> byShape = new TreeMap<>();
   private final Histogram searchNanos = new Histogram(3);
   private byte[] ballast = {};
+  private long searched;
   private long writeNanos;
   private long refreshNanos;
   private long clockNanos;
@@ -190,10 +194,21 @@ public final class IndexBenchmark implements Callable<Integer> {
         Partial answer = lucene ? part.byLucene(plans.get(i)) : part.search(plans.get(i));
         long took = THREADS.getCurrentThreadCpuTime() - started;
         searchNanos.recordValue(took);
+        if (++searched % checkEvery == 0) {
+          check(plans.get(i), answer, part.byLucene(plans.get(i)));
+        }
         byShape
             .computeIfAbsent(shape(asked.get(i), answer), _ -> new LongSummaryStatistics())
             .accept(took);
       }
+    }
+  }
+
+  private static void check(Plan plan, Partial answer, Partial expected) {
+    if (answer.total() != expected.total()
+        || !answer.hits().equals(expected.hits())
+        || !PlainScan.comparable(answer.aggs()).equals(PlainScan.comparable(expected.aggs()))) {
+      throw new IllegalStateException(plan + " gave " + answer + ", not " + expected);
     }
   }
 
