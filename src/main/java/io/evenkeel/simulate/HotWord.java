@@ -22,9 +22,9 @@ import java.util.stream.Stream;
 final class HotWord {
   private static final int PAGE = 10_000;
   private static final int BULK = 500;
-  private static final int CLIENTS = 16;
+  private static final int CLIENTS = 128;
   private static final int ROUNDS = 3;
-  private static final Duration STEP = Duration.ofSeconds(5);
+  private static final Duration STEP = Duration.ofSeconds(4);
 
   /** Both words are also timed at this part of the scattered one's top rate. */
   private static final double NEAR_PEAK = 0.7;
@@ -92,7 +92,9 @@ final class HotWord {
   private static List<String> time(LiveRun run, String kind) {
     List<Subject> subjects =
         Stream.of("scattered", "doubled").map(word -> Subject.of(run.cluster, word, kind)).toList();
-    subjects.forEach(subject -> subject.onAll().flatOut(CLIENTS));
+    for (int round = 0; round < ROUNDS; round++) {
+      subjects.forEach(subject -> subject.onAll().flatOut(CLIENTS));
+    }
     double nearPeak = NEAR_PEAK * subjects.getFirst().onAll().flatOut(CLIENTS).answeredPerSecond();
     var lines = new ArrayList<String>();
     for (int round = 0; round < ROUNDS; round++) {
@@ -140,11 +142,14 @@ final class HotWord {
       return new SearchLoad(client, () -> Request.post(path, body()), STEP);
     }
 
-    /** The optional word keeps searches from repeating, and changes no match. */
+    /**
+     * The facet visits every match. The optional word keeps searches from repeating, and changes no
+     * match.
+     */
     private String body() {
       return """
           {"query": {"bool": {"must": {"%s": {"text": "%s %2$s"}}, "should": {"match": {"text": "%s"}}}},
-           "track_total_hits": true, "_source": false}"""
+           "track_total_hits": true, "_source": false, "aggs": {"lots": {"terms": {"field": "lot"}}}}"""
           .formatted(
               kind, word, LiveListings.word(ThreadLocalRandom.current().nextInt(20_000, 100_000)));
     }

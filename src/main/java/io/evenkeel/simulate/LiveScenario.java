@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
@@ -35,6 +36,10 @@ enum LiveScenario {
   private static final int LOAD_BULK = 500;
   private static final int LOAD_CONNECTIONS = 32;
   private static final int AFTER_LOAD_SECONDS = 20;
+
+  /** Bursts draw from this many texts, so that a second run does not find their words common. */
+  private static final int TEMPLATES = 1_000_000;
+
   private static final int STEADY_SECONDS = 45;
   private static final int QUIET_SECONDS = 15;
   private static final int PATIENCE_SECONDS = 1_800;
@@ -117,7 +122,7 @@ enum LiveScenario {
     var kind = new AtomicInteger(Texts.PLAIN);
     run.keepWriting(setting.writesPerSecond(), bulk -> run.writes.add(bulk, kind.get(), ""));
     for (int burst = 0; burst < Scenario.BURSTS; burst++) {
-      kind.set(Texts.FIRST_TEMPLATE + burst);
+      kind.set(Texts.FIRST_TEMPLATE + ThreadLocalRandom.current().nextInt(TEMPLATES));
       run.watchFor(Scenario.BURST_TICKS);
       kind.set(Texts.PLAIN);
       run.watchFor(2 * Scenario.BURST_TICKS);
