@@ -25,6 +25,9 @@ The steady state was flat from the first run. The guess that this was the part t
 - A node without a map watched a coordinator, so the layout was pushed to all 2,000. Such a node now
   only polls. That moved the flood to the first server to register, which then sent 302 MB/s at 1,000
   servers. So a feed now takes 64 watchers, has a budget for pulls, and refers the rest onwards.
+- That first server still heard from every node, since one that had a map but no place in it watched any
+  server in it. Until the layout such a node now keeps to the coordinators. At 1,000 servers, the busiest
+  server's peers at the start fell from 1,028 to 98.
 - Every server sent its own publications. One in 32 now gathers them.
 - A delta of up to 256 groups was pushed to each server in it, which is quadratic. The limit is 32.
 

@@ -133,9 +133,9 @@ public final class MapFollower extends MapHistory {
   }
 
   private void take(ClusterMap next) {
-    boolean first = current().version() == 0;
+    boolean placeChanges = current().version() == 0 || current().laidOut() != next.laidOut();
     advance(next);
-    if (first) {
+    if (placeChanges) {
       findPlace();
     }
     nextPullNanos = loop.nowNanos(); // The last pull, if any, is answered or overtaken.

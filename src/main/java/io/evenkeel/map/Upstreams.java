@@ -106,10 +106,11 @@ final class Upstreams {
     if (live.isEmpty()) {
       usual = coordinators;
       fallback = seeds;
-    } else if (rank < 0) {
+    } else if (rank < 0 && map.get().laidOut()) {
       usual = live;
       fallback = coordinators;
     } else if (rank < ROOTS) {
+      // Also those yet to register, who would otherwise all turn to the first few that have.
       usual = coordinators;
       fallback = live;
     } else {
