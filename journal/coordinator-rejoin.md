@@ -42,7 +42,8 @@ the newcomer had thrown away the very store that would have made a quorum.
 With three, a lead that is confirmed without this member is confirmed by both others. So no later term
 exists, and the leader's log holds whatever this disk acknowledged. The member records a vote for itself
 in that term, and takes the leader's log as its vote floor. In the simulator either other coordinator can
-lose power 10 ms after the restart, and the map goes on.
+lose power 10 ms after the restart, and the map goes on. `verify` then ran seed 300 again at a70af4d, and
+recovered from all 28 faults. Kinds of fault had been added since, so their order was not the same.
 
 An old disk would stay stuck, since MicroRaft never resends what was acknowledged. The leader notices a
 refusal of such entries and starts a new term, so only that case costs an election. Five coordinators
@@ -63,6 +64,14 @@ something without it, so it waits.
 The first fix for the second fault was wrong. It only put a timeout on the read, which was all that the first two seeds showed.
 Three more then showed the learner still believing in that leader and never acting. The simulated tests
 of the override had all waited 15 s before giving it, which is why they missed the third.
+
+## A full disk
+
+A failed write used to end the process, on the theory that a supervisor restarts it. On separate machines a
+disk was full for a moment, the servers on it recovered, and the coordinator stayed dead. When a zone then lost
+power, most answers were incomplete for 90 s. A restart would not have been enough either, since it waits for
+every other coordinator. So the process now stays up and rewrites its store from memory (4f86e22). It has been
+running throughout, so it needs no survey.
 
 ## Failover must beat the lease
 

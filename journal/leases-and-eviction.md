@@ -99,9 +99,27 @@ seeds, before and after a70af4d.
    peer whose connection broke while it was answering gets none.
 4. **Patience was learnt from late answers, which come too late when load arrives at once.** Now three
    machines in two zones that are late at the same moment are enough. The price is that two zones which
-   really fall silent together are evicted after 8 s and not 2.
+   really fall silent together are evicted late.
 
-The 14 changes that remain are one server whose neighbours were hardly late, which looks like any freeze.
+The first fix went too far, which only real processes showed. We pinned 15 cold servers to one core, asked
+for 300 searches a second, far more than they can do, and froze three of one zone. Each figure is one run.
+
+| | Proposals to evict a healthy server | Searches answered a second | Incomplete answers |
+|---|---|---|---|
+| Before (3de0f46) | 1 | 1 | 4 |
+| The four fixes (4f86e22) | 27, 59 | 42, 58 | 0, 1 |
+| And a deaf server evicts nobody (6d3b757) | 0, 4 | 20, 55 | 107, 107 |
+
+The old code was calm only because it hardly evicted anyone. The new one let a server whose *network*
+thread was held up, while its loop ran on, evict all its healthy peers. So time in which nearly every
+neighbour is late now counts as a stall of its own, for up to 15 s. We did not trace why more answers were
+incomplete then. Every run of that cluster also had a p99 of 10 s, and no answer was wrong.
+
+Twelve seeds had also been too few for the sudden load: among 40, one gave 78 changes. The slowest servers
+were still silent after the rest had answered, so that patience now lasts 6 s. That broke the set of two
+again, whose patience could now jump after its last lease was granted, so there it is capped by the lease.
+On 100 seeds the sudden load changes no set in 98, and 27 at most. No other scenario leaves a group
+unanswered or evicts wrongly, and the longest write stall is 2.6 s.
 
 ## One-way partitions
 

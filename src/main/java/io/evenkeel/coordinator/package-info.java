@@ -6,7 +6,8 @@
  * disk has gone back in time, so at every start it takes a <em>survey</em> of the others before it
  * runs Raft. The <em>vote floor</em> is the best log position that a survey found, below which no
  * candidate is heard. To <em>refound</em> is to start a new Raft group from one member's log. An
- * operator <em>excuses</em> a coordinator whose disk is gone for good.
+ * operator <em>excuses</em> a coordinator whose disk is gone for good. A <em>seat</em> is one
+ * coordinator's store and the Raft node on it.
  *
  * <p>Everything here is confined to the coordinator's loop, which also waits for its disk.
  */
