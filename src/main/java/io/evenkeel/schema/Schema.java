@@ -33,7 +33,6 @@ public final class Schema {
    * @param words the hashes of its placement words
    * @param newFields mappings that the index must gain before the listing is written
    */
-  @SuppressWarnings("ArrayRecordComponent") // Hundreds of hashes for every write.
   public record Checked(long[] words, @Nullable JsonNode newFields) {}
 
   private final String text;

@@ -5,7 +5,7 @@
  * parsed form. A <em>source</em> is a listing's JSON as UTF-8. <em>Words</em> are what placement
  * balances: the terms of text fields, and keyword values written {@code field=value}.
  *
- * <p>Public types are immutable and thread-safe.
+ * <p>Public types are immutable and thread-safe, but for {@link PositionsOnly}.
  */
 @NullMarked
 package io.evenkeel.schema;

@@ -8,8 +8,6 @@ import io.evenkeel.index.lucene.Selection;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Partial;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -99,40 +97,24 @@ class KernelAgreementTest {
   }
 
   @Test
-  void agreesOnTermsThatComeFromALexiconAndNewerSegments() throws InterruptedException {
+  void searchesOfTheLastTableStayInTheKernelWhileTheNextIsPrepared() throws IOException {
     var random = new Random(1);
-    var plans = new RandomPlans(random);
-    try (var server = new IndexedServer(folder, Sample.MAPPINGS).start()) {
-      write(server, random, 3_000);
-      double before = lexiconReads();
-      // Terms that no listing has are never in the cache, and are costly enough.
-      for (int miss = 0; lexiconReads() == before; miss++) {
-        assertThat(miss).as("searches before a lexicon is written").isLessThan(30_000);
-        try (View view = server.index().open(server.current(), IndexedServer.OWN)) {
-          compare(view, Plan.of(new Node.Term("body", "none" + miss, 1, 20), 10));
+    var words = List.of(new Node.Phrase.Word("w0", 0), new Node.Phrase.Word("w1", 1));
+    Plan plan = Plan.of(new Node.Phrase("body", words, 0, 2, 20), 10);
+    try (var server = new IndexedServer(folder, Sample.MAPPINGS).start();
+        var kernel = new Kernel(folder, 1 << 24, 3, () -> 0)) {
+      write(server, random, 200);
+      try (View old = server.index().open(server.current(), IndexedServer.OWN)) {
+        Part last = ownPart(old.parts().getFirst().segments().reader(), kernel);
+        compare(last, plan);
+        write(server, random, 2_000); // More than the table has room for.
+        try (View newer = server.index().open(server.current(), IndexedServer.OWN)) {
+          compare(ownPart(newer.parts().getFirst().segments().reader(), kernel), plan);
+          compare(last, plan);
         }
-        Thread.sleep(1);
       }
-      for (int round = 0; round < 4; round++) {
-        try (View view = server.index().open(server.current(), IndexedServer.OWN)) {
-          for (int word = round; word < 300; word += 4) {
-            compare(view, Plan.of(new Node.Term("body", "w" + word, 1, 20), 10));
-          }
-          Sample.some(20, plans::plan).forEach(plan -> compare(view, plan));
-        }
-        write(server, random, 40);
-      }
-      assertThat(lexiconReads() - before).isGreaterThan(150);
     }
-  }
-
-  private static double lexiconReads() {
-    return PrometheusRegistry.defaultRegistry.scrape().stream()
-        .filter(metric -> metric.getMetadata().getName().equals("evenkeel_index_term_reads"))
-        .flatMap(metric -> ((CounterSnapshot) metric).getDataPoints().stream())
-        .filter(point -> "lexicon".equals(point.getLabels().get("from")))
-        .mapToDouble(point -> point.getValue())
-        .sum();
+    assertThat(declined.get()).isZero();
   }
 
   @Test
@@ -156,16 +138,18 @@ class KernelAgreementTest {
     }
     try (var index = IndexFolder.open(folder.resolve("serving"), Duty.SERVING, 1, () -> 0)) {
       IndexReader reader = index.refresh().reader();
-      var own = new Selection.Owners(0, Set.of(0));
-      var part =
-          new Part(
-              Segments.none().next(reader, new Kernel(folder, 60_000, 3, () -> 0)),
-              new Selection(Map.of(0, own, 1, own, 2, own)));
+      Part part = ownPart(reader, new Kernel(folder, 60_000, 3, () -> 0));
       Sample.some(200, new RandomPlans(random)::plan).forEach(plan -> compare(part, plan));
 
       assertThat(compared.get()).isPositive();
       assertThat(new Kernel(folder, 6_000, 3, () -> 0).advance(reader)).isNull();
     }
+  }
+
+  private static Part ownPart(IndexReader reader, Kernel kernel) throws IOException {
+    var own = new Selection.Owners(0, Set.of(0));
+    return new Part(
+        Segments.none().next(reader, kernel), new Selection(Map.of(0, own, 1, own, 2, own)));
   }
 
   private static void write(IndexedServer server, Random random, int count) {

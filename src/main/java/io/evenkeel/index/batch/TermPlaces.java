@@ -1,12 +1,10 @@
 package io.evenkeel.index.batch;
 
+import io.evenkeel.schema.PositionsOnly;
 import java.io.IOException;
-import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.util.BytesRef;
-import org.jspecify.annotations.Nullable;
 
 /** One term's run of an inverted token log, read as Lucene's postings. */
-final class TermPlaces extends PostingsEnum {
+final class TermPlaces extends PositionsOnly {
   private final int[] places;
   private final Runs runs;
   private int doc;
@@ -61,20 +59,5 @@ final class TermPlaces extends PostingsEnum {
   @Override
   public long cost() {
     return (long) end - endOfDoc;
-  }
-
-  @Override
-  public int startOffset() {
-    return -1;
-  }
-
-  @Override
-  public int endOffset() {
-    return -1;
-  }
-
-  @Override
-  public @Nullable BytesRef getPayload() {
-    return null;
   }
 }

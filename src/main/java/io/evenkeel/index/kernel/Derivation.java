@@ -105,11 +105,10 @@ final class Derivation<T> {
   /** Lets the source trade memory for speed, given how far apart the uses are. */
   synchronized void quicken(Edition edition, int usesApart) throws IOException, Declined {
     State<T> old = state;
-    if (old != null && old.serves(edition.extent())) {
-      if (old.covered().size() == edition.extent().size()) {
-        T quicker = source.quicken(old.value(), edition, usesApart);
-        store(new State<>(quicker, old.covered(), old.since()));
-      }
+    Extent extent = edition.extent();
+    if (old != null && old.serves(extent) && old.covered().size() == extent.size()) {
+      T quicker = source.quicken(old.value(), edition, usesApart);
+      store(new State<>(quicker, old.covered(), old.since()));
     }
   }
 

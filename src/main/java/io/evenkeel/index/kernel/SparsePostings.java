@@ -86,7 +86,7 @@ record SparsePostings(char[] entries, int[] starts, int count, LargeFrequencies 
     return 2L * entries.length + 4L * starts.length + large.bytes() + peaks.bytes();
   }
 
-  /** The first of a run's entries, which are not none, that is in that word or a later one. */
+  /** The first of some entries of one run, of which there is one at least, from that word on. */
   private int firstFrom(int word, int from, int to) {
     int key = word << WORD_SHIFT;
     int base = from;

@@ -11,7 +11,12 @@
  *
  * <p>Postings and columns are <em>derived</em> from Lucene when a search first needs them, and are
  * kept in one cache of bounded size. They only ever grow, by slots that older editions lack, so
- * searches read them without locks while another thread extends them.
+ * searches read them without locks while another thread extends them. A <em>lexicon</em> is a file
+ * of all of a field's postings, from which a term is derived sooner.
+ *
+ * <p>A search compiles its query to {@link Clause}s, narrows the window, matches bitmaps, and then
+ * offers a {@link Ranking} as few of the matches as can be hits. A clause's <em>ceiling</em> bounds
+ * all of its scores, and its <em>bounds</em> those in each word.
  *
  * <p>One thread advances a {@link Kernel}. {@link Edition} and {@link KernelSearch} are
  * thread-safe.

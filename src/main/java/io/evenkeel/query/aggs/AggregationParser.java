@@ -15,6 +15,7 @@ import java.util.List;
 /** Reads the {@code aggs} of a search. */
 public final class AggregationParser {
   private static final int MAX_AGGREGATIONS = 100;
+  private static final int MAX_DEPTH = 5;
   private static final int MAX_BUCKETS = 65_535;
 
   private final ParseContext context;
@@ -27,7 +28,7 @@ public final class AggregationParser {
   /** Reads the aggregations among a search's options. */
   public Aggregations parse(Options search) {
     Aggregations aggregations = children(search, 0);
-    buckets(aggregations.plans());
+    checkBuckets(aggregations.plans());
     return aggregations;
   }
 
@@ -35,9 +36,13 @@ public final class AggregationParser {
     Options names = parent.object(parent.has("aggs") ? "aggs" : "aggregations");
     List<Aggregations.Named> all = new ArrayList<>();
     for (String name : names.remaining()) {
-      if (++count > MAX_AGGREGATIONS || depth >= 5) {
+      if (++count > MAX_AGGREGATIONS || depth >= MAX_DEPTH) {
         throw names.error(
-            "is limited to " + MAX_AGGREGATIONS + " aggregations, nested at most 5 deep");
+            "is limited to "
+                + MAX_AGGREGATIONS
+                + " aggregations, nested at most "
+                + MAX_DEPTH
+                + " deep");
       }
       Options options = names.object(name);
       JsonNode meta = options.get("meta");
@@ -78,15 +83,16 @@ public final class AggregationParser {
   }
 
   /** The most buckets that one server may return, which is refused past the limit. */
-  private static long buckets(List<AggPlan> plans) {
+  private static long checkBuckets(List<AggPlan> plans) {
     long total = 0;
     for (AggPlan plan : plans) {
       total +=
           switch (plan) {
-            case AggPlan.Terms terms -> terms.limit() * (1 + buckets(terms.subs()));
-            case AggPlan.Ranges ranges -> ranges.ranges().size() * (1 + buckets(ranges.subs()));
+            case AggPlan.Terms terms -> terms.limit() * (1 + checkBuckets(terms.subs()));
+            case AggPlan.Ranges ranges ->
+                ranges.ranges().size() * (1 + checkBuckets(ranges.subs()));
             case AggPlan.Filters filters ->
-                filters.filters().size() * (1 + buckets(filters.subs()));
+                filters.filters().size() * (1 + checkBuckets(filters.subs()));
             case AggPlan.Stats _ -> 0;
           };
     }

@@ -1,18 +1,17 @@
 package io.evenkeel.query.lucene;
 
 import com.carrotsearch.hppc.IntArrayList;
+import io.evenkeel.schema.PositionsOnly;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The positions of many terms in some of a segment's documents, as if they were one term. The terms
  * are read one after another. Lucene's union would keep an enum of several kilobytes open for each.
  */
-final class Completions extends PostingsEnum {
+final class Completions extends PositionsOnly {
   private final FixedBitSet wanted;
 
   /** By document, the index of its last link, or 0. A link is a position and the link before. */
@@ -87,20 +86,5 @@ final class Completions extends PostingsEnum {
       Arrays.sort(positions.buffer, 0, positions.size());
     }
     return positions;
-  }
-
-  @Override
-  public int startOffset() {
-    return -1;
-  }
-
-  @Override
-  public int endOffset() {
-    return -1;
-  }
-
-  @Override
-  public @Nullable BytesRef getPayload() {
-    return null;
   }
 }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** OpenSearch's {@code minimum_should_match}: {@code 2}, {@code -1}, {@code 75%}, {@code 3<90%}. */
 final class MinimumShouldMatch {
+  private static final int MAX_LENGTH = 200;
   private static final Pattern RULE = Pattern.compile("(?:(\\d{1,6})<)?([+-]?\\d{1,6})(%?)");
 
   private MinimumShouldMatch() {}
@@ -16,10 +17,11 @@ final class MinimumShouldMatch {
     if (rules == null) {
       return 0;
     }
-    int required = optional;
-    if (rules.length() > 200) {
-      throw ApiException.badRequest("[minimum_should_match] is limited to 200 characters");
+    if (rules.length() > MAX_LENGTH) {
+      throw ApiException.badRequest(
+          "[minimum_should_match] is limited to " + MAX_LENGTH + " characters");
     }
+    int required = optional;
     for (String text : rules.trim().replaceAll("\\s*<\\s*", "<").split("\\s+", -1)) {
       Matcher rule = RULE.matcher(text);
       if (!rule.matches()) {

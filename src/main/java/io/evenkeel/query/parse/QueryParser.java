@@ -56,30 +56,10 @@ public final class QueryParser {
           parse(QueryString.translate(context, options), ParseContext.boost(options, boost));
       case "multi_match" -> MultiMatch.parse(context, options, boost);
       case "simple_query_string" -> SimpleQueryString.parse(context, options, boost);
-      case "match" ->
-          onField(
-              type,
-              options,
-              "query",
-              (field, own) -> Match.parse(context, Match.Kind.WORDS, field, own, boost));
-      case "match_phrase" ->
-          onField(
-              type,
-              options,
-              "query",
-              (field, own) -> Match.parse(context, Match.Kind.PHRASE, field, own, boost));
-      case "match_phrase_prefix" ->
-          onField(
-              type,
-              options,
-              "query",
-              (field, own) -> Match.parse(context, Match.Kind.PHRASE_PREFIX, field, own, boost));
-      case "match_bool_prefix" ->
-          onField(
-              type,
-              options,
-              "query",
-              (field, own) -> Match.parse(context, Match.Kind.WORDS_PREFIX, field, own, boost));
+      case "match" -> match(type, options, Match.Kind.WORDS, boost);
+      case "match_phrase" -> match(type, options, Match.Kind.PHRASE, boost);
+      case "match_phrase_prefix" -> match(type, options, Match.Kind.PHRASE_PREFIX, boost);
+      case "match_bool_prefix" -> match(type, options, Match.Kind.WORDS_PREFIX, boost);
       default -> {
         context.countClause();
         yield leaf(type, options, boost);
@@ -93,24 +73,11 @@ public final class QueryParser {
           onField(type, options, "value", (field, own) -> values.term(field, own, boost));
       case "fuzzy" ->
           onField(type, options, "value", (field, own) -> values.fuzzy(field, own, boost));
-      case "prefix" ->
-          onField(
-              type,
-              options,
-              "value",
-              (field, own) -> constant(own, boost, () -> values.prefix(field, own)));
-      case "wildcard" ->
-          onField(
-              type,
-              options,
-              "value",
-              (field, own) -> constant(own, boost, () -> values.wildcard(field, own)));
+      case "prefix" -> filterOnField(type, options, "value", boost, values::prefix);
+      case "wildcard" -> filterOnField(type, options, "value", boost, values::wildcard);
       case "range" ->
-          onField(
-              type,
-              options,
-              null,
-              (field, own) -> constant(own, boost, () -> RangeQueries.parse(context, field, own)));
+          filterOnField(
+              type, options, null, boost, (field, own) -> RangeQueries.parse(context, field, own));
       case "match_all" -> constant(options, boost, () -> Node.ALL);
       case "match_none" -> constant(options, boost, () -> Node.NONE);
       case "terms" -> constant(options, boost, () -> values.terms(options));
@@ -122,6 +89,24 @@ public final class QueryParser {
           throw new ApiException(
               400, "parsing_exception", "unknown or unsupported query [" + type + "]");
     };
+  }
+
+  private Node match(String type, Options options, Match.Kind kind, float boost) {
+    return onField(
+        type, options, "query", (field, own) -> Match.parse(context, kind, field, own, boost));
+  }
+
+  private Node filterOnField(
+      String type,
+      Options options,
+      @Nullable String shortKey,
+      float boost,
+      BiFunction<String, Options, Node> filter) {
+    return onField(
+        type,
+        options,
+        shortKey,
+        (field, own) -> constant(own, boost, () -> filter.apply(field, own)));
   }
 
   /** A filter that scores its boost. The boost is read first, so it is not taken for a field. */

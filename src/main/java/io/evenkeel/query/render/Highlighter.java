@@ -2,13 +2,13 @@ package io.evenkeel.query.render;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.query.parse.ParseContext;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.Glob;
-import io.evenkeel.schema.json.Options;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -37,21 +37,18 @@ public final class Highlighter {
   /** Reads the {@code highlight} of a search whose query is {@code query}. */
   public Highlighter(Schema schema, JsonNode json, Node query) {
     this.schema = schema;
-    var options = new Options(json, "highlight", "parsing_exception");
+    var options = ParseContext.options(json, "highlight");
     List<JsonNode> entries = options.list("fields");
     ObjectNode shared = json.deepCopy();
     shared.remove("fields");
-    Fragments.parse(new Options(shared, "highlight", "parsing_exception"));
+    Fragments.parse(ParseContext.options(shared, "highlight")); // Checked even with no fields.
     for (JsonNode entry : entries) {
-      var fields = new Options(entry, "fields", "parsing_exception");
+      var fields = ParseContext.options(entry, "fields");
       for (String pattern : fields.remaining()) {
         fields.object(pattern);
         ObjectNode own = shared.deepCopy();
         entry.get(pattern).properties().forEach(e -> own.set(e.getKey(), e.getValue()));
-        add(
-            new Glob(pattern),
-            Fragments.parse(new Options(own, "highlight", "parsing_exception")),
-            query);
+        add(new Glob(pattern), Fragments.parse(ParseContext.options(own, "highlight")), query);
       }
     }
   }

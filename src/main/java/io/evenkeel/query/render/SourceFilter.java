@@ -1,10 +1,10 @@
 package io.evenkeel.query.render;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.query.parse.ParseContext;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.json.Glob;
-import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.store.Excerpt;
 import java.io.IOException;
@@ -41,10 +41,8 @@ public record SourceFilter(boolean enabled, List<Glob> includes, List<Glob> excl
           : new SourceFilter(false, List.of(), List.of());
     }
     var options =
-        new Options(
-            json.isObject() ? json : StrictJson.newObject().set("includes", json),
-            "_source",
-            "parsing_exception");
+        ParseContext.options(
+            json.isObject() ? json : StrictJson.newObject().set("includes", json), "_source");
     var filter =
         new SourceFilter(
             true,

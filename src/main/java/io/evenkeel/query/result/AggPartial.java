@@ -8,7 +8,6 @@ import java.util.List;
  * <p>{@code subs} is empty if the plan has no sub-aggregations. Otherwise it has an entry per
  * bucket, which holds a result per sub-aggregation, or nothing if the bucket is empty.
  */
-@SuppressWarnings("ArrayRecordComponent") // Counts are sent by every server for every facet.
 public sealed interface AggPartial {
   /**
    * Buckets by value, in any order, none of them empty.

@@ -85,7 +85,7 @@ final class Tokenizers {
   }
 
   /** Reads a list of rules written {@code from => to}. */
-  static void rules(Options options, String key, BiConsumer<String, String> sink) {
+  private static void rules(Options options, String key, BiConsumer<String, String> sink) {
     for (String rule : options.texts(key)) {
       int arrow = rule.lastIndexOf("=>");
       if (arrow < 0) {
