@@ -108,12 +108,13 @@ for 300 searches a second, far more than they can do, and froze three of one zon
 |---|---|---|---|
 | Before (3de0f46) | 1 | 1 | 4 |
 | The four fixes (4f86e22) | 27, 59 | 42, 58 | 0, 1 |
-| And a deaf server evicts nobody (6d3b757) | 0, 4 | 20, 55 | 107, 107 |
+| And a deaf server evicts nobody (6d3b757) | 0, 4, 0 | 20, 55, 22 | 107, 107, 103 |
 
 The old code was calm only because it hardly evicted anyone. The new one let a server whose *network*
 thread was held up, while its loop ran on, evict all its healthy peers. So time in which nearly every
-neighbour is late now counts as a stall of its own, for up to 15 s. We did not trace why more answers were
-incomplete then. Every run of that cluster also had a p99 of 10 s, and no answer was wrong.
+neighbour is late now counts as a stall of its own, for up to 15 s. In the last run, the searches that
+failed or were incomplete had all been sent before the freeze, so the overload caused them. Why there were
+more than in the second row is not known. Every run had a p99 of 10 s, and no answer was wrong.
 
 Twelve seeds had also been too few for the sudden load: among 40, one gave 78 changes. The slowest servers
 were still silent after the rest had answered, so that patience now lasts 6 s. That broke the set of two
