@@ -26,3 +26,18 @@ and reading 5%, including the copying of listings' bytes.
 that is starting can drop a search and then answer the probe that follows, so the router would think it
 merely busy and wait 30 s. That was found by reading, and is why an overdue server is now covered
 whatever the hedging budget.
+
+## One method handle for each record
+
+A record was first written by a loop over its getters and layouts, which boxed every number and made two
+calls that the JIT could not inline for each component. That was about 6% of a server's CPU under search.
+Each direction is now one composed method handle (7da246f), with the same bytes. These are nanoseconds a
+search in frames of ten, from two alternating runs, with 4 MiB read between frames:
+
+| | Loop | Composed |
+|---|---|---|
+| Decoding a plan | 2,265, 1,538 | 880, 709 |
+| Encoding an answer | 3,919, 2,981 | 1,784, 1,587 |
+| Decoding an answer | 3,021, 2,236 | 1,731, 1,374 |
+
+The first use of these types takes 15 to 40 ms longer. Hand-written codecs were not tried.

@@ -35,7 +35,7 @@ this found 1,973.
 It has a cost. The first phrase-prefix query was a `MultiPhraseQuery` of all completions, and took
 96 to 130 ms of CPU on 120,000 listings against OpenSearch's 10 to 13. Two thirds of the samples were
 in Lucene's union, which visits every member at every match. A tree of unions of 16 (df8baff) brought
-it to 74 ms. The rest is reading the postings of prefixes such as `a`. Fuzzy searches spent nearly half
+it to 74 ms. The rest was taken to be the reading of postings. [It was not.](search-kernel.md#phrase-prefixes) Fuzzy searches spent nearly half
 their time building three automata per word, field and server; the same commit builds only those that
 are needed and caches them.
 

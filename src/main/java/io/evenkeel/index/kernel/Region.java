@@ -38,7 +38,7 @@ record Region(long[] summary, long[] words) {
         long bits = column.within(circle, word, Words.below(edition.extent().size(), word));
         if (bits != 0) {
           count += Words.get(summary, word) ? 0 : 1;
-          words[count - 1] = bits;
+          words[count - 1] |= bits;
           Words.set(summary, word);
         }
       }
