@@ -109,7 +109,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Starts the nodes that are not running, waits for green, and returns how many it started. */
   public int up() {
     int started = startAll();
-    awaitHealth("green", READY_LIMIT);
+    awaitHealth("green", READY_LIMIT, /* mayStillFill= */ true);
     return started;
   }
 
@@ -142,6 +142,10 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Waits until every running router reports this health, green or yellow, or a better one. */
   public void awaitHealth(String status, Duration limit) {
+    awaitHealth(status, limit, /* mayStillFill= */ false);
+  }
+
+  private void awaitHealth(String status, Duration limit, boolean mayStillFill) {
     var readiness = new Readiness(limit);
     startedServers.values().stream()
         .filter(log -> log.node().isRunning())
@@ -150,7 +154,7 @@ public final class LocalCluster implements AutoCloseable {
     for (int router = 0; router < all.urls().size(); router++) {
       if (node("router-" + router).isRunning()) {
         try (var client = new ClusterClient(all.only(all.urls().get(router)))) {
-          readiness.awaitHealth(client, status);
+          readiness.awaitHealth(client, status, mayStillFill);
         }
       }
     }

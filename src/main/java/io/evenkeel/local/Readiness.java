@@ -1,5 +1,6 @@
 package io.evenkeel.local;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.ClusterClient;
 import io.evenkeel.client.CommandException;
 import io.evenkeel.client.Request;
@@ -32,19 +33,36 @@ final class Readiness {
     mapVersion = Math.max(mapVersion, version.get());
   }
 
-  void awaitHealth(ClusterClient router, String status) {
+  /**
+   * Waits for the status.
+   *
+   * @param mayStillFill whether it is enough that, when the time is up, every server is up and some
+   *     are filling. A large server takes longer to fill than anyone should wait
+   */
+  void awaitHealth(ClusterClient router, String status, boolean mayStillFill) {
     var summary = Request.get("/_evenkeel/status?filter_path=map_version");
     var health = Request.get("/_cluster/health?timeout=2s&wait_for_status=" + status);
     BooleanSupplier mapIsNew =
         () ->
             mapVersion == 0
                 || router.send(summary).json().path("map_version").asLong() >= mapVersion;
-    if (!await(mapIsNew) || !await(() -> router.send(health).ok())) {
+    boolean ready =
+        await(mapIsNew)
+            && (await(() -> router.send(health).ok()) || (mayStillFill && isFilling(router)));
+    if (!ready) {
       String problem = router.send(health).json().path("problems").path(0).asText("see 'status'.");
       throw new CommandException(
           "The cluster is running but not %s after %d s: %s"
               .formatted(status, limit.toSeconds(), problem));
     }
+  }
+
+  private static boolean isFilling(ClusterClient router) {
+    JsonNode status = router.send(Request.get("/_evenkeel/status")).json();
+    JsonNode servers = status.path("servers");
+    return status.path("health").asText().equals("yellow")
+        && servers.valueStream().noneMatch(server -> server.path("state").asText().equals("down"))
+        && servers.valueStream().anyMatch(server -> server.path("filling").asBoolean());
   }
 
   private boolean await(BooleanSupplier condition) {

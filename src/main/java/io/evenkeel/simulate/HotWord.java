@@ -29,6 +29,20 @@ final class HotWord {
   /** Both words are also timed at this part of the scattered one's top rate. */
   private static final double NEAR_PEAK = 0.7;
 
+  /**
+   * The kernel answers the first from bitmaps. Lucene reads every match's positions for the second.
+   */
+  private enum Kind {
+    WORD("{\"match\": {\"text\": \"%s\"}}"),
+    SLOPPY_PHRASE("{\"match_phrase\": {\"text\": {\"query\": \"%s %<s\", \"slop\": 1}}}");
+
+    final String query;
+
+    Kind(String query) {
+      this.query = query;
+    }
+  }
+
   private HotWord() {}
 
   static String play(LiveRun run, LiveScenario.Setting setting) {
@@ -56,7 +70,7 @@ final class HotWord {
     run.watchFor(5);
     run.cluster.awaitNoMoves();
     run.cluster.refresh();
-    return Stream.of("match", "match_phrase")
+    return Stream.of(Kind.values())
         .flatMap(kind -> time(run, kind).stream())
         .collect(Collectors.joining("<br>"));
   }
@@ -89,7 +103,7 @@ final class HotWord {
   }
 
   /** The two words take turns, so that drift in the machine's speed hits both alike. */
-  private static List<String> time(LiveRun run, String kind) {
+  private static List<String> time(LiveRun run, Kind kind) {
     List<Subject> subjects =
         Stream.of("scattered", "doubled").map(word -> Subject.of(run.cluster, word, kind)).toList();
     for (int round = 0; round < ROUNDS; round++) {
@@ -113,8 +127,8 @@ final class HotWord {
 
   /** One kind of search for one word, and the server that has most of the word. */
   private record Subject(
-      ClusterClient client, String word, String kind, String busiest, double ratio) {
-    static Subject of(LiveCluster cluster, String word, String kind) {
+      ClusterClient client, String word, Kind kind, String busiest, double ratio) {
+    static Subject of(LiveCluster cluster, String word, Kind kind) {
       JsonNode counts = cluster.word(word).path("counts");
       var most =
           counts
@@ -148,10 +162,11 @@ final class HotWord {
      */
     private String body() {
       return """
-          {"query": {"bool": {"must": {"%s": {"text": "%s %2$s"}}, "should": {"match": {"text": "%s"}}}},
+          {"query": {"bool": {"must": %s, "should": {"match": {"text": "%s"}}}},
            "track_total_hits": true, "_source": false, "aggs": {"lots": {"terms": {"field": "lot"}}}}"""
           .formatted(
-              kind, word, LiveListings.word(ThreadLocalRandom.current().nextInt(20_000, 100_000)));
+              kind.query.formatted(word),
+              LiveListings.word(ThreadLocalRandom.current().nextInt(20_000, 100_000)));
     }
   }
 }
