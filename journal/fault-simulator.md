@@ -72,7 +72,9 @@ recovery, run tens of thousands.
 
 The second had been there all along, and 100,000 seeds had passed over it. It showed once a set of two had
 a longer lease. A directed test then failed on the old code too. The map now keeps the epoch of the holders'
-set, and a recovery that finds no sign of that set having committed waits out the longest lease.
+set, and a recovery that finds no sign of that set having committed waits out the longest lease. That fix
+missed a holder that is declared lost while it runs behind a partition, since recovery does not ask it. Seed
+17549 of the next long run found that, and such a recovery now waits too.
 
 Three failures were the simulator's own. It asked for recovery after drains and losses had left one
 machine. It did not restart a server whose orderly stop had been held up by a pause. And it waited for a

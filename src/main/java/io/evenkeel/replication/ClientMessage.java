@@ -94,6 +94,6 @@ sealed interface ClientMessage extends Message {
   /** Asks for a reply once all that the server has applied is searchable there. */
   record AwaitSearchable(boolean hurry) implements ClientMessage, Request<Searchable> {}
 
-  /** The reply to {@link AwaitSearchable}. */
-  record Searchable() {}
+  /** The reply to {@link AwaitSearchable}, with the map that the server acts on. */
+  record Searchable(long mapVersion) {}
 }

@@ -147,6 +147,11 @@ final class Member implements GroupLog.Observer {
       follower = new Follower(this);
       LOG.debug("Group {} is at epoch {} with {}", id, next.epoch(), next.inSyncServers());
     }
+    if (standing == null && inSync() && Math.max(searchable(), 0) < releases.released()) {
+      // A refresh may have passed this member over while it was only pledged.
+      releases.owe(releases.released());
+      host.index.hurry();
+    }
     takeRole(newEpoch);
     publish();
   }

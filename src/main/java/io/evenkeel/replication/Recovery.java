@@ -31,6 +31,7 @@ final class Recovery {
   private final Member member;
   private final Host host;
   private final Map<Integer, Heard> heard = new TreeMap<>();
+  private final long startedNanos;
   private long reportedNanos;
   private long ineligibleNanos;
   private long warnedEpoch;
@@ -42,6 +43,7 @@ final class Recovery {
   Recovery(Member member) {
     this.member = member;
     host = member.host;
+    startedNanos = host.now();
     ineligibleNanos = host.now();
     reportedNanos = host.now() - Timing.HEARTBEAT;
   }
@@ -73,7 +75,9 @@ final class Recovery {
       // Entries that this disk does not show as applied may have been acknowledged.
       member.releases().owe(member.log().lastEdited());
       if (!removalsTookEffect(group)) {
-        member.fence.outwaitLeasesFrom(endedNanos);
+        // Whoever still answers needs a lease from every holder, so from this one's earlier run.
+        boolean holder = group.holders().contains(host.self.server());
+        member.fence.outwaitLeasesFrom(holder ? startedNanos : endedNanos);
       }
       String why = "recovering from the log here, which ends at " + member.log().last().position();
       member.proposer.change(group, host.self.server(), List.of(host.self), true, why);
@@ -100,6 +104,9 @@ final class Recovery {
    * lease of a removed member, and that promise was forgotten with the runs that made it.
    */
   private boolean removalsTookEffect(Group group) {
+    if (present(group.holders().stream()).size() < group.holders().size()) {
+      return false; // A holder that was declared lost is not asked, and may be running.
+    }
     return group.holdersEpoch() == 1
         || heard.values().stream()
             .anyMatch(each -> each.report.appliedEpoch() >= group.holdersEpoch());

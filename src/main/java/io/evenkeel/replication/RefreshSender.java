@@ -4,6 +4,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.replication.ClientMessage.AwaitSearchable;
+import io.evenkeel.replication.ClientMessage.Searchable;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
@@ -13,10 +14,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the in-sync members of some groups to say when they can search what they have applied. A
- * write is applied at all of them before it is acknowledged, so no position needs to be named.
+ * write is applied at all of them before it is acknowledged, so no position needs to be named. A
+ * member that has just joined is either in the map that the others reply with, or shows everything
+ * before it first answers.
  */
 final class RefreshSender {
   private static final Duration CHECK = Duration.ofMillis(200);
@@ -46,6 +50,7 @@ final class RefreshSender {
     private final Set<Integer> confirmed = new HashSet<>();
     private final Set<Integer> asked = new HashSet<>();
     private final Set<Integer> missing = new TreeSet<>();
+    private long newestMap;
 
     Wait(Collection<Integer> groups, boolean hurry, long deadlineNanos) {
       this.groups = groups;
@@ -61,7 +66,8 @@ final class RefreshSender {
       missing.clear();
       groups.forEach(group -> missing.addAll(map.group(group).inSyncServers()));
       missing.removeAll(confirmed);
-      if (missing.isEmpty() || loop.nowNanos() - deadlineNanos >= 0) {
+      if ((missing.isEmpty() && map.version() >= newestMap)
+          || loop.nowNanos() - deadlineNanos >= 0) {
         done.complete(missing.stream().map(server -> map.server(server).name()).toList());
         return;
       }
@@ -72,13 +78,18 @@ final class RefreshSender {
     private void ask(ServerInfo server) {
       calls
           .call(server.address(), new AwaitSearchable(hurry), Refreshes.TIMEOUT.dividedBy(3))
-          .whenCompleteAsync((_, failure) -> answered(server.id(), failure == null), loop);
+          .whenCompleteAsync((reply, _) -> answered(server, reply), loop);
     }
 
-    private void answered(int server, boolean searchable) {
-      asked.remove(server);
-      if (searchable && confirmed.add(server) && missing.remove(server) && missing.isEmpty()) {
-        check();
+    private void answered(ServerInfo server, @Nullable Searchable reply) {
+      asked.remove(server.id());
+      if (reply == null) {
+        return;
+      }
+      maps.heard(server.address(), reply.mapVersion());
+      newestMap = Math.max(newestMap, reply.mapVersion());
+      if (confirmed.add(server.id()) && missing.remove(server.id()) && missing.isEmpty()) {
+        maps.atLeast(newestMap).thenRunAsync(this::check, loop);
       }
     }
   }

@@ -46,7 +46,7 @@ final class Refreshes {
     waiters.removeIf(
         waiter ->
             isMet(waiter)
-                ? waiter.done.complete(new Searchable())
+                ? waiter.done.complete(new Searchable(host.map.version()))
                 : host.now() - waiter.sinceNanos > TIMEOUT.toNanos());
   }
 

@@ -99,6 +99,20 @@ class LeasesTest {
   }
 
   @Test
+  void soIsThatOfAHolderThatWasDeclaredLostWhileItRan() {
+    int lost = rig.follower(0);
+    List<Integer> rest = List.of(rig.leader(), rig.follower(1));
+    rig.server(lost).node().pause();
+    rig.coordinator.apply(new Command.DeclareLost(lost));
+    rest.forEach(rig::start);
+
+    rig.until(
+        () -> rest.stream().allMatch(id -> rig.group().inSync().contains(rig.server(id).self())));
+
+    assertThat(rig.canAnswer(lost, 0)).isFalse();
+  }
+
+  @Test
   void aMemberThatWakesFromAPauseAnswersNothingUntilItHasCaughtUp() {
     int sleeper = rig.follower(0);
     rig.put("a", "one");

@@ -260,6 +260,24 @@ class RejoinTest {
   }
 
   @Test
+  void aRefreshHoldsAtAMemberThatJoinsAtAnyMomentAroundIt() {
+    for (int seed = 0; seed < 10; seed++) {
+      var each = new Rig(3, 1, seed);
+      int joiner = each.follower(0);
+      each.start(joiner);
+      each.run(0.1);
+      for (int write = 1; !each.canAnswer(joiner, 0); write++) {
+        each.put("id" + write, "text");
+        assertThat(each.await(each.router.awaitSearchable(List.of("id" + write), true))).isEmpty();
+        each.run(each.world.random().nextDouble(0.02));
+        if (each.canAnswer(joiner, 0)) {
+          assertThat(each.server(joiner).index().searchable(0)).hasSize(write);
+        }
+      }
+    }
+  }
+
+  @Test
   void aJoinerThatDiesOnceItIsPledgedIsLetGo() {
     int joiner = rig.follower(0);
     rig.kill(joiner);
