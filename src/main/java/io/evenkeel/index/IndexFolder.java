@@ -12,7 +12,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.document.NumericDocValuesField;
+import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.IndexWriter;
@@ -25,6 +27,8 @@ import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FSDirectory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -109,16 +113,39 @@ final class IndexFolder implements Closeable {
 
   private static boolean holds(Path path, Map<String, String> label) {
     try (Directory directory = FSDirectory.open(path)) {
-      if (!DirectoryReader.indexExists(directory)
-          || !SegmentInfos.readLatestCommit(directory).getUserData().equals(label)) {
+      if (!DirectoryReader.indexExists(directory)) {
         return false;
       }
-      try (DirectoryReader reader = DirectoryReader.open(directory)) {
-        verify(reader);
+      deleteDamagedFiles(directory);
+      if (!SegmentInfos.readLatestCommit(directory).getUserData().equals(label)) {
+        return false;
       }
+      DirectoryReader.open(directory).close();
       return true;
     } catch (IOException | RuntimeException e) {
       LOG.warn("{} is damaged and will be rebuilt from the record store: {}", path, e.toString());
+      return false;
+    }
+  }
+
+  /**
+   * Lucene parses a file before it checks it, so a damaged length can exhaust the heap. Once the
+   * file is gone, a commit that needs it fails to open. One that a crash cut short is in no commit.
+   */
+  private static void deleteDamagedFiles(Directory directory) throws IOException {
+    for (String name : directory.listAll()) {
+      if (!name.equals(IndexWriter.WRITE_LOCK_NAME) && !isIntact(directory, name)) {
+        directory.deleteFile(name);
+      }
+    }
+  }
+
+  private static boolean isIntact(Directory directory, String name) throws IOException {
+    try (IndexInput file = directory.openInput(name, IOContext.DEFAULT)) {
+      CodecUtil.checksumEntireFile(file);
+      return true;
+    } catch (CorruptIndexException e) {
+      LOG.warn("{} is damaged or was cut short: {}", name, e.getMessage());
       return false;
     }
   }
