@@ -1,0 +1,138 @@
+package io.evenkeel.local;
+
+import static io.evenkeel.local.ReleaseFixture.LISTINGS;
+import static io.evenkeel.local.ReleaseFixture.id;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.client.ClusterClient;
+import io.evenkeel.client.Json;
+import io.evenkeel.client.Request;
+import io.evenkeel.client.Response;
+import io.evenkeel.local.ReleaseFixture.Fate;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** If this fails after a change of format, teach the code the old one. Never remake a zip file. */
+class EarlierReleasesIT {
+  @TempDir Path dir;
+  private ClusterClient client;
+
+  static List<Path> releases() throws IOException {
+    try (Stream<Path> files = Files.list(Path.of("src/test/resources/releases"))) {
+      return files.sorted().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("releases")
+  void aFolderThatAnEarlierReleaseWroteOpensWhole(Path release) throws IOException {
+    unzip(release);
+    try (PortBlock ports = PortBlock.claim()) {
+      moveTo(ports.port());
+      LocalCluster cluster = LocalCluster.open(dir, Lifetime.BRIEF);
+      try (var opened = new ClusterClient(cluster.endpoint())) {
+        client = opened;
+        cluster.up();
+
+        assertEveryListingIsAsItWasLeft();
+        assertSearchesFindThem();
+        assertVersionsGoOn();
+        assertThat(send("GET", "/_evenkeel/pinned", "").json().toString()).contains("welder");
+        for (NodeFolder node : cluster.nodes()) {
+          assertThat(node.log()).content().doesNotContain("damaged");
+        }
+      } finally {
+        cluster.killAll();
+      }
+    }
+  }
+
+  private void assertEveryListingIsAsItWasLeft() throws IOException {
+    for (int number = 0; number < LISTINGS; number++) {
+      Fate fate = Fate.of(number);
+      Response reply = send("GET", "/jobs/_doc/" + id(number), "");
+      assertThat(reply.status()).as(id(number)).isEqualTo(fate.isLive() ? 200 : 404);
+      if (fate.isLive()) {
+        String source = ReleaseFixture.source(number, fate == Fate.EDITED);
+        assertThat(reply.json().get("_source")).isEqualTo(Json.MAPPER.readTree(source));
+        assertThat(reply.json().path("_version").asLong()).isEqualTo(fate.lastVersion());
+      }
+    }
+  }
+
+  private void assertSearchesFindThem() {
+    assertFinds("{'match_all': {}}", _ -> true);
+    assertFinds("{'match_phrase': {'title': 'line cook'}}", n -> Fate.of(n) != Fate.EDITED);
+    assertFinds("{'term': {'urgent': true}}", n -> Fate.of(n) == Fate.EDITED);
+    assertFinds("{'match': {'body': 'Küche.'}}", n -> n % 12 != 0);
+    assertFinds("{'term': {'city': 'Zürich'}}", n -> n % 2 == 1);
+    assertFinds("{'range': {'pay': {'lt': 1100}}}", n -> n < 100);
+    assertFinds("{'range': {'posted': {'gte': '2026-01-21'}}}", n -> n % 28 >= 20);
+    assertFinds("{'geo_distance': {'distance': '9km', 'place': '60,8'}}", n -> n % 2 == 0);
+  }
+
+  private void assertFinds(String query, IntPredicate matches) {
+    List<String> ids =
+        IntStream.range(0, LISTINGS)
+            .filter(number -> Fate.of(number).isLive() && matches.test(number))
+            .mapToObj(ReleaseFixture::id)
+            .toList();
+    String body = "{'size': %d, 'query': %s}".formatted(LISTINGS, query).replace('\'', '"');
+    JsonNode answer = send("POST", "/jobs/_search", body).orThrow().json();
+
+    assertThat(answer.findValuesAsText("_id")).as(query).containsExactlyInAnyOrderElementsOf(ids);
+    assertThat(answer.at("/hits/total/value").asInt()).as(query).isEqualTo(ids.size());
+  }
+
+  private void assertVersionsGoOn() {
+    for (int number = 0; number < LISTINGS; number++) {
+      Fate fate = Fate.of(number);
+      String path = "/jobs/_doc/" + id(number);
+      if (fate == Fate.EXTERNAL || fate == Fate.EXTERNAL_DELETED) {
+        String late = path + "?version_type=external&version=" + fate.lastVersion();
+        assertThat(send("PUT", late, "{}").status()).as(late).isEqualTo(409);
+      } else if (fate == Fate.EDITED) {
+        assertThat(send("PUT", path, "{}").json().path("_version").asLong()).isEqualTo(3);
+      }
+    }
+  }
+
+  private Response send(String method, String path, String body) {
+    return client.send(Request.of(method, path, body));
+  }
+
+  private void unzip(Path zip) throws IOException {
+    try (var in = new ZipInputStream(Files.newInputStream(zip))) {
+      for (ZipEntry entry; (entry = in.getNextEntry()) != null; ) {
+        Path file = dir.resolve(entry.getName());
+        Files.createDirectories(file.getParent());
+        Files.copy(in, file);
+      }
+    }
+  }
+
+  /** Only the settings change. Servers give the coordinators their new addresses as they join. */
+  private void moveTo(int port) throws IOException {
+    var local = (ObjectNode) Json.MAPPER.readTree(dir.resolve("local.json").toFile());
+    JsonNode cluster = Json.MAPPER.readTree(dir.resolve("cluster.json").toFile());
+    int shift = port - local.path("port").asInt();
+    local.put("port", port);
+    for (JsonNode address : cluster.path("coordinators")) {
+      ((ObjectNode) address).put("port", address.path("port").asInt() + shift);
+    }
+    Json.MAPPER.writeValue(dir.resolve("local.json").toFile(), local);
+    Json.MAPPER.writeValue(dir.resolve("cluster.json").toFile(), cluster);
+  }
+}
