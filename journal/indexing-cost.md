@@ -49,8 +49,8 @@ were indexing and merging. Others' changes landed in between, so only that part 
 ## Larger batches
 
 The load was still slower than OpenSearch's: 6,024 against 6,836 a second on 12 cores. Four servers on four
-cores showed where 300,000 listings went: 129 s in the indexing thread, about 150 s in merge threads, 108 s
-in the JIT, 51 s in word counts and 155 s in everything else that a server does.
+cores showed where 300,000 listings went: 129 s in the indexing thread, about 170 s in merge threads, 108 s
+in the JIT, 51 s in word counts and 160 s in everything else that a server does.
 
 Three designs would have avoided the work, and none was built. Leaving the standby index until after the
 load only moves its cost out of the measurement. A postings format of our own would make merging a copy
@@ -85,7 +85,7 @@ Segments of that size need no merging during the load at all. Smaller changes th
 | With word counts, and less inlining in the JIT | 3, 600,000 | 4,807 | 5,700 |
 
 Compilers and tests shared those cores throughout, and 200 other servers did during the run at 2,333. The
-last run took 840 µs of CPU a listing. Of that, indexing and merging on three copies were about 350, the
+last run took 840 µs of CPU a listing. Of that, indexing and merging on three copies were about 330, the
 record store 120, the router 95, the JIT 80, word counts 75, messages 70 and garbage collection 50.
 
 ## What deferring got wrong

@@ -34,10 +34,14 @@ were run from a patched `RocksSettings`.
 
 ## The log does not belong in blob files
 
-After a load, a quarter of a store was blob files of the log, nearly all dead: one live entry keeps a whole
-file. The log now stays in table files, where a compaction drops dead entries and copies the few others
-(a0b3e30). Collection starts at 16 MiB of garbage and not 64. After 165,000 writes to 60,000 listings of 1 KB,
-a store took 131 MB against 177. A load costs about 10 µs more a listing in compaction.
+One live entry of the log kept a whole blob file. The log now stays in table files, where a compaction drops
+dead entries and copies the few others (a0b3e30). Collection starts at 16 MiB of garbage and not 64. After 165,000
+writes to 60,000 listings of 1 KB, a store took 131 MB against 177. A load costs about 10 µs more a listing in
+compaction.
+
+That commit says that dead entries were a quarter of a loaded store. They were 30 MB of 1,140: we had taken
+the server to hold three quarters of the listings, and with four servers in three zones it held them all. A
+full store is the listings themselves, 2.7 KB a copy, and only compressing them together would shrink it.
 
 ## Reading a hit
 
