@@ -49,7 +49,7 @@ final class BodyBudget {
 
     private void check(long held, long used) {
       if (held > capacityBytes) {
-        throw tooLarge(
+        throw ApiException.tooLarge(
             "the request needs more than the "
                 + capacityBytes
                 + " bytes that this router's heap allows; split it, or give the router more memory");
@@ -59,9 +59,5 @@ final class BodyBudget {
             "the router already holds as many request bodies as its memory allows; try again");
       }
     }
-  }
-
-  static ApiException tooLarge(String reason) {
-    return new ApiException(413, "content_too_long_exception", reason);
   }
 }

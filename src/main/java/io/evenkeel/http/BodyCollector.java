@@ -127,7 +127,7 @@ final class BodyCollector {
       throw ApiException.badRequest("this request does not support having a body");
     }
     if (length > maxBytes) {
-      throw BodyBudget.tooLarge(
+      throw ApiException.tooLarge(
           "the body is larger than this endpoint's limit of " + maxBytes + " bytes");
     }
   }

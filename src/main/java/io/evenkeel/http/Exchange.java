@@ -145,8 +145,8 @@ final class Exchange {
     }
     try {
       return renderer.render(Objects.requireNonNull(answer), allocator);
-    } catch (RuntimeException
-        | OutOfMemoryError e) { // Netty throws the latter when its buffers are used up.
+    } catch (RuntimeException | OutOfMemoryError e) {
+      // Netty throws the latter when its buffers are used up.
       return renderError(Errors.explain(e));
     }
   }

@@ -21,6 +21,11 @@ public record RestRequest(
     return Json.parseObject(body);
   }
 
+  /** The body as an object, or a 400 if there is none. */
+  public ObjectNode requiredJson() {
+    return Json.parseObject(requiredBody());
+  }
+
   /** The body, or a 400 if there is none. */
   public byte[] requiredBody() {
     if (body.length == 0) {

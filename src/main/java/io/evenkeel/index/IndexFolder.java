@@ -157,12 +157,7 @@ final class IndexFolder implements Closeable {
     }
   }
 
-  void put(String id, List<IndexableField> fields) throws IOException {
-    remove(id);
-    add(fields);
-  }
-
-  /** Adds a listing that is not here, which spares looking for its id in every segment. */
+  /** Adds a listing of which no document is here. {@link #remove} looks in every segment. */
   void add(List<IndexableField> fields) throws IOException {
     fields.add(new NumericDocValuesField(ListingFields.SERIAL, nextSerial++));
     documents.add(fields);

@@ -10,7 +10,7 @@
  * shares of a snapshot, as of one map version. A group's <em>floor</em> is the oldest placement
  * generation that a snapshot can answer.
  *
- * <p>The public types are thread-safe. One thread, the {@code Indexer}, does all the writing.
+ * <p>The public types are thread-safe. One thread, the {@code Indexer}, decides all the writing.
  */
 @NullMarked
 package io.evenkeel.index;

@@ -36,9 +36,7 @@ public record Bytes(byte[] array, int from, int to) {
   /** Returns this, or throws a 413 that names {@code what} if it is too long. */
   public Bytes atMost(int maxBytes, String what) {
     if (length() > maxBytes) {
-      throw new ApiException(
-          413,
-          "content_too_long_exception",
+      throw ApiException.tooLarge(
           what + " of " + length() + " bytes is larger than the limit of " + maxBytes);
     }
     return this;

@@ -15,8 +15,8 @@ public final class RawJson {
 
   /** The generator must write UTF-8 straight to a stream, as those of responses do. */
   public static void write(JsonGenerator json, byte[] value) throws IOException {
-    json.writeRawValue(
-        ""); // Writes the separator, and tells the generator that the value is there.
+    // Writes the separator, and tells the generator that the value is there.
+    json.writeRawValue("");
     json.flush();
     ((OutputStream) json.getOutputTarget()).write(value);
   }

@@ -72,8 +72,7 @@ public record Shards(int total, List<Failure> failures) {
     json.writeStringField("index", index);
     json.writeStringField("node", failure.name());
     json.writeFieldName("reason");
-    Errors.writeCause(
-        json, new ApiException(503, "no_shard_available_action_exception", failure.reason()));
+    Errors.writeCause(json, ApiException.unanswered(failure.reason()));
     json.writeEndObject();
   }
 }

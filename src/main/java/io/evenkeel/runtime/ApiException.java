@@ -25,6 +25,26 @@ public class ApiException extends RuntimeException {
     return new ApiException(429, "rejected_execution_exception", reason);
   }
 
+  /** A 404 for anything but an index. */
+  public static ApiException notFound(String reason) {
+    return new ApiException(404, "resource_not_found_exception", reason);
+  }
+
+  /** A 409: the listing is not at the version that the request named. */
+  public static ApiException conflict(String reason) {
+    return new ApiException(409, "version_conflict_engine_exception", reason);
+  }
+
+  /** A 413: the request, or a part of it, is past a limit. */
+  public static ApiException tooLarge(String reason) {
+    return new ApiException(413, "content_too_long_exception", reason);
+  }
+
+  /** A 503: no server that holds the data answered in time. */
+  public static ApiException unanswered(String reason) {
+    return new ApiException(503, "no_shard_available_action_exception", reason);
+  }
+
   public int status() {
     return status;
   }

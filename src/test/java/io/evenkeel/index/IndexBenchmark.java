@@ -149,7 +149,8 @@ public final class IndexBenchmark implements Callable<Integer> {
     String id = Job.id(number);
     var owner = Owner.of((int) (number % owners));
     var listing = new Listing(1, Hashes.of(id), id, source, 1, false, seqNo, 1, 1, owner);
-    index.put(id, ListingFields.of(schema, Math.floorMod(listing.hash(), 12), listing));
+    index.remove(id);
+    index.add(ListingFields.of(schema, Math.floorMod(listing.hash(), 12), listing));
   }
 
   private void write(IndexFolder index, Corpus corpus, int round) throws IOException {

@@ -55,15 +55,18 @@ public final class BatchingWriter {
     if (filling.bytes() >= batchBytes || filling.nanosSpent() >= LONGEST_FILLING_NANOS) {
       finishWriting();
       batch = null;
-      var task =
-          new FutureTask<>(
-              () -> {
-                write(filling);
-                return true;
-              });
-      writing = task;
-      Thread.ofPlatform().name("index-batch").daemon().start(task);
+      startWriting(filling);
     }
+  }
+
+  private void startWriting(SegmentBatch full) {
+    writing =
+        new FutureTask<>(
+            () -> {
+              write(full);
+              return true;
+            });
+    Thread.ofPlatform().name("index-batch").daemon().start(writing);
   }
 
   public void remove(Term key) throws IOException {

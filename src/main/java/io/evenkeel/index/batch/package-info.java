@@ -5,7 +5,7 @@
  * misses a token. A <em>batch</em> only numbers the terms and logs the tokens, and <em>inverts</em>
  * the log with one counting sort. Analysis, all other fields and the files are still Lucene's.
  *
- * <p>Nothing here is thread-safe.
+ * <p>Nothing here is thread-safe. A full batch is handed whole to the thread that writes it.
  */
 @NullMarked
 package io.evenkeel.index.batch;

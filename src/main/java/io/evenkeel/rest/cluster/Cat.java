@@ -52,7 +52,7 @@ public record Cat(Coordination coordination, Searcher searcher) {
     Health health = coordination.health(map);
     Copies copies = Copies.of(map);
     Instant now = searcher.clock().instant();
-    long servers = map.servers().stream().filter(ServerInfo::live).count();
+    long servers = ServerRow.liveCount(map);
     return new Table(
             "epoch",
             "timestamp",

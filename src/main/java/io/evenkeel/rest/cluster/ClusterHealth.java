@@ -10,7 +10,6 @@ import io.evenkeel.http.Route;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Health;
 import io.evenkeel.map.IndexInfo;
-import io.evenkeel.map.ServerInfo;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.runtime.ApiException;
 import java.time.Duration;
@@ -97,16 +96,12 @@ public final class ClusterHealth {
     }
     int wanted = Integer.parseInt(parts.group(2));
     return switch (parts.group(1)) {
-      case ">=" -> map -> liveServers(map) >= wanted;
-      case "<=" -> map -> liveServers(map) <= wanted;
-      case ">" -> map -> liveServers(map) > wanted;
-      case "<" -> map -> liveServers(map) < wanted;
-      default -> map -> liveServers(map) == wanted;
+      case ">=" -> map -> ServerRow.liveCount(map) >= wanted;
+      case "<=" -> map -> ServerRow.liveCount(map) <= wanted;
+      case ">" -> map -> ServerRow.liveCount(map) > wanted;
+      case "<" -> map -> ServerRow.liveCount(map) < wanted;
+      default -> map -> ServerRow.liveCount(map) == wanted;
     };
-  }
-
-  private static long liveServers(ClusterMap map) {
-    return map.servers().stream().filter(ServerInfo::live).count();
   }
 
   private ObjectNode describe(ClusterMap map, boolean timedOut) {
@@ -118,8 +113,8 @@ public final class ClusterHealth {
             .put("cluster_name", Identity.CLUSTER_NAME)
             .put("status", health.status().toString())
             .put("timed_out", timedOut)
-            .put("number_of_nodes", liveServers(map))
-            .put("number_of_data_nodes", liveServers(map))
+            .put("number_of_nodes", ServerRow.liveCount(map))
+            .put("number_of_data_nodes", ServerRow.liveCount(map))
             .put("discovered_master", coordination.isCoordinated())
             .put("discovered_cluster_manager", coordination.isCoordinated())
             .put("active_primary_shards", health.groups() - health.unreadableGroups())

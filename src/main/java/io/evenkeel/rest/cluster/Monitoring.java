@@ -56,8 +56,7 @@ public final class Monitoring {
     try (InputStream content =
         type == null ? null : Monitoring.class.getResourceAsStream("/console/" + name)) {
       if (content == null) {
-        throw new ApiException(
-            404, "resource_not_found_exception", "the status page has no file [" + name + "]");
+        throw ApiException.notFound("the status page has no file [" + name + "]");
       }
       return new RestResponse.OfBytes(200, type + "; charset=UTF-8", content.readAllBytes());
     } catch (IOException e) {

@@ -65,7 +65,7 @@ public final class Operations {
   private int serverId(String name) {
     ServerInfo server = coordination.latest().join().serverNamed(name);
     if (server == null) {
-      throw new ApiException(404, "resource_not_found_exception", "no such node [" + name + "]");
+      throw ApiException.notFound("no such node [" + name + "]");
     }
     return server.id();
   }
@@ -80,7 +80,7 @@ public final class Operations {
   }
 
   private static List<String> words(RestRequest request) {
-    ObjectNode body = Json.parseObject(request.requiredBody());
+    ObjectNode body = request.requiredJson();
     Invalid.refuseUnknownFields("the body", body, Set.of("words"));
     JsonNode words = body.path("words");
     if (!words.isArray() || !words.valueStream().allMatch(JsonNode::isTextual)) {

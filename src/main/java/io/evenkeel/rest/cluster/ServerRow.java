@@ -28,6 +28,10 @@ record ServerRow(ServerInfo server, int groups, int inSyncGroups, int leads) {
         .toList();
   }
 
+  static long liveCount(ClusterMap map) {
+    return map.servers().stream().filter(ServerInfo::live).count();
+  }
+
   String state() {
     return server.state().name().toLowerCase(Locale.ROOT);
   }

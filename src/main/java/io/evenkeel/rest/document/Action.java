@@ -28,6 +28,11 @@ record Action(Type type, String index, String id, Condition condition, Bytes bod
 
     private final String label = name().toLowerCase(Locale.ROOT);
 
+    /** What a request to index is, by its {@code op_type}. */
+    static Type indexOrCreate(Params params) {
+      return params.choice("op_type", "index", "create").equals("index") ? INDEX : CREATE;
+    }
+
     String label() {
       return label;
     }
@@ -74,9 +79,12 @@ record Action(Type type, String index, String id, Condition condition, Bytes bod
     }
   }
 
+  static String versionType(Params params) {
+    return params.choice("version_type", "internal", "external", "external_gt", "external_gte");
+  }
+
   private static Condition condition(Params params) {
-    String versionType =
-        params.choice("version_type", "internal", "external", "external_gt", "external_gte");
+    String versionType = versionType(params);
     boolean external = !versionType.equals("internal");
     if (params.has("if_seq_no") || params.has("if_primary_term")) {
       if (external || params.has("version")) {

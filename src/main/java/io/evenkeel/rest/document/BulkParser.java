@@ -50,10 +50,7 @@ final class BulkParser {
         continue;
       }
       if (actions.size() == Limits.BULK_ITEMS) {
-        throw new ApiException(
-            413,
-            "content_too_long_exception",
-            "a bulk may have at most " + Limits.BULK_ITEMS + " items");
+        throw ApiException.tooLarge("a bulk may have at most " + Limits.BULK_ITEMS + " items");
       }
       if ((actions.size() + 1) % ITEMS_PER_CHARGE == 0) {
         request.memory().accept(ITEMS_PER_CHARGE * BYTES_PER_ITEM);
@@ -102,10 +99,7 @@ final class BulkParser {
 
   private static Action.Type type(String name, Params params, int number) {
     return switch (name) {
-      case "index" ->
-          params.choice("op_type", "index", "create").equals("index")
-              ? Action.Type.INDEX
-              : Action.Type.CREATE;
+      case "index" -> Action.Type.indexOrCreate(params);
       case "create" -> Action.Type.CREATE;
       case "update" -> Action.Type.UPDATE;
       case "delete" -> Action.Type.DELETE;

@@ -129,9 +129,7 @@ final class Job {
     kind = WriteOp.Kind.INDEX;
     condition = new Condition.IfSeqNo(listing.seqNo(), listing.term());
     if (action.condition() instanceof Condition.IfSeqNo wanted && !wanted.equals(condition)) {
-      throw new ApiException(
-          409,
-          "version_conflict_engine_exception",
+      throw ApiException.conflict(
           "[%s]: version conflict, required seqNo [%d], primary term [%d]. current document has seqNo [%d] and primary term [%d]"
               .formatted(
                   action.id(), wanted.seqNo(), wanted.term(), listing.seqNo(), listing.term()));

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Errors;
-import io.evenkeel.http.Json;
 import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.query.render.SourceFilter;
@@ -35,7 +34,7 @@ final class MultiGet {
   private MultiGet() {}
 
   static MultiGet parse(RestRequest request) {
-    ObjectNode body = Json.parseObject(request.requiredBody());
+    ObjectNode body = request.requiredJson();
     Invalid.refuseUnknownFields("[mget]", body, Set.of("docs", "ids"));
     String index = request.params().get("index");
     SourceFilter filter = SourceFilter.fromParameters(request.params().values());

@@ -99,9 +99,7 @@ public final class Reads {
             result -> {
               Listing listing = listing(result, params);
               if (listing == null) {
-                throw new ApiException(
-                    404,
-                    "resource_not_found_exception",
+                throw ApiException.notFound(
                     "Document not found [%s]/[%s]"
                         .formatted(params.get("index"), params.get("id")));
               }
@@ -113,7 +111,7 @@ public final class Reads {
   }
 
   private CompletableFuture<ReadResult> readOne(Params params) {
-    params.choice("version_type", "internal", "external", "external_gt", "external_gte");
+    Action.versionType(params); // Checked, though every type reads alike.
     return read(params.require("index"), List.of(params.require("id"))).thenApply(List::getFirst);
   }
 
@@ -124,9 +122,7 @@ public final class Reads {
   private static @Nullable Listing listing(ReadResult result, Params params) {
     Listing listing = listing(result, params.require("id"));
     if (listing != null && params.number("version", listing.version()) != listing.version()) {
-      throw new ApiException(
-          409,
-          "version_conflict_engine_exception",
+      throw ApiException.conflict(
           "[%s]: version conflict, current version [%d] is different than the one provided [%s]"
               .formatted(listing.id(), listing.version(), params.get("version")));
     }
@@ -143,9 +139,7 @@ public final class Reads {
   }
 
   static ApiException unconfirmed(String id) {
-    return new ApiException(
-        503,
-        "no_shard_available_action_exception",
+    return ApiException.unanswered(
         "[" + id + "]: no server that holds this id could answer for it in time");
   }
 

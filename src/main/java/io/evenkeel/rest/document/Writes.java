@@ -38,7 +38,7 @@ public final class Writes {
 
   public List<Route> routes() {
     return List.of(
-        route("index", this::index)
+        route("index", request -> single(Action.Type.indexOrCreate(request.params()), request))
             .on("PUT POST", "/{index}/_doc/{id}")
             .on("POST", "/{index}/_doc")
             .params("op_type")
@@ -65,11 +65,6 @@ public final class Writes {
 
   private static Route route(String name, Function<RestRequest, RestResponse> handler) {
     return Route.blocking(name, Role.WRITE, handler).params(COMMON);
-  }
-
-  private RestResponse index(RestRequest request) {
-    boolean create = request.params().choice("op_type", "index", "create").equals("create");
-    return single(create ? Action.Type.CREATE : Action.Type.INDEX, request);
   }
 
   private RestResponse single(Action.Type type, RestRequest request) {

@@ -91,14 +91,14 @@ public final class Admin {
   }
 
   private RestResponse putMapping(RestRequest request) {
-    ObjectNode mappings = Json.parseObject(request.requiredBody());
+    ObjectNode mappings = request.requiredJson();
     indexes.redefine(requireLatest(request), index -> index.withMappings(mappings));
     return RestResponse.ok(acknowledged());
   }
 
   /** Load scripts turn refreshes and replicas off and on again. Only such settings are taken. */
   private RestResponse putSettings(RestRequest request) {
-    ObjectNode body = Json.parseObject(request.requiredBody());
+    ObjectNode body = request.requiredJson();
     JsonNode settings = body.size() == 1 && body.has("settings") ? body.get("settings") : body;
     if (settings.isEmpty()) {
       throw Invalid.request("no settings to update");

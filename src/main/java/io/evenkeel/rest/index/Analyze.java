@@ -52,7 +52,7 @@ public final class Analyze {
   }
 
   private RestResponse analyze(RestRequest request) {
-    ObjectNode body = Json.parseObject(request.requiredBody());
+    ObjectNode body = request.requiredJson();
     Invalid.refuseUnknownFields("[analyze_request]", body, FIELDS);
     List<JsonNode> texts = each(body.path("text")).toList();
     if (texts.isEmpty() || !texts.stream().allMatch(JsonNode::isTextual)) {

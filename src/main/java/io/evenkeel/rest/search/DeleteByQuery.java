@@ -102,12 +102,7 @@ public final class DeleteByQuery {
           .failures()
           .forEach(
               missing ->
-                  fail(
-                      "",
-                      new ApiException(
-                          503,
-                          "no_shard_available_action_exception",
-                          missing.name() + ": " + missing.reason())));
+                  fail("", ApiException.unanswered(missing.name() + ": " + missing.reason())));
     }
     return RestResponse.json(status, report());
   }

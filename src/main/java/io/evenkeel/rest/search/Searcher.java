@@ -70,9 +70,8 @@ public record Searcher(
       var _ =
           parse.apply(new SearchParser(Indexes.NO_SCHEMA, TermStatistics.EMPTY, clock.millis()));
     } catch (ApiException e) {
-      if (!e.type()
-          .equals(
-              "query_shard_exception")) { // Those are about the fields, of which there are none.
+      // Errors of this type are about the fields, of which there are none.
+      if (!e.type().equals("query_shard_exception")) {
         throw e;
       }
     }
