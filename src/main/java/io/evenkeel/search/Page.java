@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +24,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Page {
   private final Comparator<Hit> order;
+  private final int from;
   private final int size;
   private final Function<Listing, @Nullable Hit> recheck;
+
+  // Those of earlier pages too: an edit that moves onto one pushes its last hit onto this page.
   private final List<Hit> candidates = new ArrayList<>();
   private final Map<String, Shown> confirmed = new HashMap<>();
   private final Set<Integer> unconfirmedServers = new TreeSet<>();
@@ -44,16 +48,21 @@ final class Page {
       int size,
       Function<Listing, @Nullable Hit> recheck) {
     order = Hit.order(plan);
+    this.from = from;
     this.size = size;
     this.recheck = recheck;
     horizon = more && !hits.isEmpty() ? hits.getLast() : null;
     Set<String> ids = new HashSet<>();
-    hits.stream().filter(hit -> ids.add(hit.id())).skip(from).forEach(candidates::add);
+    hits.stream().filter(hit -> ids.add(hit.id())).forEach(candidates::add);
   }
 
   /** The hits to read next. When there are none, the page is as full as it can be. */
   List<Hit> unconfirmed() {
-    return candidates.stream().limit(size).filter(hit -> !confirmed.containsKey(hit.id())).toList();
+    return onPage().filter(hit -> !confirmed.containsKey(hit.id())).toList();
+  }
+
+  private Stream<Hit> onPage() {
+    return candidates.stream().skip(from).limit(size);
   }
 
   /** Whether a hit has been edited, and can be checked again only against its whole source. */
@@ -87,15 +96,11 @@ final class Page {
 
   /** Whether hits were dropped that a deeper search could replace. */
   boolean isShort() {
-    return horizon != null && candidates.size() < size;
+    return horizon != null && candidates.size() < from + size;
   }
 
   List<Shown> shown() {
-    return candidates.stream()
-        .limit(size)
-        .map(hit -> confirmed.get(hit.id()))
-        .filter(Objects::nonNull)
-        .toList();
+    return onPage().map(hit -> confirmed.get(hit.id())).filter(Objects::nonNull).toList();
   }
 
   /** The owners of hits that nobody could vouch for. */
@@ -103,8 +108,15 @@ final class Page {
     return unconfirmedServers;
   }
 
-  /** The owners of hits that had been deleted or edited. */
-  Set<Integer> staleServers() {
-    return staleServers;
+  /**
+   * Whom to name if the page stays short: the owners of hits that had changed, and one that has
+   * more.
+   */
+  Set<Integer> shortOf() {
+    var servers = new TreeSet<>(staleServers);
+    if (horizon != null) {
+      servers.add(horizon.server());
+    }
+    return servers;
   }
 }

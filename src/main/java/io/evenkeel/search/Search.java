@@ -37,7 +37,9 @@ final class Search {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(30);
   private static final Duration CONFIRM_TIMEOUT = Duration.ofSeconds(4);
 
-  /** By then every delete that emptied the page has reached the indexes. */
+  /**
+   * From the first short page. By then every delete that emptied the page has reached the indexes.
+   */
   private static final Duration REFILL_TIMEOUT = Duration.ofSeconds(3);
 
   private final SearchService.Parts parts;
@@ -46,7 +48,7 @@ final class Search {
   private final Plan plan;
   private final int statisticsVersion;
   private final @Nullable Set<Integer> onlyServers;
-  private final long startNanos;
+  private long refillUntilNanos;
   private int spareHits = SPARE_HITS;
   private int mapRetries;
 
@@ -62,7 +64,6 @@ final class Search {
     this.statisticsVersion = statisticsVersion;
     this.onlyServers = onlyServers;
     plan = Cursors.unmarked(request.plan());
-    startNanos = parts.loop().nowNanos();
   }
 
   /** Searches, for no longer than the request allows. */
@@ -141,12 +142,18 @@ final class Search {
     return fill(page)
         .thenCompose(
             _ -> {
-              boolean refill =
-                  page.isShort()
-                      && page.unconfirmedServers().isEmpty()
-                      && parts.loop().nowNanos() - startNanos < REFILL_TIMEOUT.toNanos();
+              boolean refill = page.isShort() && page.unconfirmedServers().isEmpty() && mayRefill();
               return refill ? searchDeeper() : completedFuture(result(asOf, answer, page));
             });
+  }
+
+  /** The first round asks each owner for few hits, so however long it took, a full one follows. */
+  private boolean mayRefill() {
+    long now = parts.loop().nowNanos();
+    if (spareHits == SPARE_HITS) {
+      refillUntilNanos = now + REFILL_TIMEOUT.toNanos();
+    }
+    return now - refillUntilNanos < 0;
   }
 
   private CompletableFuture<SearchResult> searchDeeper() {
@@ -191,7 +198,7 @@ final class Search {
     var missing = new TreeSet<>(answer.missing());
     missing.addAll(page.unconfirmedServers());
     if (page.isShort() && page.unconfirmedServers().isEmpty()) {
-      missing.addAll(page.staleServers());
+      missing.addAll(page.shortOf());
     }
     List<Shown> shown =
         page.shown().stream()

@@ -57,6 +57,20 @@ class PageTest {
   }
 
   @Test
+  void anEditThatMovesToAnEarlierPagePushesItsLastHitOntoThisOne() {
+    changed.put("c", found("c", 2));
+    rechecked.put("c", hit("c", 100));
+    assertThat(ids(fill(true, 2, 2))).containsExactly("b", "d");
+  }
+
+  @Test
+  void aShortPageAlwaysHasAServerToName() {
+    Page page = fill(true, 0, 5);
+    assertThat(page.isShort()).isTrue();
+    assertThat(page.shortOf()).containsExactly((int) 'd');
+  }
+
+  @Test
   void aHitThatNobodyVouchesForIsLeftOutAndItsServerNamed() {
     changed.put("c", ReadResult.UNCONFIRMED);
     Page page = fill(false, 1, 2);

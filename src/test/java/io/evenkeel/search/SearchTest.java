@@ -1,0 +1,158 @@
+package io.evenkeel.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.fanout.FanOut;
+import io.evenkeel.fanout.ShareIndex;
+import io.evenkeel.fanout.ShareServer;
+import io.evenkeel.fanout.Tuning;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.Layout;
+import io.evenkeel.map.LocalCoordinator;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.query.SearchParser;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.TermStatistics;
+import io.evenkeel.query.result.Hit;
+import io.evenkeel.query.result.Partial;
+import io.evenkeel.replication.DocumentClient;
+import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.ScanPage;
+import io.evenkeel.replication.WriteOp;
+import io.evenkeel.replication.WriteResult;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.sim.SimNode;
+import io.evenkeel.sim.SimWorld;
+import io.evenkeel.store.Excerpt;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.Owner;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Twelve servers, of which the first holds every match. So asking each for few hits falls short.
+ */
+class SearchTest {
+  private static final int MATCHES = 100_000;
+  private static final IndexInfo INDEX = new IndexInfo(1, "jobs", Schema.define(new byte[0]), 1, 0);
+
+  private final SimWorld world = new SimWorld(1);
+
+  @Test
+  void aShortFirstRoundIsFollowedByAFullOneHoweverLongItTook() {
+    SearchResult result = search(Duration.ofSeconds(5), _ -> false);
+
+    assertThat(result.page()).hasSize(10);
+    assertThat(result.missing()).isEmpty();
+  }
+
+  @Test
+  void deletedHitsAreReplacedFromDeeperRounds() {
+    SearchResult result = search(Duration.ofMillis(1), id -> Integer.parseInt(id) < 50);
+
+    assertThat(result.page()).map(shown -> shown.hit().id()).startsWith("50").hasSize(10);
+    assertThat(result.missing()).isEmpty();
+  }
+
+  @Test
+  void aPageThatCannotBeFilledNamesAServer() {
+    SearchResult result = search(Duration.ofMillis(1), _ -> true);
+
+    assertThat(result.page()).isEmpty();
+    assertThat(result.missing()).map(ServerInfo::id).containsExactly(0);
+  }
+
+  private SearchResult search(Duration frameTime, Predicate<String> deleted) {
+    ClusterMap laidOut = Layout.example(12, 48, 3, 1);
+    var map =
+        new ClusterMap(laidOut.version(), laidOut.servers(), laidOut.groups(), INDEX, List.of());
+    var maps = new LocalCoordinator(map, world::nowNanos);
+    for (ServerInfo server : map.servers()) {
+      SimNode node = world.boot(server.address());
+      Executor searching = task -> node.schedule(frameTime, task);
+      ShareServer.serve(
+          node,
+          node.calls(),
+          maps,
+          (_, owner, _) -> new Matches(owner == 0 ? MATCHES : 0),
+          (_, _) -> true,
+          new ShareServer.Threads(searching, searching));
+    }
+    SimNode router = world.boot(new Address("router", 1));
+    var fanOut = new FanOut(router, router.calls(), maps, new Tuning(64, 0));
+    var parts =
+        new SearchService.Parts(
+            router, maps, new SettledMap(router, maps), fanOut, new Records(deleted));
+    var request =
+        new SearchParser(Schema.parse(INDEX.definition()), TermStatistics.EMPTY, 0)
+            .search("{}".getBytes(UTF_8), Map.of());
+    var result = new Search(parts, INDEX, request, 1, null).start();
+    assertThat(world.runUntil(result::isDone, Duration.ofSeconds(20))).isTrue();
+    return result.join();
+  }
+
+  private record Matches(int count) implements ShareIndex.Snapshot {
+    @Override
+    public List<Integer> refused() {
+      return List.of();
+    }
+
+    @Override
+    public Partial search(Plan plan) {
+      List<Hit> hits =
+          IntStream.range(0, Math.min(count, plan.topN()))
+              .mapToObj(rank -> new Hit(Integer.toString(rank), rank, 1, 0, 1, List.of()))
+              .toList();
+      return new Partial(count, hits, List.of());
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private record Records(Predicate<String> deleted) implements DocumentClient {
+    @Override
+    public CompletableFuture<List<ReadResult>> read(
+        long indexId, List<String> ids, Excerpt excerpt, Duration timeout) {
+      return completedFuture(ids.stream().map(this::find).toList());
+    }
+
+    private ReadResult find(String id) {
+      return deleted.test(id)
+          ? ReadResult.ABSENT
+          : new ReadResult.Found(
+              new Listing(1, 0, id, new byte[0], 1, false, 1, 1, 1, Owner.of(0)));
+    }
+
+    @Override
+    public CompletableFuture<List<WriteResult>> write(List<WriteOp> ops) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<ScanPage> scan(long indexId, long fromHash, int limit) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<List<String>> awaitSearchable(Collection<String> ids, boolean hurry) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<List<String>> refreshAll() {
+      throw new UnsupportedOperationException();
+    }
+  }
+}
