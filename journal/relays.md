@@ -4,47 +4,88 @@ Every server answers every search. Asked flat, each of 2,000 servers hears from 
 each router sends, receives and merges 2,000 messages a frame. A server's frames are then small, because
 each holds one router's searches only.
 
-**The choice rests on counting, not on a measurement.** Both designs are in the product, chosen by
-`evenkeel.directOwners`. They have not been compared at a size where it matters, and the threshold of 64
-servers is a guess.
+Both designs are in the product, chosen by `evenkeel.directOwners`. **Flat was as good or better in nearly
+every comparison, up to 164 servers and 10 routers.** So the threshold went from a guessed 64 to 256. Above
+that the choice of relays rests on counting: flat has not run there.
 
 ## The counts
 
-These follow from the design. `FanOutTest` confirms the router's ten requests at 100 servers.
-
 | For one frame | Flat, 100 | Relays, 100 | Flat, 2,000 | Relays, 2,000 |
 |---|---|---|---|---|
-| Requests that the router sends | 100 | 10 | 2,000 | 44 |
-| Requests that a relay sends | | 10 | | 45 or 46 |
+| Requests that the router sends | 100 | 9 | 2,000 | 42 |
+| Requests that a relay sends | | 12 | | 48 |
 | Nodes that send an ordinary server frames | Every router | Up to 4 | Every router | Up to 4 |
 | Round trips before hits are confirmed | 1 | 2 | 1 | 2 |
 
-As many ranges as servers in each makes the larger of the two fan-outs as small as it can be. One level
-is then enough for 2,000.
+About as many ranges as servers in each makes the larger of the two fan-outs as small as it can be. One
+level is then enough for 2,000.
 
-## Where each should win
+## Measured
 
-- **Flat**, with few servers or few routers. It saves a round trip and a queue. With four routers or
-  fewer, relays have little to batch again, and only move the merging from routers to servers.
-- **Relays**, when routers times servers is large. With 50 routers, a relay's frame can hold the
-  searches of a dozen.
+Each cluster had both kinds of router, on 2-core virtual machines, with TLS, 20,000 listings and 20 writes
+a second for each server. The relay routers also forwarded writes and reads, as they do in a large cluster.
+Each cell is one step of 15 or 20 s.
 
-## What was measured
+| Servers, a machine | Routers | Commit | Searches/s | p99 ms, flat | p99 ms, relays | Cores a server, flat | Relays |
+|---|---|---|---|---|---|---|---|
+| 36, 2 | 10 | `1fbe14e` | 400 | 118 | 131 | 0.37 | 0.37 |
+| 48, 2 | 4 | `a0b3e30` | 100 | 64 | 120 | 0.26 | 0.25 |
+| | | | 300 | 118 | 149 | 0.32 | 0.32 |
+| | | | 800 | 765 | 202 | 0.39 | 0.37 |
+| 96, 4 | 4 | `9261e53` | 30 | 206 | 1,232 | 0.23 | 0.25 |
+| | | | 100 | 468 | 3,543 | 0.28 | 0.29 |
+| | | | 300 | 2,929 | 5,698, and 9% shed | 0.31 | 0.31 |
+| 164, 4 | 5 | `a0b3e30` | 30 | About 600 | 10,000: the livelock below | | 0.28 |
 
-| Run | Result |
+The order matters, because the servers were still warming up. At 36 and 48 servers relays ran before and
+after flat, and the later step is shown; the earlier one at 48 had p99 of 360 ms at 100 a second. At 96
+and 164 they ran first. The one win for relays, at 800 a second, was the first time that flat saw that rate.
+
+- **Relays saved no server CPU.** Four relays share a range, so with four routers there is nothing to
+  batch again, and ten made no difference that showed.
+- **They saved router CPU:** 0.30 cores against 0.47 on the busiest, at 36 servers and 400 searches a second.
+- **On busy machines they cost far more than a round trip.** A relay competes for a core with three other
+  servers, and everything in its range waits for it twice.
+- **They bound connections**, which is why 2,000 servers use them. See [Connections](connections.md).
+
+## Two faults that only busy machines showed
+
+### Work passed round for ever
+
+With 164 servers and 30 searches a second, relays timed out at 10 s while flat answered in under a second.
+The first guess was overload, but the machines were a third idle. The second was too many covers.
+
+A log of old frames showed one frame sent 53 times. When a server missed a probe by 80 ms, its call was
+taken back and its reply forgotten. A relay needed hundreds of milliseconds to answer, and on a busy machine it
+seldom went that long without missing a probe. So the range went from relay to relay, and back to the first.
+
+Each taking back now triples the silence needed for the next (`1b67f1d`). On one cluster of 96, switched
+while it ran:
+
+| Searches/s | Before | After |
+|---|---|---|
+| 100 | 52 answered a second; p50 7.1 s | All answered; p50 1.3 s |
+| 300 | 13 answered a second | 238 answered a second |
+
+That trial used a factor of four, and its servers were warmer afterwards. In `StutteringTest` the worst of five seeds fell from 9.2 s to 1.3 s.
+Racing the old call instead of forgetting it would be better still, but was not built.
+
+### A starved relay thinks that everyone is silent
+
+After that fix, three of every four requests from a relay on a slow machine were covers. Two remedies were
+weighed.
+
+| Remedy | Verdict |
 |---|---|
-| Four servers, relays forced, one short run each ([figures](../docs/scale.md#a-trial-of-the-script)) | Relays added about 2 ms at the median. The machine was busy, so that may be noise. |
-| `FanOutTest`, simulated | With 100 servers, a frozen relay is replaced and the answer is complete within 300 ms. With 18 under random faults, both designs count each share once or name its owner. |
-| About 100 real servers ([placement](../docs/placement.md#on-real-processes)) | Relays gave no wrong answer at low search rates. Flat was not run. |
+| Cover at most a quarter of the servers | Not built. It would delay the covering of a frozen zone, which is a third. |
+| Learn from false alarms | Chosen (`9261e53`). Each adds 20 ms to the 80, and each second takes 20 away. A single real freeze costs almost nothing. |
 
-The comparison is scripted in `bin/scale`, but has not been run on separate machines.
+In `StutteringTest`, covers fell from 752 to 119. On the 96 servers the gain was small, and mixed with a
+change in the order of starting: at 300 searches a second, 274 were answered against 238, and none failed.
 
-## What to look for when it runs
+## Still open
 
-- The first four servers of a range relay on top of their own share. Every search waits for the slowest
-  server, so these may set the peak. Compare the most cores of any server with the mean.
-- Ranges follow server ids, which follow the order of joining. One machine's servers may therefore be
-  most of a range's relays.
-- Replacing a late relay repeats its whole range's work: 45 servers at 2,000, for one that was slow.
-- A hedging budget saves up to 100 servers' worth, so a range of more than 100 is never hedged for being
-  merely late. That takes over 10,000 servers.
+- Ranges follow server ids, which follow the order of joining. Slow machines join last, so in the log it
+  was nearly always the last range that was late, and its four relays were on two machines. Ranges
+  by id modulo their number would spread them, at the cost of ranges that no longer follow racks.
+- Replacing a late relay repeats its whole range's work: 48 servers at 2,000, for one that was slow.
