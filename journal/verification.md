@@ -18,6 +18,23 @@ versions. Concurrent writers are covered by races on one condition, where at mos
 Hits alone cannot show a share answered twice, since the router drops repeated ids. So there is a fixed
 population with known totals, and a facet on the id of the changing listings.
 
+A delete by query has no reply per id. The checker turns it into a write to each listing that it must have
+deleted, and one of unknown outcome to each that it may have. An export's pages count as gets, and a whole export
+as one long get. So both reuse the one check.
+
+## Judging balance
+
+At first balance was judged only after faults and writes had stopped, and a green cluster at 2.11x passed. Judged at
+every green look, it failed in every run. Filling servers now keep the cluster yellow, and a fast load delays
+tracking. What is left is a second or so after uneven deletes, which no move can forestall.
+
+| Option | Verdict |
+|---|---|
+| Turn health yellow above 1.3x | Refused: the promise would be true by definition. |
+| Judge only how long an excess lasts | Refused: that is a weaker promise than the one made. |
+| Exit with 1 for each excess | Tried, in `bd78943`. Nearly every run failed, which would hide a wrong answer. |
+| Count each as a violation with its own exit code, and fail on a spell over 15 s | Kept. The 15 s was set before any spell was timed. The process test accepts that code. |
+
 ## Planted bugs
 
 Each was a patch to a scratch copy, run once with `--seed 1 --listings 6000`.
@@ -30,12 +47,13 @@ Each was a patch to a scratch copy, run once with `--seed 1 --listings 6000`.
 | `Search` shows a hit that it has fetched before without confirming it | `pause-server` | 1 older version, in a run of 4 s |
 | A late owner's answer is merged beside its covers | `pause-server`, `pause-zone`, `kill-server` | 31 wrong totals, up to 6,183 for 3,000 |
 | `Fence` does not wait out an extended lease | `isolate-majority` | **none** |
+| Four at once: a write's refresh is skipped, an export's cursor jumps, a delete by query stops after a page, an update drops other fields | `pause-server`, 60 s, 4,000 listings | 90 after a refresh, 8 of 8 exports, 6 of 7 deletes by query, 162 facets |
 
 The first guess was that freezing each side in turn would do for a partition. It does not: the leader woke,
 with no lease check, and still gave no stale answer. Most likely it read the new map from its sockets
 first. Hence the proxy, with a hosts file per node so that it knows who is calling.
 
-The last bug is still not caught. It needs a lone member to gain a partner and take writes within the 10 s
+The `Fence` bug is still not caught. It needs a lone member to gain a partner and take writes within the 10 s
 of the extended lease, and on that overloaded machine writes stalled for 26 s.
 
 ## What it found
@@ -44,20 +62,60 @@ of the extended lease, and on that overloaded machine writes stalled for 26 s.
 |---|---|---|
 | A damaged store file passed `open`, and the first read of it ended the process | Seeds 100 and 200, `damage-store` | The server sets the store aside and copies its groups. |
 | A full disk ended the process when a Lucene merge met it first | `full-disk`, 1 of 4 traced and 1 more likely | A failed merge no longer does. |
-| Two live coordinators waited for a dead third for over 6 minutes, so no server could be evicted | Seed 300 | Still a limit. Health now names the coordinator that cannot vote, and `wait_for_status=green` waits for it. |
-| The worst word is above 1.3x on a green cluster after a server joins empty | Every run | Documented. The figure is reported, not judged, until the end of a run. |
-| A search that hits a listing with a write in flight at a failed leader waits for the next leader | In 3 of 14 kills of a server or zone, a search took 2.6 to 3.1 s. The cause is inferred, not traced. | Documented. Answering sooner could show an older version. |
+| Two live coordinators waited for a dead third for over 6 minutes, so no server could be evicted | Seed 300 | A restarted coordinator now keeps its vote, and health is yellow while one does not vote. `coordinator-then-zone` repeats it. |
+| The worst word is above 1.3x on a green cluster after a server joins empty | Every run | The cluster is yellow while a server fills. |
+| A search that hits a listing with a write in flight at a failed leader waits for the next leader | In 3 of 14 kills of a server or zone, a search took 2.6 to 3.1 s. The cause is inferred, not traced. | Fixed in `a70af4d`. The guess that answering sooner must be unsafe was wrong. |
+| A full disk ended a coordinator for good. A zone then lost power, and about half of the answers were incomplete for 90 s | Separate machines, `3bca39b` | It stays up and writes its store again. `full-coordinator` repeats it. |
+| A restarted server took its shares back while cold, and searches took up to 7.1 s | Separate machines, `3bca39b` | A server that cannot keep up is covered. |
+| A page of 150 came back with 146 hits and no server named. Its first round took over 3 s, which left no time to search deeper | Seed 2108, `one-way-cut`: 1 answer in 103,000 checks | A full round always follows, and a page that stays short names a server (`f6ce1ca`). |
+| A write with a confirmed refresh was missing from a search 0.2 s later, as a member joined its group | Seed 2079, `kill-two-servers`: 1 answer | A joiner shows all that it has released before it answers (`bd56c2a`). |
+| A server ran out of heap while opening a damaged index, and exited | Seed 3024, `damage-index` | Checksums are checked before Lucene parses a file (`f0bcd33`). |
+
+The last three came from 21 short runs side by side on slow 2-core machines, while 55 minutes of single runs
+had shown nothing. Each struck once in about 700 faults, so an hour without a violation proves little.
 
 In seed 300 all three coordinators restarted. One came 0.4 s too late for the election, and so dropped its
 store to rejoin. A partition delayed that, health turned green, and the leading coordinator's zone was
 killed 2 s later. In seed 202 a zone was killed 2 s after a coordinator's restart, and 237 of 886 answers
-were incomplete, probably for the same reason. `verify` waits for green between faults, so since the change
-to health it no longer strikes in that window, except in `storm`.
+were incomplete, probably for the same reason. 
 
-On separate machines nothing broke a promise, but two mistakes cost evidence. The nodes' logs were on the
+In the first run on separate machines nothing broke a promise, but two mistakes cost evidence. The nodes' logs were on the
 disks that lost power, so the 7 s write stall after the first cut could not be traced. And the `bench` runs
 slipped against a fixed timetable of faults: both freezes began outside a measured window, and a zone was
 killed at 70% of the peak, just after another server's restart. That accident shed 60% of the searches.
 
 Two faults were the checker's own. A reader could ask for an empty list of ids, and the 400 counted as a
 violation. A reader could also start before any block existed, which ended two runs without a verdict.
+
+A third made write stalls look up to 127 s long: an id that a client gave up on counted as stalled until its next write.
+
+## Earlier runs
+
+Balance is left out: most runs that judged it had a few looks above 1.3x.
+
+| Commits | Where | Length | Faults | Other violations |
+|---|---|---|---|---|
+| `76ae5fe` to `05c4e02` | One machine, nine seeds | 63 min | 190 | Three runs did not recover |
+| `3fdd0ae`, `05c83c4` | One machine | | 30, 17 | None |
+| `f1794ae` | 12 machines, 24 servers | 9 min | 9 | None |
+| `280a87c` to just before `1ef26f4` | Two busy cores, seeds 1002 to 1004 | 55 min | 99 | None |
+| `3bca39b` | 12 machines, 24 servers | 13 min | 10 | None, but the coordinator's exit |
+| `433ea49` | Seven 2-core machines, seeds 2068 to 2148 | 15 min each | 316 | The short page and the refresh |
+| `b823ba9` | Fourteen 2-core machines, seeds 3009 to 3027 | 12 min each | 399 | The damaged index |
+| `346cc23` | 12 machines, 36 servers | 11 min | 3 | None |
+
+One failure under `bench`, on 12 machines of 2 cores with 24 servers. No answer was incomplete but for 6 at `f1794ae`,
+in the accident above.
+
+| Commit | Fault | Searches/s | 429s | Slowest search ms | Slowest write ms |
+|---|---|---|---|---|---|
+| `f1794ae` | A server killed; it rejoins | 1,330 | 0; 53 | 413; 1,125 | 2,430; 2,156 |
+| `f1794ae` | A zone killed | 950 | 53 | 1,288 | 3,392 |
+| `3bca39b` | A server killed or frozen, four times | 740 | 0 | 401 | 2,554 |
+| `3bca39b` | It rejoins, twice | 740 | 0 | 7,143 and 1,819 | 841 |
+| `3bca39b` | A zone killed, and it rejoins | 530 | 765 | 3,854 | 2,611 or more |
+| `433ea49` | A server killed or frozen, four times | 1,550 | 572 | 479 | 2,437 |
+| `433ea49` | It rejoins, twice | 1,550 | 0 | 268 | under 800 |
+| `433ea49` | A zone killed, and it rejoins | 1,110 | 667 | 651 | 2,635 |
+
+At `3bca39b`, `bench` shared its two cores with two routers, which halved the peak.
