@@ -13,6 +13,7 @@ import java.util.stream.Stream;
  * What happened in one step.
  *
  * @param offered searches per second, or 0 if they were sent flat out
+ * @param startMillis by the wall clock
  * @param repeated the searches that had been sent before, in this step or an earlier one
  * @param latency from each search's intended send time; searches that were shed are left out
  * @param cpuSeconds by server-side process
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
  */
 public record Step(
     double offered,
+    long startMillis,
     double seconds,
     Map<Outcome, Long> outcomes,
     long repeated,
@@ -109,7 +111,10 @@ public record Step(
     return breaches;
   }
 
-  /** Joins the same step of two parts. Parts that watched the same process count it once. */
+  /**
+   * Joins the same step of two parts. It lasts from the first start to the last end, so parts that
+   * did not overlap add up to no higher rate. Parts that watched the same process count it once.
+   */
   Step merge(Step other) {
     var both = new ArrayList<>(timeline);
     for (int i = 0; i < other.timeline.size(); i++) {
@@ -119,9 +124,11 @@ public record Step(
         both.add(other.timeline.get(i));
       }
     }
+    long firstMillis = Math.min(startMillis, other.startMillis);
     return new Step(
         offered + other.offered,
-        Math.max(seconds, other.seconds),
+        firstMillis,
+        Math.max(secondsFrom(firstMillis), other.secondsFrom(firstMillis)),
         union(outcomes, other.outcomes, Long::sum),
         repeated + other.repeated,
         checkedExactly + other.checkedExactly,
@@ -131,6 +138,10 @@ public record Step(
         ownCpuSeconds + other.ownCpuSeconds,
         both,
         Stream.concat(problems.stream(), other.problems.stream()).limit(Tally.PROBLEMS).toList());
+  }
+
+  private double secondsFrom(long earlierMillis) {
+    return (startMillis - earlierMillis) / 1e3 + seconds;
   }
 
   private static <K, V> Map<K, V> union(Map<K, V> one, Map<K, V> other, BinaryOperator<V> join) {

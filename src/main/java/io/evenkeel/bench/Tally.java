@@ -109,6 +109,7 @@ final class Tally {
   synchronized Step step(double offered, double seconds, long repeated, CpuMeter.Reading cpu) {
     return new Step(
         offered,
+        System.currentTimeMillis() - (System.nanoTime() - startNanos) / 1_000_000,
         seconds,
         new EnumMap<>(outcomes),
         repeated,

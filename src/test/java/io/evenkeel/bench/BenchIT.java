@@ -66,6 +66,7 @@ class BenchIT {
 
     assertThat(steps).extracting(Step::offered).containsExactly(40.0, 60.0);
     for (Step both : steps) {
+      assertThat(both.seconds()).as("the parts ran one after the other").isGreaterThan(3);
       assertThat(both.count(Outcome.WRONG)).as("%s", both.problems()).isZero();
       assertThat(both.latency().count())
           .isPositive()
