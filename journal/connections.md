@@ -75,9 +75,21 @@ Three more faults came from that run, or from reading the code with it in mind:
 |---|---|---|---|
 | JDK's TLS (`3de0f46`) | 18, shared | 11,124 | 4,000 listings loaded in 69 s. No search was measured. |
 | BoringSSL (`f98ce66`) | 18, shared | 1,987 | 12,000 loaded in 61 s, and the load was cut short. No search was measured. |
-| The same, with patience (`187675f`) | 32, shared | 37, and 39 after two were killed | 20,000 loaded in 26 s. Searches ran ([figures](../docs/scale.md)). |
+| The same, with patience (`187675f`) | 32, shared | 37, and 39 after two were killed | 20,000 loaded in 26 s. Searches ran, as below. |
 
 The third run had more cores too, so it does not show what the patience was worth. Its first searches,
 on cold servers, still saturated the machine for 20 s, and the forwarding router reached 263 connections
 before it fell back to 65. The direct one kept 403. Between the two, in two runs each, the searches'
 medians were 77 and 58 ms against 63 and 66, which is noise.
+
+That run had 20,000 listings of 40 words, 10 searches and 100 writes a second, and no optimizing compiler.
+The cluster was up in 46 s. Its servers took 18 or 19 cores and up to 40 GB, so the times show only a
+crowded machine.
+
+| Part of the third run | Searches | Failed or incomplete | Wrong | p99 ms |
+|---|---|---|---|---|
+| The first 20 s, cold | 205 | 130 timed out | 0 | 16,433 |
+| Four runs of 15 s | 184 each | 0 | 0 | 200 to 258 |
+| 22 s in which two relays were killed | 260 | 0 | 0 | 410 |
+
+The counts include each run's warm-up. The slowest write at the kill took 1.9 s.
