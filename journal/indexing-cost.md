@@ -83,9 +83,10 @@ Segments of that size need no merging during the load at all. Smaller changes th
 | Large batches | 4, 400,000 | 3,337, 3,085, 2,984 | 3,700 to 4,700 |
 | The same | 3, 600,000 | 3,772, and 2,333 | 5,100 |
 | With word counts, and less inlining in the JIT | 3, 600,000 | 4,807 | 5,700 |
+| As released | 4, 300,000 | 3,936, 4,060, and 995 | 5,200 |
 
-Compilers and tests shared those cores throughout, and 200 other servers did during the run at 2,333. The
-last run took 840 µs of CPU a listing. Of that, indexing and merging on three copies were about 330, the
+Compilers and tests shared those cores throughout, 200 other servers did during the run at 2,333, and
+the load average reached 370 during the one at 995. The run at 4,807 took 840 µs of CPU a listing. Of that, indexing and merging on three copies were about 330, the
 record store 120, the router 95, the JIT 80, word counts 75, messages 70 and garbage collection 50.
 
 ## What deferring got wrong
@@ -115,6 +116,17 @@ Batches pay from fewer listings than we had thought (a0b3e30). Milliseconds per 
 Merges are half of what remains, at about 380 µs a write. Two ways to refresh less were weighed and left.
 A second between refreshes would save about 2% of a server, out of the margin that keeps writes visible
 within 2 s. Refreshing the standby index only for a cover would save about 5%, and add 15 ms to every hedge.
+
+## One wrong answer, unexplained
+
+After the load at 3,936, the cluster was restarted and `bench --workload write-heavy --rate 200` called one of
+12,465 answers wrong. It came in the warm-up, the first 20 s after the restart. Only the summary was kept, so
+we do not know whether a total, a facet or the ranking was at fault.
+
+It did not come again in six more runs, four of them after a restart and three with the same searches, which
+checked 18,000 answers exactly. Every term, position and length in a loaded cluster's 900,000 documents was
+then compared with the corpus, and all agreed, so the batches are an unlikely cause. A router that has no
+statistics yet does rank without them, but nothing shows that it had none then.
 
 ## Not done
 
