@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.evenkeel.replication.ClientMessage.Finding;
-import io.evenkeel.store.Excerpt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,12 +16,12 @@ final class ListingCache {
   /** A listing, and the group's epoch and commit at which it was last known to be the newest. */
   static final class Kept {
     final ReadResult.Found found;
-    final Excerpt excerpt;
+    final long excerptNumber;
     final long epoch;
     long position;
 
-    Kept(ReadResult.Found found, Excerpt excerpt, long epoch, long position) {
-      this.excerpt = excerpt;
+    Kept(ReadResult.Found found, long excerptNumber, long epoch, long position) {
+      this.excerptNumber = excerptNumber;
       this.found = found;
       this.epoch = epoch;
       this.position = position;
@@ -44,22 +43,24 @@ final class ListingCache {
                 .build();
   }
 
-  @Nullable Kept find(long indexId, String id, Excerpt excerpt) {
+  @Nullable Kept find(long indexId, String id, long excerptNumber) {
     Kept kept = byId == null ? null : byId.getIfPresent(id);
-    return kept != null && kept.found.listing().indexId() == indexId && kept.excerpt.equals(excerpt)
+    return kept != null
+            && kept.found.listing().indexId() == indexId
+            && kept.excerptNumber == excerptNumber
         ? kept
         : null;
   }
 
   /** Learns from a finding, and returns the result that it stands for. */
-  ReadResult resolve(String id, Excerpt excerpt, @Nullable Kept offered, Finding finding) {
+  ReadResult resolve(String id, long excerptNumber, @Nullable Kept offered, Finding finding) {
     ReadResult result = finding.result();
     if (result == null) {
       requireNonNull(offered).position = Math.max(offered.position, finding.position());
       return offered.found;
     }
     if (byId != null && result instanceof ReadResult.Found found) {
-      byId.put(id, new Kept(found, excerpt, finding.epoch(), finding.position()));
+      byId.put(id, new Kept(found, excerptNumber, finding.epoch(), finding.position()));
     } else if (byId != null && result instanceof ReadResult.Absent && offered != null) {
       byId.invalidate(id);
     }

@@ -55,15 +55,23 @@ final class PendingRead {
   final CompletableFuture<List<ReadResult>> done = new CompletableFuture<>();
   final long indexId;
   final Excerpt excerpt;
+  final long excerptNumber;
   final long deadlineNanos;
   final List<Lookup> lookups;
   private final ReadResult[] results;
   private int unanswered;
   private long bytes;
 
-  PendingRead(ClusterMap map, long indexId, List<String> ids, Excerpt excerpt, long deadlineNanos) {
+  PendingRead(
+      ClusterMap map,
+      long indexId,
+      List<String> ids,
+      Excerpt excerpt,
+      long excerptNumber,
+      long deadlineNanos) {
     this.indexId = indexId;
     this.excerpt = excerpt;
+    this.excerptNumber = excerptNumber;
     this.deadlineNanos = deadlineNanos;
     unanswered = ids.size();
     results = new ReadResult[unanswered];

@@ -11,7 +11,6 @@ import io.evenkeel.replication.PendingRead.Lookup;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
-import io.evenkeel.store.Excerpt;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,7 +33,7 @@ final class ReadSender {
   private static final Duration SWEEP = Duration.ofMillis(10);
   private static final int IDS_PER_MESSAGE = 256;
 
-  private record Destination(int server, long indexId, Excerpt excerpt) {}
+  private record Destination(int server, long indexId, long excerptNumber) {}
 
   private record Sent(int server, long nanos, List<Lookup> lookups) {}
 
@@ -78,7 +77,7 @@ final class ReadSender {
     for (PendingRead read; (read = arrivals.poll()) != null; ) {
       reads.add(read);
       for (Lookup lookup : read.lookups) {
-        lookup.kept = cache.find(read.indexId, lookup.id, read.excerpt);
+        lookup.kept = cache.find(read.indexId, lookup.id, read.excerptNumber);
         if (lookup.kept == null) {
           route(map, lookup, now);
         } else {
@@ -99,7 +98,8 @@ final class ReadSender {
     lookup.lastServer = choose(map, group, lookup, now);
     lookup.dueNanos = now + (LATE << Math.min(lookup.tries / group.inSync().size(), 3));
     lookup.tries++;
-    var destination = new Destination(lookup.lastServer, lookup.read.indexId, lookup.read.excerpt);
+    var destination =
+        new Destination(lookup.lastServer, lookup.read.indexId, lookup.read.excerptNumber);
     outbox.computeIfAbsent(destination, _ -> new ArrayList<>()).add(lookup);
   }
 
@@ -111,7 +111,7 @@ final class ReadSender {
     if (lookup.tries == 0 && lookup.kept != null) {
       for (Replica replica : group.inSync()) {
         if (outbox.containsKey(
-                new Destination(replica.server(), lookup.read.indexId, lookup.read.excerpt))
+                new Destination(replica.server(), lookup.read.indexId, lookup.read.excerptNumber))
             && promising(map, group, replica.server(), now)) {
           return replica.server();
         }
@@ -146,7 +146,7 @@ final class ReadSender {
             sent.put(nextNumber, new Sent(to.server, now, some));
             network.send(
                 map.server(to.server).address(),
-                new ReadIds(nextNumber++, to.indexId, to.excerpt, ids));
+                new ReadIds(nextNumber++, to.indexId, some.getFirst().read.excerpt, ids));
           }
         });
     outbox.clear();
@@ -167,7 +167,8 @@ final class ReadSender {
       Lookup lookup = message.lookups.get(i);
       if (lookup.open()) {
         ReadResult result =
-            cache.resolve(lookup.id, lookup.read.excerpt, lookup.kept, reply.findings().get(i));
+            cache.resolve(
+                lookup.id, lookup.read.excerptNumber, lookup.kept, reply.findings().get(i));
         answer(map, lookup, message.server, result, now);
       }
     }

@@ -2,7 +2,6 @@ package io.evenkeel.replication;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.github.benmanes.caffeine.cache.Interner;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
@@ -35,9 +34,7 @@ public final class RemoteDocuments implements DocumentClient {
   private final WriteSender writes;
   private final ReadSender reads;
   private final RefreshSender refreshes;
-
-  /** So that the cache holds one copy of each, and compares them quickly. */
-  private final Interner<Excerpt> excerpts = Interner.newWeakInterner();
+  private final Excerpts excerpts = new Excerpts();
 
   public RemoteDocuments(Loop loop, Network network, Calls calls, MapSource maps) {
     this.loop = loop;
@@ -69,7 +66,12 @@ public final class RemoteDocuments implements DocumentClient {
     }
     var read =
         new PendingRead(
-            map, indexId, ids, excerpts.intern(excerpt), loop.nowNanos() + timeout.toNanos());
+            map,
+            indexId,
+            ids,
+            excerpt,
+            excerpts.numberOf(excerpt),
+            loop.nowNanos() + timeout.toNanos());
     reads.submit(read);
     return read.done;
   }

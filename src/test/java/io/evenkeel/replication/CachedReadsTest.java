@@ -52,6 +52,14 @@ class CachedReadsTest {
         .containsExactly(false, true, false, false);
   }
 
+  @Test
+  void moreExcerptsThanAreRememberedAreStillToldApart() {
+    Codec.accept(FirstBytes.class);
+    for (int i = 0; i < 200; i++) {
+      assertThat(excerpt(i % 100)).hasSize(i % 100);
+    }
+  }
+
   record FirstBytes(int count) implements Excerpt {
     @Override
     public byte[] apply(byte[] source) {

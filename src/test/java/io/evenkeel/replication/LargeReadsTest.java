@@ -53,7 +53,12 @@ class LargeReadsTest {
     for (int i = 0; i < 3; i++) {
       var read =
           new PendingRead(
-              Layout.example(3, 1, 3, 1), 1, Collections.nCopies(fitting, "a"), Excerpt.WHOLE, 0);
+              Layout.example(3, 1, 3, 1),
+              1,
+              Collections.nCopies(fitting, "a"),
+              Excerpt.WHOLE,
+              1,
+              0);
       reads.add(read);
       for (int slot = 1; slot < fitting && !read.done.isDone(); slot++) {
         read.accept(slot, large);
