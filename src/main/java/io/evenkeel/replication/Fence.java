@@ -95,7 +95,6 @@ final class Fence {
     earlierSets.clear();
     endedNanos.clear();
     missedASet = false;
-    forgottenEndNanos = host.now();
   }
 
   boolean holds() {

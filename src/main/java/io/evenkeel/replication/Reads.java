@@ -60,6 +60,7 @@ final class Reads implements ShareGuard {
     if (before != null) {
       try (var scan = host.store.scanFrom(request.group(), request.indexId(), request.fromHash())) {
         if (scan.position() >= before.releases().debt().due()
+            && before.witnesses().mayShowAllUpTo(scan.position())
             && confirmed(request.group(), before)) {
           return page(scan, request.limit());
         }

@@ -50,6 +50,11 @@ final class Witnesses {
     return known >= committed || log.uneditedAfter(known, hash);
   }
 
+  /** The same for every id as of that position. */
+  boolean mayShowAllUpTo(long position) {
+    return position <= shared;
+  }
+
   /** Notes that another member knows that position to be committed, or that none is left. */
   void share(long position) {
     if (position > shared) {

@@ -105,6 +105,10 @@ class LeasesTest {
     rig.server(lost).node().pause();
     rig.coordinator.apply(new Command.DeclareLost(lost));
     rest.forEach(rig::start);
+    // The indexes report progress all the time, so also while the recovery is being proposed.
+    for (int id : rest) {
+      rig.server(id).node().every(Duration.ofNanos(200_000), rig.server(id).index()::hurry);
+    }
 
     rig.until(
         () -> rest.stream().allMatch(id -> rig.group().inSync().contains(rig.server(id).self())));
@@ -146,6 +150,20 @@ class LeasesTest {
     rig.heal();
     rig.run(3);
     assertThat(rig.get("a")).isEqualTo("two");
+  }
+
+  @Test
+  void aScanShowsNoWriteThatALaterReadCouldTakeBack() {
+    rig.put("a", "1");
+    rig.world.filter(
+        (_, _, message) -> message instanceof Append append && append.entries().isEmpty());
+    rig.send(rig.op("a", "2"));
+    rig.run(0.1);
+    ScanPage page = rig.await(rig.router.scan(rig.indexId(), 0, 10));
+
+    rig.server(rig.leader()).node().pause();
+
+    assertThat(rig.get("a")).isEqualTo(Rig.text(new ReadResult.Found(page.listings().getFirst())));
   }
 
   @Test
