@@ -80,13 +80,11 @@ public final class SearchService {
     Statistics newest = statistics.newest(index.id());
     SearchRequest request = parse.apply(newest);
     int pinned = Cursors.versionIn(request.plan());
-    if (pinned == 0 || pinned == newest.version()) {
+    boolean unweighed = newest.version() == 0 && request.plan().scored();
+    if (pinned == 0 ? !unweighed : pinned == newest.version()) {
       return completedFuture(new Search(parts, index, request, newest.version(), onlyServers));
     }
-    return statistics
-        .pinned(index.id(), pinned)
-        .thenApply(
-            earlier ->
-                new Search(parts, index, parse.apply(earlier), earlier.version(), onlyServers));
+    return (pinned == 0 ? statistics.first(index.id()) : statistics.pinned(index.id(), pinned))
+        .thenApply(other -> new Search(parts, index, parse.apply(other), other.version(), onlyServers));
   }
 }

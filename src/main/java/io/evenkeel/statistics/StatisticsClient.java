@@ -25,7 +25,8 @@ public final class StatisticsClient {
   private final Cache<Integer, Statistics> seen =
       Caffeine.newBuilder().maximumSize(VERSIONS_KEPT).build();
   private volatile Statistics newest = Statistics.NONE;
-  private long fetchesBegun;
+  private CompletableFuture<Void> firstFetch = completedFuture(null);
+ private long fetchesBegun;
   private long newestFetch;
 
   /** A new version is unpacked on the executor, which takes too long for the loop. */
@@ -40,6 +41,17 @@ public final class StatisticsClient {
   public Statistics newest(long indexId) {
     Statistics found = newest;
     return found.indexId() == indexId ? found : Statistics.NONE;
+  }
+
+  /**
+   * For when none of an index have arrived, so that every word would weigh the same: asks the root
+   * for some. Callers share one request, and get what there is when it ends.
+   */
+  public synchronized CompletableFuture<Statistics> first(long indexId) {
+    if (firstFetch.isDone()) {
+      firstFetch = refresh();
+    }
+    return firstFetch.thenApplyAsync(_ -> newest(indexId), unpacking);
   }
 
   /** That version if anyone still has it, and otherwise the newest. */
