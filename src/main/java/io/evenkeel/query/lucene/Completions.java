@@ -1,44 +1,50 @@
 package io.evenkeel.query.lucene;
 
-import com.carrotsearch.hppc.IntArrayList;
+
 import io.evenkeel.schema.PositionsOnly;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+import com.carrotsearch.hppc.IntArrayList;
 
 /**
  * The positions of many terms in some of a segment's documents, as if they were one term. The terms
- * are read one after another. Lucene's union would keep an enum of several kilobytes open for each.
+ * are read one after another, for a window of documents at a time. Lucene's union would keep an enum
+ * of several kilobytes open for each.
  */
 final class Completions extends PositionsOnly {
+  private static final int WINDOW_DOCUMENTS = 2048;
+
+  private final TermsEnum dictionary;
+  private final List<Term> terms;
   private final FixedBitSet wanted;
 
-  /** By document, the index of its last link, or 0. A link is a position and the link before. */
-  private final int[] lastLinks;
+  /** By term, a document before which it has none left. */
+  private final int[] nextDocs;
 
-  private final IntArrayList links = IntArrayList.from(0, 0);
+  private final IntArrayList window = new IntArrayList();
+
+  /** By place in the window, the index of the last link, or 0. A link is a position and the link before. */
+  private final int[] lastLinks = new int[WINDOW_DOCUMENTS];
+
+  private final IntArrayList links = new IntArrayList();
   private final IntArrayList positions = new IntArrayList();
-  private int documents;
+  private @Nullable PostingsEnum reused;
+  private int place;
   private int doc = -1;
   private int nextPosition;
 
-  Completions(FixedBitSet wanted) {
+  /** It takes the dictionary over. */
+  Completions(TermsEnum dictionary, List<Term> terms, FixedBitSet wanted) {
+    this.dictionary = dictionary;
+    this.terms = terms;
     this.wanted = wanted;
-    this.lastLinks = new int[wanted.length()];
-  }
-
-  /** Adds a term. All must be added before any document is read. */
-  void add(PostingsEnum term) throws IOException {
-    for (int at = term.nextDoc(); at != NO_MORE_DOCS; at = term.nextDoc()) {
-      if (wanted.get(at)) {
-        documents += lastLinks[at] == 0 ? 1 : 0;
-        for (int left = term.freq(); left > 0; left--) {
-          links.add(term.nextPosition(), lastLinks[at]);
-          lastLinks[at] = links.size() - 2;
-        }
-      }
-    }
+    nextDocs = new int[terms.size()];
   }
 
   @Override
@@ -47,25 +53,72 @@ final class Completions extends PositionsOnly {
   }
 
   @Override
-  public int nextDoc() {
+  public int nextDoc() throws IOException {
     return advance(doc + 1);
   }
 
   @Override
-  public int advance(int target) {
-    int found = target;
-    while (found < lastLinks.length && lastLinks[found] == 0) {
-      found++;
-    }
-    doc = found < lastLinks.length ? found : NO_MORE_DOCS;
+  public int advance(int target) throws IOException {
     positions.elementsCount = 0;
     nextPosition = 0;
+    do {
+      for (; place < window.size(); place++) {
+        if (window.get(place) >= target && lastLinks[place] != 0) {
+          doc = window.get(place);
+          return doc;
+        }
+      }
+    } while (readWindow(window.isEmpty() ? target : Math.max(target, lastInWindow() + 1)));
+    doc = NO_MORE_DOCS;
     return doc;
+  }
+
+  private int lastInWindow() {
+    return window.get(window.size() - 1);
+  }
+
+  /** Reads the next wanted documents from that one on, and tells whether there were any. */
+  private boolean readWindow(int from) throws IOException {
+    window.elementsCount = 0;
+    for (int at = nextWanted(from); at != NO_MORE_DOCS && window.size() < WINDOW_DOCUMENTS; at = nextWanted(at + 1)) {
+      window.add(at);
+    }
+    place = 0;
+    Arrays.fill(lastLinks, 0);
+    links.elementsCount = 0;
+    links.add(0, 0);
+    for (int i = 0; i < nextDocs.length && !window.isEmpty(); i++) {
+      if (nextDocs[i] <= lastInWindow() && dictionary.seekExact(terms.get(i).bytes())) {
+        reused = dictionary.postings(reused, PostingsEnum.POSITIONS);
+        nextDocs[i] = read(reused);
+      }
+    }
+    return !window.isEmpty();
+  }
+
+  private int nextWanted(int from) {
+    return from < wanted.length() ? wanted.nextSetBit(from) : NO_MORE_DOCS;
+  }
+
+  /** Links a term's positions in the window, and returns its first document beyond. */
+  private int read(PostingsEnum term) throws IOException {
+    int last = lastInWindow();
+    int at = term.advance(window.get(0));
+    for (; at <= last; at = term.nextDoc()) {
+      if (wanted.get(at)) {
+        int found = Arrays.binarySearch(window.buffer, 0, window.size(), at);
+        for (int left = term.freq(); left > 0; left--) {
+          links.add(term.nextPosition(), lastLinks[found]);
+          lastLinks[found] = links.size() - 2;
+        }
+      }
+    }
+    return at;
   }
 
   @Override
   public long cost() {
-    return documents;
+    return wanted.cardinality();
   }
 
   @Override
@@ -80,7 +133,7 @@ final class Completions extends PositionsOnly {
 
   private IntArrayList positions() {
     if (positions.isEmpty()) {
-      for (int link = lastLinks[doc]; link != 0; link = links.get(link + 1)) {
+      for (int link = lastLinks[place]; link != 0; link = links.get(link + 1)) {
         positions.add(links.get(link));
       }
       Arrays.sort(positions.buffer, 0, positions.size());

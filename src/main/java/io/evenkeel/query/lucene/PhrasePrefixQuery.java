@@ -117,20 +117,17 @@ final class PhrasePrefixQuery extends Query {
   /** Any term that starts with one of a position's words, in the candidates. */
   private PhraseQuery.@Nullable PostingsAndFreq completions(
       TermsEnum dictionary, int position, FixedBitSet candidates) throws IOException {
-    var completions = new Completions(candidates);
+    
     Set<Term> found = new LinkedHashSet<>();
-    PostingsEnum reused = null;
+    
     for (BytesRef prefix : textsAt(position)) {
       BytesRef term =
           dictionary.seekCeil(prefix) == TermsEnum.SeekStatus.END ? null : dictionary.term();
       for (; term != null && StringHelper.startsWith(term, prefix); term = dictionary.next()) {
-        if (found.add(new Term(phrase.field(), term))) {
-          reused = dictionary.postings(reused, PostingsEnum.POSITIONS);
-          completions.add(reused);
-        }
+        found.add(new Term(phrase.field(), term));
       }
     }
-    return completions.cost() == 0 ? null : slot(completions, position, found);
+    return found.isEmpty() ? null : slot(new Completions(dictionary, List.copyOf(found), candidates), position, found);
   }
 
   private List<BytesRef> textsAt(int position) {

@@ -1,5 +1,6 @@
 package io.evenkeel.query.parse;
 
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.query.lucene.NearTerms;
 import io.evenkeel.query.plan.Bm25;
 import io.evenkeel.query.plan.Node;
@@ -13,10 +14,14 @@ import java.util.TreeSet;
 
 /** Makes the nodes that score by BM25, from the cluster's statistics. */
 final class Weights {
+  /** Each holds a few megabytes on every server while it runs. */
+  private static final int MAX_PHRASE_PREFIXES = 32;
+
   private static final int COMPLETIONS_WEIGHED = 50;
 
   private final TermStatistics statistics;
   private final Runnable countAutomaton;
+ private int phrasePrefixes;
 
   Weights(TermStatistics statistics, Runnable countAutomaton) {
     this.countAutomaton = countAutomaton;
@@ -62,7 +67,11 @@ final class Weights {
 
   /** As in OpenSearch, the last word weighs as much as its first completions together. */
   Node phrasePrefix(String field, List<Node.Phrase.Word> words, int slop, float boost) {
-    Node.Phrase.Word last = words.getLast();
+    countAutomaton.run();
+ if (++phrasePrefixes > MAX_PHRASE_PREFIXES) {
+ throw new ApiException(400, "too_many_clauses", "a search is limited to " + MAX_PHRASE_PREFIXES + " phrase prefixes, counting each field");
+ }
+ Node.Phrase.Word last = words.getLast();
     List<Node.Phrase.Word> weighed = new ArrayList<>(words);
     List<String> completions =
         Dictionary.of(statistics, field).startingWith(last.text(), COMPLETIONS_WEIGHED);
