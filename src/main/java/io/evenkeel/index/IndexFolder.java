@@ -196,7 +196,12 @@ final class IndexFolder implements Closeable {
             ? DirectoryReader.openIfChanged(reader, writer)
             : DirectoryReader.open(writer);
     if (newer != null) {
-      segments = old.next(newer, kernel);
+      try {
+ segments = old.next(newer, kernel);
+ } catch (IOException | RuntimeException e) {
+ IOUtils.closeWhileHandlingException(newer);
+ throw e;
+ }
       old.reader().decRef();
     } else if (kernel.wantsRenumbering()) {
       segments = old.next(old.reader(), kernel);

@@ -1,5 +1,6 @@
 package io.evenkeel.index;
 
+import io.evenkeel.wire.Codec;
 import com.carrotsearch.hppc.BitMixer;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
@@ -18,11 +19,17 @@ final class RecentAnswers {
   private static final int MAX_HITS = 40;
   private static final int MAX_BUCKETS = 200;
 
-  private record Answer(int hash, Plan plan, Partial partial) {}
+  private static final int MAX_PLAN_BYTES = 2048;
+ private static final Codec<Plan> PLANS = Codec.of(Plan.class);
+
+ private record Answer(int hash, Plan plan, Partial partial) {}
 
   private final AtomicReferenceArray<@Nullable Answer> places = new AtomicReferenceArray<>(PLACES);
 
-  /** Reads only what most often tells plans apart, as a whole hash costs 4% of a search. */
+  /** The hash last offered to each place. Threads may lose each other's. */
+ private final int[] offered = new int[PLACES];
+
+ /** Reads only what most often tells plans apart, as a whole hash costs 4% of a search. */
   static int hash(Plan plan) {
     int shape = plan.topN() + 31 * (plan.aggs().size() + 31 * plan.sort().size());
     return BitMixer.mix(31 * (31 * shape + plan.after().hashCode()) + hash(plan.query()));
@@ -52,7 +59,13 @@ final class RecentAnswers {
         : null;
   }
 
-  void put(Plan plan, int hash, Partial partial) {
+  /** Keeps a small answer to a small plan. Measuring them is left until the plan has come twice. */
+ void put(Plan plan, int hash, Partial partial) {
+ int place = Math.floorMod(hash, PLACES);
+ if (offered[place] != hash) {
+ offered[place] = hash;
+ return;
+ }
     int buckets = 0;
     for (AggPartial facet : partial.aggs()) {
       buckets +=
@@ -62,8 +75,7 @@ final class RecentAnswers {
             case AggPartial.Stats _ -> 1;
           };
     }
-    if (partial.hits().size() <= MAX_HITS && buckets < MAX_BUCKETS) {
-      places.set(Math.floorMod(hash, PLACES), new Answer(hash, plan, partial));
+    if (partial.hits().size() <= MAX_HITS && buckets < MAX_BUCKETS && PLANS.encode(plan).length <= MAX_PLAN_BYTES) { places.set(place, new Answer(hash, plan, partial));
     }
   }
 }

@@ -27,7 +27,8 @@ final class Derivation<T> {
   private final Source<T> source;
   private final int hash;
   private volatile @Nullable State<T> state;
-  private volatile int bytes = OVERHEAD_BYTES;
+  private final int fixedBytes;
+ private volatile int bytes;
 
   // Threads may lose each other's counts, which does no harm.
   private int uses;
@@ -37,6 +38,8 @@ final class Derivation<T> {
   Derivation(Source<T> source, int hash) {
     this.source = source;
     this.hash = hash;
+ fixedBytes = OVERHEAD_BYTES + source.ownBytes();
+ bytes = fixedBytes;
   }
 
   Source<T> source() {
@@ -114,7 +117,7 @@ final class Derivation<T> {
 
   private T store(State<T> newer) {
     state = newer;
-    bytes = (int) Math.min(Integer.MAX_VALUE, OVERHEAD_BYTES + source.bytes(newer.value()));
+    bytes = (int) Math.min(Integer.MAX_VALUE, fixedBytes + source.bytes(newer.value()));
     return newer.value();
   }
 

@@ -1,5 +1,6 @@
 package io.evenkeel.index.kernel;
 
+import io.evenkeel.wire.Codec;
 import io.evenkeel.query.lucene.LuceneQueries;
 import io.evenkeel.query.plan.Node;
 import java.io.IOException;
@@ -78,6 +79,11 @@ sealed interface PostingsSource extends Source<Postings> {
 
   /** One term. */
   record OfTerm(String field, String text) implements PostingsSource {
+ @Override
+ public int ownBytes() {
+ return 2 * (field.length() + text.length());
+ }
+
     @Override
     public Postings create(Edition edition) throws IOException, Declined {
       Postings postings = fromLexicon(edition);
@@ -128,6 +134,16 @@ sealed interface PostingsSource extends Source<Postings> {
    * @param counted whether it is an exact phrase or a set of synonyms, which has a frequency
    */
   record OfNode(String field, Node node, boolean counted) implements PostingsSource {
+ private static final Codec<Node> NODES = Codec.of(Node.class);
+
+ /** A boxed number or a short string is about this many times its size on the wire. */
+ private static final int HEAP_BYTES_PER_BYTE = 12;
+
+ @Override
+ public int ownBytes() {
+ return HEAP_BYTES_PER_BYTE * NODES.encode(node).length;
+ }
+
     @Override
     public int usesWithout() {
       // Lucene would have to read most of a phrase too, and a search of its own costs as much
