@@ -197,11 +197,11 @@ final class IndexFolder implements Closeable {
             : DirectoryReader.open(writer);
     if (newer != null) {
       try {
- segments = old.next(newer, kernel);
- } catch (IOException | RuntimeException e) {
- IOUtils.closeWhileHandlingException(newer);
- throw e;
- }
+        segments = old.next(newer, kernel);
+      } catch (IOException | RuntimeException e) {
+        IOUtils.closeWhileHandlingException(newer);
+        throw e;
+      }
       old.reader().decRef();
     } else if (kernel.wantsRenumbering()) {
       segments = old.next(old.reader(), kernel);

@@ -1,11 +1,11 @@
 package io.evenkeel.index;
 
-import io.evenkeel.wire.Codec;
 import com.carrotsearch.hppc.BitMixer;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.Partial;
+import io.evenkeel.wire.Codec;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -20,16 +20,16 @@ final class RecentAnswers {
   private static final int MAX_BUCKETS = 200;
 
   private static final int MAX_PLAN_BYTES = 2048;
- private static final Codec<Plan> PLANS = Codec.of(Plan.class);
+  private static final Codec<Plan> PLANS = Codec.of(Plan.class);
 
- private record Answer(int hash, Plan plan, Partial partial) {}
+  private record Answer(int hash, Plan plan, Partial partial) {}
 
   private final AtomicReferenceArray<@Nullable Answer> places = new AtomicReferenceArray<>(PLACES);
 
   /** The hash last offered to each place. Threads may lose each other's. */
- private final int[] offered = new int[PLACES];
+  private final int[] offered = new int[PLACES];
 
- /** Reads only what most often tells plans apart, as a whole hash costs 4% of a search. */
+  /** Reads only what most often tells plans apart, as a whole hash costs 4% of a search. */
   static int hash(Plan plan) {
     int shape = plan.topN() + 31 * (plan.aggs().size() + 31 * plan.sort().size());
     return BitMixer.mix(31 * (31 * shape + plan.after().hashCode()) + hash(plan.query()));
@@ -60,12 +60,12 @@ final class RecentAnswers {
   }
 
   /** Keeps a small answer to a small plan. Measuring them is left until the plan has come twice. */
- void put(Plan plan, int hash, Partial partial) {
- int place = Math.floorMod(hash, PLACES);
- if (offered[place] != hash) {
- offered[place] = hash;
- return;
- }
+  void put(Plan plan, int hash, Partial partial) {
+    int place = Math.floorMod(hash, PLACES);
+    if (offered[place] != hash) {
+      offered[place] = hash;
+      return;
+    }
     int buckets = 0;
     for (AggPartial facet : partial.aggs()) {
       buckets +=
@@ -75,7 +75,10 @@ final class RecentAnswers {
             case AggPartial.Stats _ -> 1;
           };
     }
-    if (partial.hits().size() <= MAX_HITS && buckets < MAX_BUCKETS && PLANS.encode(plan).length <= MAX_PLAN_BYTES) { places.set(place, new Answer(hash, plan, partial));
+    if (partial.hits().size() <= MAX_HITS
+        && buckets < MAX_BUCKETS
+        && PLANS.encode(plan).length <= MAX_PLAN_BYTES) {
+      places.set(place, new Answer(hash, plan, partial));
     }
   }
 }

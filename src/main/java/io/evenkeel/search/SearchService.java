@@ -85,6 +85,7 @@ public final class SearchService {
       return completedFuture(new Search(parts, index, request, newest.version(), onlyServers));
     }
     return (pinned == 0 ? statistics.first(index.id()) : statistics.pinned(index.id(), pinned))
-        .thenApply(other -> new Search(parts, index, parse.apply(other), other.version(), onlyServers));
+        .thenApply(
+            other -> new Search(parts, index, parse.apply(other), other.version(), onlyServers));
   }
 }

@@ -26,7 +26,7 @@ public final class StatisticsClient {
       Caffeine.newBuilder().maximumSize(VERSIONS_KEPT).build();
   private volatile Statistics newest = Statistics.NONE;
   private CompletableFuture<Void> firstFetch = completedFuture(null);
- private long fetchesBegun;
+  private long fetchesBegun;
   private long newestFetch;
 
   /** A new version is unpacked on the executor, which takes too long for the loop. */

@@ -59,7 +59,11 @@ class SearchParserTest {
             "{'query':{'bool':{'should':[" + (term + ",").repeat(1024) + term + "]}}}",
             "1024 clauses"),
         Arguments.of("{'query':{'match':{'body':'" + "a ".repeat(9000) + "'}}}", "1024 clauses"),
-        Arguments.of("{'query':{'bool':{'must':[" + "{'match_phrase_prefix':{'body':'a b'}},".repeat(33) + "{'match_all':{}}]}}}", "32 phrase prefixes"),
+        Arguments.of(
+            "{'query':{'bool':{'must':["
+                + "{'match_phrase_prefix':{'body':'a b'}},".repeat(33)
+                + "{'match_all':{}}]}}}",
+            "32 phrase prefixes"),
         Arguments.of(
             "{'query':{'simple_query_string':{'query':'" + "(".repeat(9000) + "'}}}", "brackets"),
         Arguments.of("{'query':{'ids':{'values':[" + "1,".repeat(65_536) + "1]}}}", "65536 values"),

@@ -28,7 +28,7 @@ final class Derivation<T> {
   private final int hash;
   private volatile @Nullable State<T> state;
   private final int fixedBytes;
- private volatile int bytes;
+  private volatile int bytes;
 
   // Threads may lose each other's counts, which does no harm.
   private int uses;
@@ -38,8 +38,8 @@ final class Derivation<T> {
   Derivation(Source<T> source, int hash) {
     this.source = source;
     this.hash = hash;
- fixedBytes = OVERHEAD_BYTES + source.ownBytes();
- bytes = fixedBytes;
+    fixedBytes = OVERHEAD_BYTES + source.ownBytes();
+    bytes = fixedBytes;
   }
 
   Source<T> source() {

@@ -1,8 +1,8 @@
 package io.evenkeel.index.kernel;
 
-import io.evenkeel.wire.Codec;
 import io.evenkeel.query.lucene.LuceneQueries;
 import io.evenkeel.query.plan.Node;
+import io.evenkeel.wire.Codec;
 import java.io.IOException;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.search.CollectionStatistics;
@@ -79,10 +79,10 @@ sealed interface PostingsSource extends Source<Postings> {
 
   /** One term. */
   record OfTerm(String field, String text) implements PostingsSource {
- @Override
- public int ownBytes() {
- return 2 * (field.length() + text.length());
- }
+    @Override
+    public int ownBytes() {
+      return 2 * (field.length() + text.length());
+    }
 
     @Override
     public Postings create(Edition edition) throws IOException, Declined {
@@ -134,15 +134,15 @@ sealed interface PostingsSource extends Source<Postings> {
    * @param counted whether it is an exact phrase or a set of synonyms, which has a frequency
    */
   record OfNode(String field, Node node, boolean counted) implements PostingsSource {
- private static final Codec<Node> NODES = Codec.of(Node.class);
+    private static final Codec<Node> NODES = Codec.of(Node.class);
 
- /** A boxed number or a short string is about this many times its size on the wire. */
- private static final int HEAP_BYTES_PER_BYTE = 12;
+    /** A boxed number or a short string is about this many times its size on the wire. */
+    private static final int HEAP_BYTES_PER_BYTE = 12;
 
- @Override
- public int ownBytes() {
- return HEAP_BYTES_PER_BYTE * NODES.encode(node).length;
- }
+    @Override
+    public int ownBytes() {
+      return HEAP_BYTES_PER_BYTE * NODES.encode(node).length;
+    }
 
     @Override
     public int usesWithout() {

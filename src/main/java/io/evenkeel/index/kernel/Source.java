@@ -12,10 +12,10 @@ interface Source<T> {
 
   long bytes(T value);
 
- /** About what this key holds, if a search can make that large. */
- default int ownBytes() {
- return 0;
- }
+  /** About what this key holds, if a search can make that large. */
+  default int ownBytes() {
+    return 0;
+  }
 
   /** The value for an edition, given the one for the table before. */
   default T renumber(T earlier, Extent covered, Edition edition) throws IOException, Declined {

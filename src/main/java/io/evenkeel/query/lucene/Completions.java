@@ -1,6 +1,6 @@
 package io.evenkeel.query.lucene;
 
-
+import com.carrotsearch.hppc.IntArrayList;
 import io.evenkeel.schema.PositionsOnly;
 import java.io.IOException;
 import java.util.Arrays;
@@ -10,12 +10,11 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
-import com.carrotsearch.hppc.IntArrayList;
 
 /**
  * The positions of many terms in some of a segment's documents, as if they were one term. The terms
- * are read one after another, for a window of documents at a time. Lucene's union would keep an enum
- * of several kilobytes open for each.
+ * are read one after another, for a window of documents at a time. Lucene's union would keep an
+ * enum of several kilobytes open for each.
  */
 final class Completions extends PositionsOnly {
   private static final int WINDOW_DOCUMENTS = 2048;
@@ -29,7 +28,10 @@ final class Completions extends PositionsOnly {
 
   private final IntArrayList window = new IntArrayList();
 
-  /** By place in the window, the index of the last link, or 0. A link is a position and the link before. */
+  /**
+   * By place in the window, the index of the last link, or 0. A link is a position and the link
+   * before.
+   */
   private final int[] lastLinks = new int[WINDOW_DOCUMENTS];
 
   private final IntArrayList links = new IntArrayList();
@@ -80,7 +82,9 @@ final class Completions extends PositionsOnly {
   /** Reads the next wanted documents from that one on, and tells whether there were any. */
   private boolean readWindow(int from) throws IOException {
     window.elementsCount = 0;
-    for (int at = nextWanted(from); at != NO_MORE_DOCS && window.size() < WINDOW_DOCUMENTS; at = nextWanted(at + 1)) {
+    for (int at = nextWanted(from);
+        at != NO_MORE_DOCS && window.size() < WINDOW_DOCUMENTS;
+        at = nextWanted(at + 1)) {
       window.add(at);
     }
     place = 0;

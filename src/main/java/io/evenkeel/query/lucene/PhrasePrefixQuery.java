@@ -117,9 +117,9 @@ final class PhrasePrefixQuery extends Query {
   /** Any term that starts with one of a position's words, in the candidates. */
   private PhraseQuery.@Nullable PostingsAndFreq completions(
       TermsEnum dictionary, int position, FixedBitSet candidates) throws IOException {
-    
+
     Set<Term> found = new LinkedHashSet<>();
-    
+
     for (BytesRef prefix : textsAt(position)) {
       BytesRef term =
           dictionary.seekCeil(prefix) == TermsEnum.SeekStatus.END ? null : dictionary.term();
@@ -127,7 +127,9 @@ final class PhrasePrefixQuery extends Query {
         found.add(new Term(phrase.field(), term));
       }
     }
-    return found.isEmpty() ? null : slot(new Completions(dictionary, List.copyOf(found), candidates), position, found);
+    return found.isEmpty()
+        ? null
+        : slot(new Completions(dictionary, List.copyOf(found), candidates), position, found);
   }
 
   private List<BytesRef> textsAt(int position) {

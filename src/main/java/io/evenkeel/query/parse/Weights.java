@@ -1,11 +1,11 @@
 package io.evenkeel.query.parse;
 
-import io.evenkeel.runtime.ApiException;
 import io.evenkeel.query.lucene.NearTerms;
 import io.evenkeel.query.plan.Bm25;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.query.plan.TermStatistics;
+import io.evenkeel.runtime.ApiException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,7 +21,7 @@ final class Weights {
 
   private final TermStatistics statistics;
   private final Runnable countAutomaton;
- private int phrasePrefixes;
+  private int phrasePrefixes;
 
   Weights(TermStatistics statistics, Runnable countAutomaton) {
     this.countAutomaton = countAutomaton;
@@ -68,10 +68,15 @@ final class Weights {
   /** As in OpenSearch, the last word weighs as much as its first completions together. */
   Node phrasePrefix(String field, List<Node.Phrase.Word> words, int slop, float boost) {
     countAutomaton.run();
- if (++phrasePrefixes > MAX_PHRASE_PREFIXES) {
- throw new ApiException(400, "too_many_clauses", "a search is limited to " + MAX_PHRASE_PREFIXES + " phrase prefixes, counting each field");
- }
- Node.Phrase.Word last = words.getLast();
+    if (++phrasePrefixes > MAX_PHRASE_PREFIXES) {
+      throw new ApiException(
+          400,
+          "too_many_clauses",
+          "a search is limited to "
+              + MAX_PHRASE_PREFIXES
+              + " phrase prefixes, counting each field");
+    }
+    Node.Phrase.Word last = words.getLast();
     List<Node.Phrase.Word> weighed = new ArrayList<>(words);
     List<String> completions =
         Dictionary.of(statistics, field).startingWith(last.text(), COMPLETIONS_WEIGHED);

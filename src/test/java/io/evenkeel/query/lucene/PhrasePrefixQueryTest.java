@@ -33,9 +33,14 @@ class PhrasePrefixQueryTest {
   @Test
   void matchesAsAPhraseOfEveryCompletionOverManyWindows() throws IOException {
     var random = new SplittableRandom(1);
-    try (var writer = new IndexWriter(new ByteBuffersDirectory(), new IndexWriterConfig(new WhitespaceAnalyzer()))) {
+    try (var writer =
+        new IndexWriter(
+            new ByteBuffersDirectory(), new IndexWriterConfig(new WhitespaceAnalyzer()))) {
       for (int i = 0; i < DOCUMENTS; i++) {
-        String text = IntStream.range(0, 12).mapToObj(_ -> "w" + (int) (Math.pow(random.nextDouble(), 3) * WORDS)).collect(joining(" "));
+        String text =
+            IntStream.range(0, 12)
+                .mapToObj(_ -> "w" + (int) (Math.pow(random.nextDouble(), 3) * WORDS))
+                .collect(joining(" "));
         writer.addDocument(List.of(new TextField("text", text, Field.Store.NO)));
       }
       writer.forceMerge(1);
@@ -51,21 +56,39 @@ class PhrasePrefixQueryTest {
     }
   }
 
-  private static void compare(IndexSearcher searcher, String first, String prefix, int slop) throws IOException {
+  private static void compare(IndexSearcher searcher, String first, String prefix, int slop)
+      throws IOException {
     var words = List.of(new Node.Phrase.Word(first, 0), new Node.Phrase.Word(prefix, 1));
     Query ours = new PhrasePrefixQuery(new Node.Phrase("text", words, slop, 1, 1));
-    Term[] completions = IntStream.range(0, WORDS).mapToObj(word -> "w" + word).filter(word -> word.startsWith(prefix)).map(word -> new Term("text", word)).toArray(Term[]::new);
-    Query lucenes = new MultiPhraseQuery.Builder().add(new Term("text", first)).add(completions).setSlop(slop).build();
+    Term[] completions =
+        IntStream.range(0, WORDS)
+            .mapToObj(word -> "w" + word)
+            .filter(word -> word.startsWith(prefix))
+            .map(word -> new Term("text", word))
+            .toArray(Term[]::new);
+    Query lucenes =
+        new MultiPhraseQuery.Builder()
+            .add(new Term("text", first))
+            .add(completions)
+            .setSlop(slop)
+            .build();
 
     assertThat(matches(searcher, ours)).as("%s", ours).isEqualTo(matches(searcher, lucenes));
-    assertThat(matches(searcher, withARareWord(ours))).as("%s, skipping ahead", ours).isEqualTo(matches(searcher, withARareWord(lucenes)));
+    assertThat(matches(searcher, withARareWord(ours)))
+        .as("%s, skipping ahead", ours)
+        .isEqualTo(matches(searcher, withARareWord(lucenes)));
   }
 
   private static Query withARareWord(Query query) {
-    return new BooleanQuery.Builder().add(query, Occur.MUST).add(new TermQuery(new Term("text", "w200")), Occur.FILTER).build();
+    return new BooleanQuery.Builder()
+        .add(query, Occur.MUST)
+        .add(new TermQuery(new Term("text", "w200")), Occur.FILTER)
+        .build();
   }
 
   private static List<Integer> matches(IndexSearcher searcher, Query query) throws IOException {
-    return Arrays.stream(searcher.search(query, DOCUMENTS, Sort.INDEXORDER).scoreDocs).map(hit -> hit.doc).toList();
+    return Arrays.stream(searcher.search(query, DOCUMENTS, Sort.INDEXORDER).scoreDocs)
+        .map(hit -> hit.doc)
+        .toList();
   }
 }
