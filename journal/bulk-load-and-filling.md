@@ -50,3 +50,7 @@ Three first loads on real local servers, on two busy cores:
 | 4 | 6,000 | 14 s | 1.26x | 1.75x | 2 s |
 | 6 | 12,000 | 14 s | 1.26x | 1.51x | 4 s |
 | 6 | 36,000 | 26 s | 1.27x | 1.58x | 4 s |
+
+It is not enough on a cold, saturated cluster, which loads in fits: a pause of 15 s brings the floor
+down, and the next 16,000 listings land at once. On 108 servers tracked words reached 1.50x, and were
+above 1.3x for 6 s of 343. With the floor at 32 it was 1.80x and 49 s.

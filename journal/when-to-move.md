@@ -59,9 +59,50 @@ Draining ran at 30 moves a second per group, on the assumption that twelve group
 The coordinators hand over four at a time, and a server with 4,000 listings took 66 to 139 s. The
 pace is now 100.
 
-## Still open
+## Storms of moves
 
 After 20 of 102 real servers were lost in one zone, moves went on at about 550 a second for ten
-minutes, under 510 writes a second. The simulator does not reproduce it (2 to 5 a second on 60
-servers), and nine real servers with the later, longer word list moved 7 a second. The cause was not
-found. The zone's survivors were in 29 groups each, while a pending move weighs only 12.
+minutes: 1.17M for 240,000 lost listings. The first guess was that the survivors were in 29 groups
+while a pending move weighs only 12. The simulator did not reproduce it.
+
+It appeared by accident, when the trigger was lowered to just under where the rule leaves the rarest
+words. Every move changes a hundred other words on two servers, which other leaders cannot see for a
+second or two. Past about 2% of a server's listings in that time, moves make hot words faster than they
+cure them, the pace goes to urgent, and the storm feeds itself. Steady traffic, 5,000 listings a
+server, a trigger of 1.24x, 66 s:
+
+| Servers | Change | Peak | Moved | Moved again |
+|---|---|---|---|---|
+| 96 | None | 1.49x | 637,169 | 368,465 |
+| 96 | The tie-break of [the load rule](load-rule.md) | 1.28x | 15,873 | 381 |
+| 48 | None | 1.35x | 53,097 | 9,483 |
+| 48 | A batch relieves at most 1 in 600 listings | 1.31x | 21,058 | 1,345 |
+
+Both changes were kept (a4a0c61). The real cluster was in the same position: at 12,000 listings a
+server the trigger is about where the rule leaves the rarest words, and saturated machines made its
+reports older. That is an inference, since the run was not repeated at 102 servers. With both changes,
+losing 4 of 24 real servers of the same size moved 57,465 listings for 48,000 lost, and moves stopped
+8 s after the groups were whole.
+
+## Disk after many moves
+
+Servers had reached 470 MB after that storm. A move rewrites the whole listing in all three record
+stores, because its owner is in the same value, and the old value stays until 64 MB or a quarter of
+the store is garbage and a compaction reaches it. So the growth follows the number of moves, and the
+storm was its likely cause. On 24 servers, about one move per listing took a store from 54 to 98 MB, and
+its indexes from 20 to 24 MB. The store's layout was left as it is.
+
+## Still open
+
+Handovers are paced per group, and wait for the index, but nothing slows them when a machine has no
+CPU left. On a third of a core a server, adding a quarter more servers set off a quarter of an hour of
+evictions. A pace in step with a share's size, or one that backs off after an eviction, was not built.
+
+## Earlier figures
+
+Before the tie-break, 2,000 simulated servers peaked at 1.29x in bursts, 1.19x in hollowing and 1.17x
+after a zone's loss. On 102 to 108 real servers with a 6,000-word list: bursts 1.27x, a zone's loss
+1.28x with three copies again in 283 s, and adding and draining 1.38x with 2.47M moved and no wrong answer.
+
+The first test of what balance buys used an exact phrase and ten hits, and found no difference at any
+size. The kernel caches a phrase's matches, so the work did not depend on their number.

@@ -20,6 +20,8 @@ final class SearchLoad {
   private final Histogram micros = new ConcurrentHistogram(3);
   private final LongAdder failed = new LongAdder();
 
+  private double seconds;
+
   SearchLoad(ClusterClient client, Supplier<Request> requests, Duration length) {
     this.client = client;
     this.requests = requests;
@@ -28,7 +30,8 @@ final class SearchLoad {
 
   /** Each client sends its next search as soon as the last is answered. */
   SearchLoad flatOut(int clients) {
-    long end = System.nanoTime() + length.toNanos();
+    long start = System.nanoTime();
+    long end = start + length.toNanos();
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int i = 0; i < clients; i++) {
         threads.execute(
@@ -39,6 +42,7 @@ final class SearchLoad {
             });
       }
     }
+    seconds = (System.nanoTime() - start) / 1e9;
     return this;
   }
 
@@ -52,6 +56,7 @@ final class SearchLoad {
         threads.execute(() -> send(Math.min(due, System.nanoTime())));
       }
     }
+    seconds = (System.nanoTime() - start) / 1e9;
     return this;
   }
 
@@ -65,7 +70,7 @@ final class SearchLoad {
   }
 
   double answeredPerSecond() {
-    return (double) micros.getTotalCount() / length.toSeconds();
+    return micros.getTotalCount() / seconds;
   }
 
   String summary() {
