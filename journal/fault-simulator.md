@@ -79,3 +79,9 @@ missed a holder that is declared lost while it runs behind a partition, since re
 Three failures were the simulator's own. It asked for recovery after drains and losses had left one
 machine. It did not restart a server whose orderly stop had been held up by a pause. And it waited for a
 drained server to be ready when the map's entry, rightly gone, named an earlier run of it.
+
+The first run of 100,000 seeds had eight failures, and the code changed under it. The last had none, and yet
+reading the code found two more ways to a stale answer while it ran. A report of progress from the index, in
+the moment of proposing a recovery, cleared the wait for a lost holder's lease. And a scan, which the random
+runs do not make, could show a write that only the leader knew to be committed. Each now has a directed test
+that fails without its fix (e0b0730).
