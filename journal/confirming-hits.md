@@ -58,3 +58,13 @@ The second row also has other changes to the router, and a cache that was still 
 
 Not built: letting the owner vouch for its hits in its answer, to skip the second round trip. A frame has
 hundreds of hits, so some miss on nearly every server and the messages would be sent anyway.
+
+## Three mistakes found afterwards
+
+- **A short page was returned as complete** (fixed in f6ce1ca). The 3 s allowed for refilling a page ran from the
+  start of the search. A first round that took 5 s under a partition and fell short got no second, and since no hit
+  was stale, nobody was named. `verify` saw 146 hits of 150.
+- **An edit could be shown on a later page than its new version earns**, because earlier pages' hits were thrown away
+  before the check. Found by reading, and fixed in the same commit.
+- **Each cached excerpt held its client's filter, unweighed** (fixed in f3e4ae7). A thousand searches with distinct
+  1 MiB filters would have filled a router's heap. Entries now hold a number.
