@@ -112,6 +112,9 @@ was busy. We kept all three, as the best figure came with them, and lengthened t
 after the timed load, which they would slow. A forced merge flatters OpenSearch somewhat, since ongoing
 writes undo it within hours.
 
+It mattered. In the final runs the tuned peer held 96 to 131 searches/s with 12 shards, against 76, and 88 to
+108 with no repeats, against 38.
+
 ## Earlier figures for Evenkeel alone
 
 At `457aa13`, with seed 93, in single 16 s runs on a busy machine. The peak was 1,927 searches/s.
