@@ -70,7 +70,7 @@ of the extended lease, and on that overloaded machine writes stalled for 26 s.
 | A page of 150 came back with 146 hits and no server named. Its first round took over 3 s, which left no time to search deeper | Seed 2108, `one-way-cut`: 1 answer in 103,000 checks | A full round always follows, and a page that stays short names a server (`f6ce1ca`). |
 | A write with a confirmed refresh was missing from a search 0.2 s later, as a member joined its group | Seed 2079, `kill-two-servers`: 1 answer | A joiner shows all that it has released before it answers (`bd56c2a`). |
 | A server ran out of heap while opening a damaged index, and exited | Seed 3024, `damage-index` | Checksums are checked before Lucene parses a file (`f0bcd33`). |
-| An export page showed revision 898, 0.4 s after a search had shown 899 | Seed 4001 at `346cc23`, `one-way-cut` | Open. From reading the code, a scan needs only the writes of 2 s ago, where a get polls the other members. |
+| An export page showed revision 898, 0.4 s after a search had shown 899 | Seed 4001 at `346cc23`, `one-way-cut` | A scan needed only the writes of 2 s ago. It now polls the other members as a get does; `LeasesTest` reproduces it. |
 | The router with relays named a killed server as missing for 40 s, in searches of changing listings | Seed 4002 at `346cc23`, after a one-way cut, an isolation and a freeze | Open, and not traced. |
 
 The short page, the refresh and the damaged index came from 21 short runs side by side on slow 2-core machines, while 55 minutes of single runs

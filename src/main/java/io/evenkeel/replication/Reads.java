@@ -8,16 +8,22 @@ import io.evenkeel.replication.PeerMessage.AskCommit;
 import io.evenkeel.replication.PeerMessage.KnownCommit;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.RecordReader;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Answers reads by id, scans and the share guard from any thread, under this server's leases. */
 final class Reads implements ShareGuard {
   static final long REPLY_BYTES = 4 << 20;
+
+  private static final int SCAN_TRIES = 20;
+  private static final Duration SCAN_PAUSE = Duration.ofMillis(10);
 
   private final Host host;
   private final Map<Integer, Member> members;
@@ -55,18 +61,51 @@ final class Reads implements ShareGuard {
     return completedFuture(member == null ? KnownCommit.UNKNOWN : member.witnesses().testify());
   }
 
-  ScanPage scan(ScanGroup request) {
+  /** Gives a page that has every write shown before the call. Call it on the loop. */
+  CompletableFuture<ScanPage> scan(ScanGroup request) {
     Standing before = standing(request.group());
-    if (before != null) {
-      try (var scan = host.store.scanFrom(request.group(), request.indexId(), request.fromHash())) {
-        if (scan.position() >= before.releases().debt().due()
-            && before.witnesses().mayShowAllUpTo(scan.position())
-            && confirmed(request.group(), before)) {
-          return page(scan, request.limit());
-        }
-      }
+    if (before == null) {
+      throw unreadable(request.group());
     }
-    throw unreadable(request.group());
+    GroupLog log = before.log();
+    boolean doubts = log.committed() < Math.min(before.doubtful(), log.last().position());
+    return (doubts ? poll(request.group()) : completedFuture(true))
+        .thenCompose(
+            settled -> {
+              log.apply(host.map.version());
+              return scanPast(log.committed(), request, before, settled ? SCAN_TRIES : 0);
+            });
+  }
+
+  /**
+   * The store trails the log by a moment, so this looks again until it has reached the position.
+   */
+  private CompletableFuture<ScanPage> scanPast(
+      long position, ScanGroup request, Standing before, int tries) {
+    if (tries == 0) {
+      return CompletableFuture.failedFuture(unreadable(request.group()));
+    }
+    return CompletableFuture.supplyAsync(
+            () -> pagePast(position, request, before), host.parts.readers())
+        .thenCompose(
+            page -> {
+              if (page.isPresent()) {
+                return completedFuture(page.get());
+              }
+              var paused = new CompletableFuture<Void>();
+              host.loop.schedule(SCAN_PAUSE, () -> paused.complete(null));
+              return paused.thenCompose(_ -> scanPast(position, request, before, tries - 1));
+            });
+  }
+
+  private Optional<ScanPage> pagePast(long position, ScanGroup request, Standing before) {
+    try (var scan = host.store.scanFrom(request.group(), request.indexId(), request.fromHash())) {
+      boolean current =
+          scan.position() >= position
+              && before.witnesses().mayShowAllUpTo(scan.position())
+              && confirmed(request.group(), before);
+      return current ? Optional.of(page(scan, request.limit())) : Optional.empty();
+    }
   }
 
   static ApiException unreadable(int group) {

@@ -104,7 +104,7 @@ public final class Replication implements ShareGuard, Mover {
     parts.network.listen(WriteAttempt.class, loop, admissions::receive);
     Codec.accept(Excerpt.Whole.class);
     parts.network.listen(ReadIds.class, Runnable::run, reads::receive);
-    parts.calls.serve(ScanGroup.class, parts.readers, ask -> completedFuture(reads.scan(ask)));
+    parts.calls.serve(ScanGroup.class, loop, reads::scan);
     parts.calls.serve(AskCommit.class, loop, reads::testify);
     parts.calls.serve(AwaitSearchable.class, loop, refreshes::await);
     parts.index.onProgress(this::indexProgressed);

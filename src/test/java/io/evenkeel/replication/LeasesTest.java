@@ -153,6 +153,26 @@ class LeasesTest {
   }
 
   @Test
+  void aFollowerThatMissedACommitScansNoOlderVersionThanWasShown() {
+    rig.put("a", "1");
+    rig.run(3);
+    var behind = rig.server(rig.follower(0)).node();
+    rig.world.filter(
+        (_, to, message) ->
+            to.equals(behind.self())
+                && message instanceof Append append
+                && append.entries().isEmpty());
+    rig.send(rig.op("a", "2"));
+    rig.run(0.02);
+    assertThat(rig.get("a")).isEqualTo("2");
+
+    var request = new ClientMessage.ScanGroup(0, rig.indexId(), 0, 10);
+    ScanPage page = rig.await(behind.calls().call(behind.self(), request, Duration.ofSeconds(1)));
+
+    assertThat(Rig.text(new ReadResult.Found(page.listings().getFirst()))).isEqualTo("2");
+  }
+
+  @Test
   void aScanShowsNoWriteThatALaterReadCouldTakeBack() {
     rig.put("a", "1");
     rig.world.filter(
@@ -163,7 +183,9 @@ class LeasesTest {
 
     rig.server(rig.leader()).node().pause();
 
-    assertThat(rig.get("a")).isEqualTo(Rig.text(new ReadResult.Found(page.listings().getFirst())));
+    String scanned = Rig.text(new ReadResult.Found(page.listings().getFirst()));
+    assertThat(List.of(scanned, rig.get("a")))
+        .isIn(List.of("1", "1"), List.of("1", "2"), List.of("2", "2"));
   }
 
   @Test
