@@ -64,7 +64,7 @@ final class Reads implements ShareGuard {
   /** Gives a page that has every write shown before the call. Call it on the loop. */
   CompletableFuture<ScanPage> scan(ScanGroup request) {
     Standing before = standing(request.group());
-    if (before == null) {
+    if (before == null || !before.leased(host.now())) {
       throw unreadable(request.group());
     }
     GroupLog log = before.log();
