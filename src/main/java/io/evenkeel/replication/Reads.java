@@ -73,7 +73,10 @@ final class Reads implements ShareGuard {
         .thenCompose(
             settled -> {
               log.apply(host.map.version());
-              return scanPast(log.committed(), request, before, settled ? SCAN_TRIES : 0);
+              if (!settled) {
+                throw unreadable(request.group());
+              }
+              return scanPast(log.committed(), request, before, SCAN_TRIES);
             });
   }
 
@@ -92,9 +95,9 @@ final class Reads implements ShareGuard {
               if (page.isPresent()) {
                 return completedFuture(page.get());
               }
-              var paused = new CompletableFuture<Void>();
-              host.loop.schedule(SCAN_PAUSE, () -> paused.complete(null));
-              return paused.thenCompose(_ -> scanPast(position, request, before, tries - 1));
+              return host.loop
+                  .after(SCAN_PAUSE)
+                  .thenCompose(_ -> scanPast(position, request, before, tries - 1));
             });
   }
 

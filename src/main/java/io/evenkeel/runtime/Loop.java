@@ -1,6 +1,7 @@
 package io.evenkeel.runtime;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -14,6 +15,13 @@ public interface Loop extends Clock, Executor {
 
   /** Runs the task once, no sooner than the delay. */
   Timer schedule(Duration delay, Runnable task);
+
+  /** Completes on this loop, no sooner than the delay. */
+  default CompletableFuture<Void> after(Duration delay) {
+    var due = new CompletableFuture<Void>();
+    schedule(delay, () -> due.complete(null));
+    return due;
+  }
 
   /** The source of every random choice. Use it only from this loop's tasks. */
   RandomGenerator random();

@@ -218,8 +218,6 @@ final class Search {
   }
 
   private CompletableFuture<Void> pause() {
-    var paused = new CompletableFuture<Void>();
-    parts.loop().schedule(RETRY_PAUSE, () -> paused.complete(null));
-    return paused;
+    return parts.loop().after(RETRY_PAUSE);
   }
 }

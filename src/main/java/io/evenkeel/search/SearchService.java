@@ -80,12 +80,15 @@ public final class SearchService {
     Statistics newest = statistics.newest(index.id());
     SearchRequest request = parse.apply(newest);
     int pinned = Cursors.versionIn(request.plan());
-    boolean unweighed = newest.version() == 0 && request.plan().scored();
-    if (pinned == 0 ? !unweighed : pinned == newest.version()) {
+    CompletableFuture<Statistics> other;
+    if (pinned != 0 && pinned != newest.version()) {
+      other = statistics.pinned(index.id(), pinned);
+    } else if (newest.version() == 0 && request.plan().scored()) {
+      other = statistics.first(index.id());
+    } else {
       return completedFuture(new Search(parts, index, request, newest.version(), onlyServers));
     }
-    return (pinned == 0 ? statistics.first(index.id()) : statistics.pinned(index.id(), pinned))
-        .thenApply(
-            other -> new Search(parts, index, parse.apply(other), other.version(), onlyServers));
+    return other.thenApply(
+        found -> new Search(parts, index, parse.apply(found), found.version(), onlyServers));
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.evenkeel.map.ServerInfo;
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.tree.Tree;
@@ -17,15 +18,21 @@ import java.util.concurrent.Executor;
 public final class StatisticsClient {
   private static final Duration PERIOD = Duration.ofMillis(500);
   private static final Duration TIMEOUT = Duration.ofSeconds(6);
+  private static final Duration EAGER_PERIOD = Duration.ofMillis(100);
+
+  /** Long enough to outwait a frozen root, and ask the next. */
+  private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(10);
+
   private static final int VERSIONS_KEPT = 4;
 
+  private final Loop loop;
   private final Calls calls;
   private final Tree tree;
   private final Executor unpacking;
   private final Cache<Integer, Statistics> seen =
       Caffeine.newBuilder().maximumSize(VERSIONS_KEPT).build();
   private volatile Statistics newest = Statistics.NONE;
-  private CompletableFuture<Void> firstFetch = completedFuture(null);
+  private CompletableFuture<Void> sharedRefresh = completedFuture(null);
   private long fetchesBegun;
   private long newestFetch;
 
@@ -34,7 +41,8 @@ public final class StatisticsClient {
     this.unpacking = unpacking;
     this.calls = calls;
     this.tree = tree;
-    poll(loop);
+    this.loop = loop;
+    poll();
   }
 
   /** The newest statistics of that index, which know nothing if none have arrived. */
@@ -44,22 +52,47 @@ public final class StatisticsClient {
   }
 
   /**
-   * For when none of an index have arrived, so that every word would weigh the same: asks the root
-   * for some. Callers share one request, and get what there is when it ends.
+   * The newest statistics of that index, once there are any. Without them every word would weigh
+   * the same, so this fails with a 503 if no root gives some in time.
    */
-  public synchronized CompletableFuture<Statistics> first(long indexId) {
-    if (firstFetch.isDone()) {
-      firstFetch = refresh();
-    }
-    return firstFetch.thenApplyAsync(_ -> newest(indexId), unpacking);
+  public CompletableFuture<Statistics> first(long indexId) {
+    return first(indexId, loop.nowNanos() + FIRST_TIMEOUT.toNanos());
   }
 
-  /** That version if anyone still has it, and otherwise the newest. */
+  private CompletableFuture<Statistics> first(long indexId, long untilNanos) {
+    Statistics found = newest(indexId);
+    if (found.version() != 0) {
+      return completedFuture(found);
+    }
+    if (loop.nowNanos() - untilNanos >= 0) {
+      return CompletableFuture.failedFuture(
+          ApiException.unanswered("no server has given the term statistics that scores need"));
+    }
+    return sharedRefresh().thenComposeAsync(_ -> first(indexId, untilNanos), unpacking);
+  }
+
+  /** Waiting searches share one request, with a pause after one that brought nothing. */
+  private synchronized CompletableFuture<Void> sharedRefresh() {
+    if (sharedRefresh.isDone()) {
+      Statistics before = newest;
+      sharedRefresh =
+          refresh()
+              .thenCompose(
+                  _ -> newest.equals(before) ? loop.after(EAGER_PERIOD) : completedFuture(null));
+    }
+    return sharedRefresh;
+  }
+
+  /** That version if anyone still has it, and otherwise the newest, as {@link #first} gives it. */
   public CompletableFuture<Statistics> pinned(long indexId, int version) {
     Statistics held = version == newest.version() ? newest : seen.getIfPresent(version);
     return (held != null ? completedFuture(Optional.of(held)) : fetch(new Fetch.Earlier(version)))
-        .thenApply(
-            found -> found.filter(each -> each.indexId() == indexId).orElse(newest(indexId)));
+        .thenCompose(
+            found ->
+                found
+                    .filter(each -> each.indexId() == indexId)
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> first(indexId)));
   }
 
   /**
@@ -69,12 +102,9 @@ public final class StatisticsClient {
     return fetchNewest(true);
   }
 
-  private void poll(Loop loop) {
+  private void poll() {
     fetchNewest(false)
-        .thenRun(
-            () ->
-                loop.schedule(
-                    newest.version() == 0 ? PERIOD.dividedBy(5) : PERIOD, () -> poll(loop)));
+        .thenRun(() -> loop.schedule(newest.version() == 0 ? EAGER_PERIOD : PERIOD, this::poll));
   }
 
   private CompletableFuture<Void> fetchNewest(boolean recount) {

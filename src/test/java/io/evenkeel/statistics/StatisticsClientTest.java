@@ -1,0 +1,73 @@
+package io.evenkeel.statistics;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Layout;
+import io.evenkeel.map.LocalCoordinator;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.sim.SimNode;
+import io.evenkeel.sim.SimWorld;
+import io.evenkeel.tree.Tree;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A router that starts while the root is frozen. */
+class StatisticsClientTest {
+  private static final long INDEX = 7;
+  private static final Published PUBLISHED = Published.of(INDEX, new TermCounts(Map.of(), 0));
+
+  private final SimWorld world = new SimWorld(1);
+  private SimNode root;
+  private StatisticsClient client;
+
+  @BeforeEach
+  void start() {
+    ClusterMap map = Layout.example(3, 12, 3, 1);
+    var maps = new LocalCoordinator(map, world::nowNanos);
+    root = world.boot(map.server(0).address());
+    root.calls()
+        .serve(
+            Fetch.class,
+            root,
+            fetch ->
+                completedFuture(new Fetch.Found(fetch instanceof Fetch.Newest ? PUBLISHED : null)));
+    root.pause();
+    SimNode router = world.boot(new Address("router", 1));
+    var tree = new Tree(router.self(), maps, router.calls());
+    client = new StatisticsClient(router, router.calls(), tree, router);
+  }
+
+  @Test
+  void theFirstStatisticsAreAwaitedPastAFailedRequest() {
+    assertAwaits(client.first(INDEX));
+  }
+
+  @Test
+  void soAreTheyForACursorWhoseVersionNobodyHas() {
+    assertAwaits(client.pinned(INDEX, PUBLISHED.version() + 1));
+  }
+
+  @Test
+  void aSearchFailsRatherThanRankWithoutStatistics() {
+    CompletableFuture<Statistics> first = client.first(INDEX);
+
+    assertThat(world.runUntil(first::isDone, Duration.ofSeconds(15))).isTrue();
+    assertThat(first.exceptionNow())
+        .isInstanceOfSatisfying(
+            ApiException.class, failure -> assertThat(failure.status()).isEqualTo(503));
+  }
+
+  private void assertAwaits(CompletableFuture<Statistics> wanted) {
+    assertThat(world.runUntil(wanted::isDone, Duration.ofSeconds(8))).isFalse();
+    root.resume();
+
+    assertThat(world.runUntil(wanted::isDone, Duration.ofSeconds(1))).isTrue();
+    assertThat(wanted.join().version()).isEqualTo(PUBLISHED.version());
+  }
+}
