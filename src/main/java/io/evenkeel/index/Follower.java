@@ -1,5 +1,6 @@
 package io.evenkeel.index;
 
+import java.util.List;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.runtime.Clock;
@@ -90,6 +91,13 @@ final class Follower implements AutoCloseable {
     NOTHING_TO_DO,
     MORE_TO_DO,
     GROUPS_READY
+  }
+
+  /** The groups that are waiting or being reconciled. */
+  List<Integer> unready() {
+    return backlog.groups().stream()
+        .filter(group -> isWaiting(group) || (reconciling != null && reconciling.group() == group))
+        .toList();
   }
 
   /** Reconciles waiting groups until the deadline. */

@@ -1,5 +1,7 @@
 package io.evenkeel.index;
 
+import java.util.List;
+import io.evenkeel.runtime.Headroom;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Clock;
@@ -30,13 +32,14 @@ final class Indexer implements AutoCloseable {
 
   /** What the indexer works on. */
   record Parts(
-      Path folder, int self, RecordReader records, MapSource maps, Backlog backlog, Clock clock) {}
+      Path folder, int self, RecordReader records, MapSource maps, Backlog backlog, Clock clock, Headroom headroom) {}
 
   private final Parts parts;
   private final Backlog backlog;
   private final Clock clock;
   private final Pace pace;
   private final Deferral deferral;
+  private final Rests rests;
   private final Consumer<Snapshot> publisher;
   private final Runnable onCaughtUp;
   private final Thread thread = new Thread(this::run, "indexer");
@@ -59,6 +62,7 @@ final class Indexer implements AutoCloseable {
     this.clock = parts.clock();
     this.pace = pace;
     this.deferral = new Deferral(clock.nowNanos());
+    this.rests = new Rests(parts.self(), parts.headroom(), clock.nowNanos());
     this.publisher = publisher;
     this.onCaughtUp = onCaughtUp;
     retryAtNanos = clock.nowNanos();
@@ -110,10 +114,10 @@ final class Indexer implements AutoCloseable {
     if (!indexChanges(current)) {
       return 0;
     }
-    boolean more = reconcile(current);
+    long rest = reconcile(current);
     maintain(current);
     long wait = publishIfDue(current);
-    return more || backlog.peek() != null ? 0 : wait;
+    return backlog.peek() != null ? 0 : Math.min(rest, wait);
   }
 
   private @Nullable Follower followerFor(ClusterMap map) throws IOException {
@@ -158,17 +162,27 @@ final class Indexer implements AutoCloseable {
     return true;
   }
 
-  private boolean reconcile(Follower current) throws IOException {
+  /** Does a slice if one is due, and returns how long the next can wait. */
+  private long reconcile(Follower current) throws IOException {
     ClusterMap map = parts.maps().current();
     if (Snapshot.indexIdOf(map) != current.indexes().indexId()) {
-      return true;
+      return 0;
     }
-    Follower.Outcome outcome =
-        current.reconcile(map, clock, clock.nowNanos() + RECONCILE_SLICE_NANOS);
+    List<Integer> waiting = current.unready();
+    if (waiting.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    long started = clock.nowNanos();
+    long rest = rests.untilDueNanos(waiting, map, started);
+    if (rest > 0) {
+      return rest;
+    }
+    Follower.Outcome outcome = current.reconcile(map, clock, started + RECONCILE_SLICE_NANOS);
+    rests.worked(started, clock.nowNanos());
     if (outcome == Follower.Outcome.GROUPS_READY) {
       publishSoon();
     }
-    return outcome != Follower.Outcome.NOTHING_TO_DO;
+    return outcome == Follower.Outcome.NOTHING_TO_DO ? Long.MAX_VALUE : 0;
   }
 
   private void maintain(Follower current) throws IOException {

@@ -125,19 +125,13 @@ final class CensusTaker {
 
   private void endFillings(Counted counted) {
     ClusterMap map = maps.current();
-    boolean changing =
-        !counted.filling().isEmpty() && map.groups().stream().anyMatch(g -> isChanging(map, g));
+    boolean changing = !counted.filling().isEmpty() && Handovers.anyGroupChanging(map);
     double mean = counted.tally().mean(SteeredWords.TOTAL);
     for (int server : fills.finished(counted.filling(), mean, changing, loop.nowNanos())) {
       if (server < map.servers().size()) {
         var _ = coordinators.submit(new Command.Filled(map.server(server).replica()));
       }
     }
-  }
-
-  private static boolean isChanging(ClusterMap map, Group group) {
-    return !group.leavingOwners().isEmpty()
-        || group.members().stream().anyMatch(id -> map.server(id).live() && !map.serves(id, group));
   }
 
   private void spread(Steer next) {

@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans one group's batches of moves, at its leader. Paces are per group. A server is in about
- * twelve groups, so they also bound how fast any server is filled.
+ * Plans one group's batches of moves, at its leader. The paces are a group's most. Moves that no
+ * promise waits for take only the part of them that the members have cores for.
  */
 public final class GroupMover {
   /** Moves a second for levelling and filling. */
@@ -64,6 +64,8 @@ public final class GroupMover {
 
   private final Loads loads;
   private long plannedAtNanos;
+  private float part = 1;
+  private Handovers handovers = Handovers.NONE;
   private boolean bulkLoad;
   private float sizeBefore;
   private long sizeBeforeNanos;
@@ -79,6 +81,17 @@ public final class GroupMover {
     this.loads = loads;
     this.plannedAtNanos = nowNanos;
     this.sizeBeforeNanos = nowNanos;
+  }
+
+  /** Sets the part of their pace that moves which can wait get, and what else is going on. */
+  void heed(float newPart, Handovers newHandovers) {
+    part = newPart;
+    handovers = newHandovers;
+  }
+
+  /** Whether a word on one of these servers is too near the promise's limit to wait. */
+  boolean isUrgent(int[] candidates) {
+    return new Round<Movable>(candidates, 0).worst > Excess.URGENT;
   }
 
   /**
@@ -102,7 +115,7 @@ public final class GroupMover {
       Supplier<@Nullable M> scan,
       long nowNanos) {
     double seconds = secondsSinceLastPlan(nowNanos);
-    double limit = seconds * (lost ? URGENT_PACE : HANDOVER_PACE);
+    double limit = seconds * part * (lost ? URGENT_PACE : HANDOVER_PACE);
     var batch = new ArrayList<Planned<M>>();
     for (int read = 0; read < seconds * READ_PACE && batch.size() < limit; read++) {
       M listing = scan.get();
@@ -185,6 +198,7 @@ public final class GroupMover {
     private final double seconds;
     private final Excess excess;
     private int reliefLeft;
+    private boolean pressing;
     int[] sources = {};
     float worst;
 
@@ -200,22 +214,35 @@ public final class GroupMover {
 
     private void findSources() {
       worst = 0;
+      pressing = false;
       IntStream.Builder found = IntStream.builder();
       for (int server : candidates) {
         float load = reliefLeft > 0 ? excess.worstOn(server) : 0;
         worst = Math.max(worst, load);
-        if (loads.growth() < BULK_GROWTH && (load > 0 || excess.isFuller(server))) {
+        if (loads.growth() < BULK_GROWTH && (load > 0 || isFuller(server))) {
           found.add(server);
+          pressing |= load > 0 || excess.isCrowded(server, handovers.fullShare());
         }
       }
       sources = found.build().toArray();
+    }
+
+    /** A gap that the next handovers will close is left to them, or its listings would move twice. */
+    private boolean isFuller(int server) {
+      return excess.isFuller(server)
+          && (!handovers.underWay() || excess.isCrowded(server, handovers.fullShare()));
+    }
+
+    /** How large the batch may grow for the sake of a word with that load. */
+    private double limit(float heat) {
+      return seconds * (heat > Excess.URGENT ? URGENT_PACE : GENTLE_PACE * (pressing ? 1 : part));
     }
 
     /** Reads on until the batch or the budget is used up, and says whether the pass ended. */
     boolean search(Supplier<@Nullable M> scan) {
       int looks = 0;
       for (int read = 0; read < seconds * READ_PACE && sources.length > 0; read++) {
-        double limit = seconds * (worst > Excess.URGENT ? URGENT_PACE : GENTLE_PACE);
+        double limit = limit(worst);
         if (batch.size() >= limit || looks >= limit * LOOKS_PER_MOVE) {
           return false;
         }
@@ -236,13 +263,13 @@ public final class GroupMover {
       }
       long[] words = listing.words();
       synchronized (loads) {
-        if ((onlyIfHot || !excess.isFuller(owner)) && !loads.maySuspectAny(owner, words)) {
+        if ((onlyIfHot || !isFuller(owner)) && !loads.maySuspectAny(owner, words)) {
           return true;
         }
         int[] slots = loads.words().slotsOf(words);
         float heat = reliefLeft > 0 ? excess.worstOf(owner, slots) : 0;
-        boolean wanted = heat > 0 || (!onlyIfHot && excess.isFuller(owner));
-        if (wanted && batch.size() < seconds * (heat > Excess.URGENT ? URGENT_PACE : GENTLE_PACE)) {
+        boolean wanted = heat > 0 || (!onlyIfHot && isFuller(owner));
+        if (wanted && batch.size() < limit(heat)) {
           add(listing, excess.relocate(owner, slots), heat > 0);
         }
       }

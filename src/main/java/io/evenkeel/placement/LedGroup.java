@@ -1,5 +1,6 @@
 package io.evenkeel.placement;
 
+import io.evenkeel.runtime.Headroom;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
@@ -30,6 +31,9 @@ final class LedGroup {
   private final GroupMover planner;
   private CompletableFuture<Integer> batch = CompletableFuture.completedFuture(0);
 
+  private float part = Headroom.LEAST;
+  private boolean evacuating;
+
   /** Where the next read starts. A scan is open only while a batch is planned. */
   private long nextHash;
 
@@ -42,17 +46,22 @@ final class LedGroup {
   }
 
   /** Plans and starts a batch, unless the last is still under way. */
-  void step(ClusterMap map, IndexInfo index) {
+  void step(ClusterMap map, IndexInfo index, Handovers handovers) {
     int[] candidates = tools.mover().candidates(id);
     if (!batch.isDone() || candidates.length == 0) {
       return;
     }
+    // Headroom shows the cost of moves only once they run, so they start slowly.
+    part = Math.min(tools.mover().headroom(id), 2 * part);
+    planner.heed(part, handovers);
     try {
       List<Move> moves =
           plan(map, index, candidates).stream()
               .map(move -> new Move(move.listing().listing().id(), move.target()))
               .toList();
-      if (!moves.isEmpty()) {
+      if (moves.isEmpty()) {
+        part = Headroom.LEAST;
+      } else {
         batch = tools.mover().move(id, moves);
       }
     } finally {
@@ -70,7 +79,11 @@ final class LedGroup {
     long now = tools.loop().nowNanos();
     List<Integer> leaving = group.leavingOwners();
     boolean lost = leaving.stream().anyMatch(server -> !map.serves(server, group));
-    if (GroupMover.evacuates(leaving, lost, candidates.length >= group.members().size())) {
+    // An evacuation can take minutes, so an urgent word gets every other turn.
+    evacuating =
+        GroupMover.evacuates(leaving, lost, candidates.length >= group.members().size())
+            && !(evacuating && tools.levels() && planner.isUrgent(candidates));
+    if (evacuating) {
       return planner.evacuate(
           leaving,
           lost,

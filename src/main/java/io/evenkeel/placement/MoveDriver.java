@@ -21,6 +21,8 @@ final class MoveDriver {
   private final Loads loads;
   private final LedGroup.Tools tools;
   private final Map<Integer, LedGroup> led = new ConcurrentHashMap<>();
+  private Handovers handovers = Handovers.NONE;
+  private long handoversVersion;
 
   MoveDriver(MapSource maps, Loads loads, LedGroup.Tools tools) {
     this.maps = maps;
@@ -62,8 +64,12 @@ final class MoveDriver {
     if (index == null) {
       return;
     }
+    if (map.version() != handoversVersion) {
+      handovers = Handovers.in(map);
+      handoversVersion = map.version();
+    }
     try {
-      led.values().forEach(group -> group.step(map, index));
+      led.values().forEach(group -> group.step(map, index, handovers));
     } catch (StoreException failure) {
       LOG.warn("Could not read listings to move; trying again", failure);
     }

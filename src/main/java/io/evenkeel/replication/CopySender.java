@@ -22,6 +22,10 @@ final class CopySender {
   private final Host host;
   private final Replica to;
   private final long copy;
+
+  /** This copy's own pace, which follows the headroom at both ends and so holds up no other. */
+  private final CopyBudget pace;
+
   private @Nullable GroupImage image;
   private @Nullable List<Disk.Row> untaken;
   private int number;
@@ -32,6 +36,7 @@ final class CopySender {
     this.member = member;
     this.to = to;
     host = member.host;
+    pace = new CopyBudget(host.loop, host.parts.limits().copyBytesPerSecond());
     // Later copies from one leader have higher numbers, so a late piece cannot restart an old one.
     copy = host.now();
   }
@@ -44,7 +49,7 @@ final class CopySender {
   /** Says whether the copy is still worth going on with. */
   boolean tick() {
     if (image == null) {
-      if (!host.copies.tryStart(member.group().inSync().size() < 2)) {
+      if (!host.copies.tryStart(isUrgent())) {
         return true;
       }
       LOG.info("Copying group {} to {}", member.id, host.name(to.server()));
@@ -73,10 +78,16 @@ final class CopySender {
     return false;
   }
 
+  private boolean isUrgent() {
+    return member.group().inSync().size() < 2;
+  }
+
   private void sendNext() {
-    if (host.copies.allows()) {
+    if (host.copies.allows() && pace.allows()) {
       untaken = requireNonNull(image).next(host.parts.limits().copyPieceBytes());
-      host.copies.spend(untaken.stream().mapToLong(row -> row.value().length).sum());
+      long bytes = untaken.stream().mapToLong(row -> row.value().length).sum();
+      host.copies.spend(bytes);
+      pace.spend(isUrgent() ? 0 : (long) (bytes / host.neighbours.leastHeadroom(List.of(to))));
       takenNanos = host.now();
       send(untaken);
     }

@@ -28,7 +28,7 @@ final class Host {
     this.loop = loop;
     store = parts.store();
     index = parts.index();
-    neighbours = new Neighbours(self, loop, parts.network());
+    neighbours = new Neighbours(self, loop, parts.network(), parts.headroom());
     copies = new CopyBudget(loop, parts.limits().copyBytesPerSecond());
   }
 

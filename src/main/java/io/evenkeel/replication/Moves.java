@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Moves {
   /** What other threads may know. Immutable. */
-  record Offer(int[] candidates, long settledGeneration) {
-    static final Offer NONE = new Offer(new int[0], 0);
+  record Offer(int[] candidates, long settledGeneration, float headroom) {
+    static final Offer NONE = new Offer(new int[0], 0, 1);
   }
 
   private final Member member;
@@ -110,7 +110,8 @@ final class Moves {
   }
 
   void tick() {
-    offer = new Offer(candidates(), member.settling.generation().value());
+    float headroom = host.neighbours.leastHeadroom(member.group().inSync());
+    offer = new Offer(candidates(), member.settling.generation().value(), headroom);
     if (!underWay()) {
       finish(batchSize);
     } else if (member.searchable() >= awaitedPosition

@@ -49,6 +49,7 @@ final class Neighbour {
   boolean answeredEarly;
   long mapVersion;
   Health health = Health.WELL;
+  float headroom = 1;
 
   private final ArrayDeque<Grant> awaitingMap = new ArrayDeque<>();
   private @Nullable LeaseRequest theirRequest;
@@ -90,6 +91,7 @@ final class Neighbour {
       theirRequest = beat.asked();
       receivedNanos = nowNanos;
       health = beat.health();
+      headroom = beat.headroom();
       mapVersion = Math.max(mapVersion, beat.mapVersion());
     }
   }

@@ -1,5 +1,6 @@
 package io.evenkeel.replication;
 
+import io.evenkeel.runtime.Headroom;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.Neighbour.LeaseEnd;
@@ -32,6 +33,7 @@ final class Neighbours {
   private final Clock clock;
   private final Patience patience;
   private final Network network;
+  private final Headroom headroom;
   private final Map<Replica, Neighbour> peers = new LinkedHashMap<>();
   private Set<Replica> wanted = Set.of();
   private long mapVersion;
@@ -39,7 +41,8 @@ final class Neighbours {
   private long tickedNanos;
   private long beatNanos;
 
-  Neighbours(Replica self, Clock clock, Network network) {
+  Neighbours(Replica self, Clock clock, Network network, Headroom headroom) {
+    this.headroom = headroom;
     this.self = self;
     this.clock = clock;
     patience = new Patience(clock);
@@ -129,7 +132,7 @@ final class Neighbours {
     boolean lacks = shares && peer.held.nanos() - now <= 0;
     network.send(
         peer.server.address(),
-        new Heartbeat(self, replica.bootId(), mapVersion, request, grant, lacks, health));
+        new Heartbeat(self, replica.bootId(), mapVersion, request, grant, lacks, health, headroom.part()));
   }
 
   void receive(Heartbeat beat) {
@@ -228,6 +231,16 @@ final class Neighbours {
   Health health(Replica replica) {
     Neighbour peer = peers.get(replica);
     return replica.equals(self) ? health : peer == null ? Health.WELL : peer.health;
+  }
+
+  /** The least headroom here and at those peers, as they last reported it. */
+  float leastHeadroom(List<Replica> replicas) {
+    float least = headroom.part();
+    for (Replica replica : replicas) {
+      Neighbour peer = peers.get(replica);
+      least = peer == null ? least : Math.min(least, peer.headroom);
+    }
+    return least;
   }
 
   /** Whether every neighbour is answering as usual. */

@@ -18,6 +18,7 @@ sealed interface PeerMessage extends Message {
    * @param mapVersion the sender acts on this map. A grant counts only once its holder does too
    * @param granted the echo of the receiver's last request, if there was one
    * @param wantsAnswer the sender has no lease, and would like one at once
+   * @param headroom the part of their full pace at which the sender can take moves and copies
    */
   record Heartbeat(
       Replica from,
@@ -26,7 +27,8 @@ sealed interface PeerMessage extends Message {
       LeaseRequest asked,
       @Nullable LeaseRequest granted,
       boolean wantsAnswer,
-      Health health)
+      Health health,
+      float headroom)
       implements PeerMessage {}
 
   /**

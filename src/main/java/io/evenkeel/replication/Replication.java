@@ -2,6 +2,7 @@ package io.evenkeel.replication;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.evenkeel.runtime.Headroom;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.CoordinatorClient;
 import io.evenkeel.map.MapSource;
@@ -43,6 +44,7 @@ public final class Replication implements ShareGuard, Mover {
    *
    * @param loop should do little else, since heartbeats share it
    * @param readers runs reads by id and scans, which can wait for the disk
+   * @param headroom is told how late each of the loop's ticks runs
    */
   public record Parts(
       Loop loop,
@@ -55,6 +57,7 @@ public final class Replication implements ShareGuard, Mover {
       IndexProgress index,
       Placer placer,
       Executor readers,
+      Headroom headroom,
       Limits limits) {}
 
   /**
@@ -156,6 +159,11 @@ public final class Replication implements ShareGuard, Mover {
   }
 
   @Override
+  public float headroom(int group) {
+    return offer(group).headroom();
+  }
+
+  @Override
   public long moved(int group) {
     Member member = members.get(group);
     Standing standing = member == null ? null : member.standing();
@@ -225,7 +233,13 @@ public final class Replication implements ShareGuard, Mover {
     groups.tick();
     admissions.tick();
     refreshes.check();
-    loop.schedule(Timing.TICK, this::tick);
+    long dueNanos = loop.nowNanos() + Timing.TICK.toNanos();
+    loop.schedule(
+        Timing.TICK,
+        () -> {
+          parts.headroom.timerRan(loop.nowNanos() - dueNanos);
+          tick();
+        });
   }
 
   private void fail(StoreException cause) {

@@ -1,5 +1,6 @@
 package io.evenkeel.server;
 
+import io.evenkeel.runtime.Headroom;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.fanout.Relay;
@@ -125,7 +126,8 @@ public final class ServerNode implements AutoCloseable {
     }
     var tree = new Tree(node.address(), maps, calls);
     MapBarrier.serve(tree, maps);
-    var index = ServerIndex.start(node.data().resolve("index"), self.server(), store, maps);
+    var headroom = new Headroom();
+    var index = ServerIndex.start(node.data().resolve("index"), self.server(), store, maps, headroom);
     closers.push(index::close);
     var placement =
         PlacementService.start(
@@ -146,6 +148,7 @@ public final class ServerNode implements AutoCloseable {
                 index,
                 placement,
                 pool("reads", 4),
+                headroom,
                 Replication.Limits.DEFAULT));
     serveSearches(tree, index, replication);
     placement.moveWith(replication);

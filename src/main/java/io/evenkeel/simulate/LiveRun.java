@@ -44,9 +44,13 @@ final class LiveRun implements AutoCloseable {
     writes =
         new LiveWrites(
             cluster.client(), listings, Math.max(listings.loaded(), cluster.highestNumber() + 1));
-    searches = new LiveSearches(cluster.client(), listings);
+    searches = new LiveSearches(cluster.client(), listings, log);
     balance = cluster.balance();
     movedBefore = balance.path("moved").asLong();
+  }
+
+  void log(String line) {
+    log.println(line);
   }
 
   double seconds() {
@@ -109,7 +113,7 @@ final class LiveRun implements AutoCloseable {
       balance = next;
       log.printf(
           Locale.ROOT,
-          "%.0f s: worst %s, from 32 %.3f, tracked %s, moved %s, missing %d, filling %d, written %d, %s%n",
+          "%.0f s: worst %s, from 32 %.3f, tracked %s, moved %s, missing %d, filling %d, written %d, slowest %d ms, %s%n",
           seconds(),
           next.path("worst"),
           next.path("ratio_from_32").asDouble(),
@@ -118,6 +122,7 @@ final class LiveRun implements AutoCloseable {
           next.path("missing").size(),
           next.path("filling").size(),
           writes.done(),
+          searches.takeSlowestMillis(),
           searches.summary());
     } catch (CommandException failure) {
       log.println("No balance: " + failure.getMessage());

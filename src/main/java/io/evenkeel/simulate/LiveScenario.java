@@ -41,6 +41,7 @@ enum LiveScenario {
   private static final int TEMPLATES = 1_000_000;
 
   private static final int STEADY_SECONDS = 45;
+  private static final int WARM_SECONDS = 10;
   private static final int QUIET_SECONDS = 15;
   private static final int PATIENCE_SECONDS = 1_800;
 
@@ -154,8 +155,14 @@ enum LiveScenario {
     run.watchFor(setting.secondsFor(0.08));
   }
 
+  /** The searches from before the change are summed up apart, as the usual to compare with. */
   private static String settle(LiveRun run, Setting setting, int toDrain) {
     run.keepWriting(setting.writesPerSecond(), run.writes::mixed);
+    run.watchFor(WARM_SECONDS);
+    run.searches.startAgain();
+    run.watchFor(STEADY_SECONDS);
+    String usual = run.searches.startAgain();
+    run.log("The cluster may change now.");
     for (String server : setting.servers().reversed().subList(0, toDrain)) {
       run.cluster
           .client()
@@ -175,7 +182,8 @@ enum LiveScenario {
                 || (run.secondsSinceLastMove() > 3 && isWhole(run.cluster.status())));
     return String.format(
         Locale.ROOT,
-        "%d to %d servers, groups whole after %.0f s, settled after %.0f s",
+        "before: %s; %d to %d servers, groups whole after %.0f s, settled after %.0f s",
+        usual,
         setting.servers().size(),
         LiveCluster.servers(run.cluster.status(), "up").size(),
         whole,

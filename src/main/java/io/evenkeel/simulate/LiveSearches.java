@@ -6,11 +6,14 @@ import static java.util.stream.Collectors.groupingBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.ClusterClient;
 import io.evenkeel.client.Request;
+import io.evenkeel.client.Response;
+import java.io.PrintWriter;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import org.HdrHistogram.ConcurrentHistogram;
@@ -24,15 +27,24 @@ final class LiveSearches {
   private static final int CHECKED_RUN = 20_000;
   private static final int HITS = 10;
 
+  /** The searches that were sent in one part of a scenario. */
+  private record Span(Histogram micros, LongAdder incomplete) {
+    Span() {
+      this(new ConcurrentHistogram(2), new LongAdder());
+    }
+  }
+
   private final ClusterClient client;
   private final LiveListings listings;
   private final SplittableRandom random = new SplittableRandom();
-  private final Histogram micros = new ConcurrentHistogram(2);
+  private final PrintWriter log;
   private final LongAdder wrong = new LongAdder();
-  private final LongAdder incomplete = new LongAdder();
+  private final AtomicLong slowestMicros = new AtomicLong();
+  private volatile Span span = new Span();
   private long sent;
 
-  LiveSearches(ClusterClient client, LiveListings listings) {
+  LiveSearches(ClusterClient client, LiveListings listings, PrintWriter log) {
+    this.log = log;
     this.client = client;
     this.listings = listings;
   }
@@ -56,18 +68,27 @@ final class LiveSearches {
 
   private void send(String body, Predicate<JsonNode> isRight) {
     long start = System.nanoTime();
+    Span sentIn = span;
     client
         .sendAsync(Request.post(LiveListings.INDEX + "/_search", body))
         .whenComplete(
-            (reply, _) -> {
-              micros.recordValue((System.nanoTime() - start) / 1_000);
+            (reply, failure) -> {
+              long micros = (System.nanoTime() - start) / 1_000;
+              sentIn.micros().recordValue(micros);
+              slowestMicros.accumulateAndGet(micros, Math::max);
               JsonNode answer = reply != null && reply.ok() ? reply.json() : null;
               if (answer == null || answer.at("/_shards/failed").asInt() > 0) {
-                incomplete.increment();
+                sentIn.incomplete().increment();
+                log.println("Incomplete: " + (reply == null ? failure : whyIncomplete(reply)));
               } else if (!isRight.test(answer)) {
                 wrong.increment();
+                log.println("WRONG: " + answer + " for " + body.replace('\n', ' '));
               }
             });
+  }
+
+  private static JsonNode whyIncomplete(Response reply) {
+    return reply.json().path(reply.ok() ? "_shards" : "error");
   }
 
   static boolean isRight(JsonNode answer, long[] expected) {
@@ -87,13 +108,26 @@ final class LiveSearches {
     return wrong.sum() > 0;
   }
 
+  /** The longest that an answer took, of those that came since the last call. */
+  long takeSlowestMillis() {
+    return slowestMicros.getAndSet(0) / 1_000;
+  }
+
+  /** Sums up the searches so far, and times the next ones apart. Wrong answers stay counted. */
+  String startAgain() {
+    String before = summary();
+    span = new Span();
+    return before;
+  }
+
   String summary() {
+    Histogram micros = span.micros();
     return String.format(
         Locale.ROOT,
         "%,d searches, %d wrong, %d incomplete, p50 %.1f ms, p99 %.1f ms",
         micros.getTotalCount(),
         wrong.sum(),
-        incomplete.sum(),
+        span.incomplete().sum(),
         micros.getValueAtPercentile(50) / 1e3,
         micros.getValueAtPercentile(99) / 1e3);
   }

@@ -2,6 +2,7 @@ package io.evenkeel.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.evenkeel.runtime.Headroom;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
@@ -71,7 +72,7 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
     index =
         ServerIndex.start(
             new Indexer.Parts(
-                folder, 0, this, this, backlog, () -> System.nanoTime() + skippedNanos));
+                folder, 0, this, this, backlog, () -> System.nanoTime() + skippedNanos, new Headroom()));
     IntStream.range(0, GROUPS).forEach(index::reset);
     return this;
   }

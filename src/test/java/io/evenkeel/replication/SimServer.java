@@ -1,5 +1,6 @@
 package io.evenkeel.replication;
 
+import io.evenkeel.runtime.Headroom;
 import io.evenkeel.map.CoordinatorClient;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Replica;
@@ -9,7 +10,7 @@ import io.evenkeel.store.RecordStore;
 
 /** One run of a simulated server: the real replication and record store, on a simulated disk. */
 public record SimServer(
-    SimNode node, Replica self, RecordStore store, SimIndex index, Replication replication) {
+    SimNode node, Replica self, RecordStore store, SimIndex index, Replication replication, Headroom headroom) {
 
   /** Small, so that a few writes are enough to need a copy of several pieces. */
   public static final Replication.Limits LIMITS = new Replication.Limits(8 << 10, 1 << 20, 1 << 10);
@@ -19,6 +20,7 @@ public record SimServer(
       SimNode node, Replica self, MemoryDisk disk, MapSource maps, CoordinatorClient coordinators) {
     var store = new RecordStore(disk.mount(node), "simulated");
     var index = new SimIndex(node, store, maps);
+    var headroom = new Headroom();
     var replication =
         new Replication(
             self,
@@ -33,8 +35,9 @@ public record SimServer(
                 index,
                 Placer.BY_HASH,
                 node,
+                headroom,
                 LIMITS));
     replication.start();
-    return new SimServer(node, self, store, index, replication);
+    return new SimServer(node, self, store, index, replication, headroom);
   }
 }
