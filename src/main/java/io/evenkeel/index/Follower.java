@@ -1,6 +1,5 @@
 package io.evenkeel.index;
 
-import java.util.List;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.runtime.Clock;
@@ -10,6 +9,7 @@ import io.evenkeel.store.Listing;
 import io.evenkeel.store.RecordReader;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -72,10 +72,14 @@ final class Follower implements AutoCloseable {
       reconciling.skip(id);
     }
     for (IndexPair.Side side : indexes.sides()) {
+      boolean stays = after != null && !after.deleted() && side.holds(after.owner(), floor);
+      if (after != null && stays && change.isMove() && side.folder().reassign(group, after)) {
+        continue;
+      }
       if (unchecked || (before != null && mayHold(side, before, after))) {
         side.folder().remove(id);
       }
-      if (after != null && !after.deleted() && side.holds(after.owner(), floor)) {
+      if (after != null && stays) {
         side.add(schema, group, after);
       }
     }

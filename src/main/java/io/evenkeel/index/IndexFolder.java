@@ -6,6 +6,7 @@ import io.evenkeel.index.lucene.ListingFields;
 import io.evenkeel.index.lucene.Role;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.schema.LuceneLayout;
+import io.evenkeel.store.Listing;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -66,6 +67,7 @@ final class IndexFolder implements Closeable {
   private final BatchingWriter documents;
   private final Kernel kernel;
   private Segments segments = Segments.none();
+  private Reassignments reassignments = new Reassignments(segments);
   private long nextSerial;
 
   private IndexFolder(
@@ -158,13 +160,20 @@ final class IndexFolder implements Closeable {
   }
 
   /** Adds a listing of which no document is here. {@link #remove} looks in every segment. */
-  void add(List<IndexableField> fields) throws IOException {
+  void add(String id, List<IndexableField> fields) throws IOException {
+    reassignments.rewritten(id);
     fields.add(new NumericDocValuesField(ListingFields.SERIAL, nextSerial++));
     documents.add(fields);
   }
 
   void remove(String id) throws IOException {
+    reassignments.rewritten(id);
     documents.remove(ListingFields.idTerm(id));
+  }
+
+  /** Gives the listing's document its new owner. If this returns false, it must be written anew. */
+  boolean reassign(int group, Listing listing) throws IOException {
+    return reassignments.add(group, listing);
   }
 
   /** Whether to leave the segments of full batches, each over half of this limit, unmerged. */
@@ -178,11 +187,11 @@ final class IndexFolder implements Closeable {
 
   /** Removes the listings of such roles, among the roles that the last refresh saw. */
   boolean removeRoles(Predicate<Role> unwanted) throws IOException {
-    List<Role> roles = segments.distinctRoles().filter(unwanted).toList();
-    for (Role role : roles) {
-      writer.deleteDocuments(role.term());
+    List<String> ids = reassignments.idsWith(unwanted);
+    for (String id : ids) {
+      remove(id);
     }
-    return !roles.isEmpty();
+    return !ids.isEmpty();
   }
 
   /**
@@ -190,7 +199,7 @@ final class IndexFolder implements Closeable {
    */
   Segments refresh() throws IOException {
     documents.flush();
-    Segments old = segments;
+    Segments old = reassignments.applied();
     DirectoryReader newer =
         old.reader() instanceof DirectoryReader reader
             ? DirectoryReader.openIfChanged(reader, writer)
@@ -203,9 +212,10 @@ final class IndexFolder implements Closeable {
         throw e;
       }
       old.reader().decRef();
-    } else if (kernel.wantsRenumbering()) {
+    } else if (kernel.wantsRenumbering() || !reassignments.isEmpty()) {
       segments = old.next(old.reader(), kernel);
     }
+    reassignments = new Reassignments(segments);
     return segments;
   }
 
@@ -217,6 +227,7 @@ final class IndexFolder implements Closeable {
   /** Whether a refresh would see something new, such as a finished merge. */
   boolean changed() throws IOException {
     return kernel.wantsRenumbering()
+        || !reassignments.isEmpty()
         || !(segments.reader() instanceof DirectoryReader reader && reader.isCurrent());
   }
 

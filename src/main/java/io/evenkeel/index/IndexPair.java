@@ -32,7 +32,7 @@ final class IndexPair implements Closeable {
     /** Adds a listing of which no document is here. */
     void add(Schema schema, int group, Listing listing) throws IOException {
       try {
-        folder.add(ListingFields.of(schema, group, listing));
+        folder.add(listing.id(), ListingFields.of(schema, group, listing));
       } catch (IllegalArgumentException e) {
         // The router's check should make this impossible. Retrying would stop all indexing.
         LOG.error("listing {} cannot be indexed, so searches will not find it", listing.id(), e);

@@ -1,15 +1,15 @@
 package io.evenkeel.index;
 
-import java.util.List;
-import io.evenkeel.runtime.Headroom;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Clock;
+import io.evenkeel.runtime.Headroom;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.store.StoreException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.apache.lucene.util.IOUtils;
@@ -32,7 +32,13 @@ final class Indexer implements AutoCloseable {
 
   /** What the indexer works on. */
   record Parts(
-      Path folder, int self, RecordReader records, MapSource maps, Backlog backlog, Clock clock, Headroom headroom) {}
+      Path folder,
+      int self,
+      RecordReader records,
+      MapSource maps,
+      Backlog backlog,
+      Clock clock,
+      Headroom headroom) {}
 
   private final Parts parts;
   private final Backlog backlog;

@@ -1,10 +1,8 @@
 package io.evenkeel.index;
 
-import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
-
 import com.carrotsearch.hppc.ObjectLongHashMap;
 import io.evenkeel.index.lucene.ListingFields;
-import io.evenkeel.index.lucene.Role;
+import io.evenkeel.index.lucene.SegmentRoles;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
@@ -88,7 +86,8 @@ final class Reconciliation implements AutoCloseable {
 
   private void update(Unchecked unchecked, Schema schema, Listing listing) throws IOException {
     if (unchecked.stamps().containsKey(listing.id())) {
-      if (unchecked.stamps().remove(listing.id()) == ListingFields.stamp(listing)) {
+      if (unchecked.stamps().remove(listing.id()) == ListingFields.stamp(listing)
+          || unchecked.side().folder().reassign(group, listing)) {
         return;
       }
       unchecked.side().folder().remove(listing.id());
@@ -115,26 +114,28 @@ final class Reconciliation implements AutoCloseable {
   private ObjectLongHashMap<String> stamps(Segments segments) throws IOException {
     var stamps = new ObjectLongHashMap<String>();
     for (LeafReaderContext leaf : segments.reader().leaves()) {
-      List<Role> roles = segments.roles().get(leaf.ord).roles();
-      if (roles.stream().anyMatch(role -> role.group() == group)) {
+      SegmentRoles roles = segments.roles().get(leaf.ord);
+      if (roles.roles().stream().anyMatch(role -> role.group() == group)) {
         readStamps(leaf.reader(), roles, stamps);
       }
     }
     return stamps;
   }
 
-  private void readStamps(LeafReader segment, List<Role> roles, ObjectLongHashMap<String> into)
+  private void readStamps(LeafReader segment, SegmentRoles roles, ObjectLongHashMap<String> into)
       throws IOException {
     Bits live = segment.getLiveDocs();
-    SortedDocValues ordinals = DocValues.getSorted(segment, ListingFields.ROLE);
+    SegmentRoles.Ordinals ordinals = roles.ordinals(segment);
     SortedDocValues ids = DocValues.getSorted(segment, ListingFields.ID);
     NumericDocValues stamps = DocValues.getNumeric(segment, ListingFields.STAMP);
-    for (int doc = ordinals.nextDoc(); doc != NO_MORE_DOCS; doc = ordinals.nextDoc()) {
-      if (roles.get(ordinals.ordValue()).group() == group
+    for (int doc = 0; doc < segment.maxDoc(); doc++) {
+      if (roles.roles().get(ordinals.of(doc)).group() == group
           && (live == null || live.get(doc))
           && ids.advanceExact(doc)
           && stamps.advanceExact(doc)) {
-        into.put(ids.lookupOrd(ids.ordValue()).utf8ToString(), stamps.longValue());
+        // A reassigned document's stamp is of a role that it no longer has, so it must not match.
+        long stamp = roles.isReassigned(doc) ? ~stamps.longValue() : stamps.longValue();
+        into.put(ids.lookupOrd(ids.ordValue()).utf8ToString(), stamp);
       }
     }
   }

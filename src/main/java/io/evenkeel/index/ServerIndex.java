@@ -1,9 +1,9 @@
 package io.evenkeel.index;
 
-import io.evenkeel.runtime.Headroom;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Clock;
+import io.evenkeel.runtime.Headroom;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
 import io.evenkeel.store.IndexProgress;
@@ -41,9 +41,11 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
   /**
    * Starts indexing into the folder, which it may empty at any time, for the server {@code self}.
    */
-  public static ServerIndex start(Path folder, int self, RecordReader records, MapSource maps, Headroom headroom) {
+  public static ServerIndex start(
+      Path folder, int self, RecordReader records, MapSource maps, Headroom headroom) {
     var backlog = new Backlog(BACKLOG_LIMIT_BYTES);
-    return start(new Indexer.Parts(folder, self, records, maps, backlog, System::nanoTime, headroom));
+    return start(
+        new Indexer.Parts(folder, self, records, maps, backlog, System::nanoTime, headroom));
   }
 
   static ServerIndex start(Indexer.Parts parts) {

@@ -3,7 +3,6 @@ package io.evenkeel.placement;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorClient;
-import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.placement.Questions.Census;
 import io.evenkeel.placement.Questions.CensusAnswer;

@@ -68,7 +68,9 @@ final class Excess {
     return source.known && gap > Math.max(UNEVEN_LISTINGS, uneven * loads.mean(TOTAL));
   }
 
-  /** Whether the server would be crowded if the means had not fallen to that share of their size. */
+  /**
+   * Whether the server would be crowded if the means had not fallen to that share of their size.
+   */
   boolean isCrowded(int server, float fullShare) {
     return loads.view(server).atLeast(TOTAL) * fullShare > (1 + CROWDED) * loads.mean(TOTAL);
   }

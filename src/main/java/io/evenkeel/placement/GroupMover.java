@@ -227,7 +227,9 @@ public final class GroupMover {
       sources = found.build().toArray();
     }
 
-    /** A gap that the next handovers will close is left to them, or its listings would move twice. */
+    /**
+     * A gap that the next handovers will close is left to them, or its listings would move twice.
+     */
     private boolean isFuller(int server) {
       return excess.isFuller(server)
           && (!handovers.underWay() || excess.isCrowded(server, handovers.fullShare()));

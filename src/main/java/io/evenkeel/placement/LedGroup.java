@@ -1,6 +1,5 @@
 package io.evenkeel.placement;
 
-import io.evenkeel.runtime.Headroom;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
@@ -8,6 +7,7 @@ import io.evenkeel.placement.GroupMover.Planned;
 import io.evenkeel.replication.Move;
 import io.evenkeel.replication.Mover;
 import io.evenkeel.replication.Placer;
+import io.evenkeel.runtime.Headroom;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;

@@ -20,7 +20,9 @@ public interface Mover {
    */
   long settledGeneration(int group);
 
-  /** The least {@link io.evenkeel.runtime.Headroom} among the in-sync members. Each pays for a move. */
+  /**
+   * The least {@link io.evenkeel.runtime.Headroom} among the in-sync members. Each pays for a move.
+   */
   float headroom(int group);
 
   /** How many listings the group has moved since it was created; 0 if it is not held here. */

@@ -1,6 +1,5 @@
 package io.evenkeel.replication;
 
-import io.evenkeel.runtime.Headroom;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.Neighbour.LeaseEnd;
@@ -9,6 +8,7 @@ import io.evenkeel.replication.PeerMessage.Heartbeat;
 import io.evenkeel.replication.PeerMessage.LeaseRequest;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Clock;
+import io.evenkeel.runtime.Headroom;
 import io.evenkeel.runtime.Network;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -132,7 +132,8 @@ final class Neighbours {
     boolean lacks = shares && peer.held.nanos() - now <= 0;
     network.send(
         peer.server.address(),
-        new Heartbeat(self, replica.bootId(), mapVersion, request, grant, lacks, health, headroom.part()));
+        new Heartbeat(
+            self, replica.bootId(), mapVersion, request, grant, lacks, health, headroom.part()));
   }
 
   void receive(Heartbeat beat) {

@@ -2,7 +2,6 @@ package io.evenkeel.replication;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.evenkeel.runtime.Headroom;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.CoordinatorClient;
 import io.evenkeel.map.MapSource;
@@ -17,6 +16,7 @@ import io.evenkeel.replication.PeerMessage.GroupMessage;
 import io.evenkeel.replication.PeerMessage.Heartbeat;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Headroom;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
 import io.evenkeel.store.ChangeListener;

@@ -1,6 +1,5 @@
 package io.evenkeel.server;
 
-import io.evenkeel.runtime.Headroom;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.fanout.Relay;
@@ -19,6 +18,7 @@ import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.Replication;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
+import io.evenkeel.runtime.Headroom;
 import io.evenkeel.runtime.ThreadLoop;
 import io.evenkeel.statistics.Publisher;
 import io.evenkeel.store.Change;
@@ -127,7 +127,8 @@ public final class ServerNode implements AutoCloseable {
     var tree = new Tree(node.address(), maps, calls);
     MapBarrier.serve(tree, maps);
     var headroom = new Headroom();
-    var index = ServerIndex.start(node.data().resolve("index"), self.server(), store, maps, headroom);
+    var index =
+        ServerIndex.start(node.data().resolve("index"), self.server(), store, maps, headroom);
     closers.push(index::close);
     var placement =
         PlacementService.start(

@@ -150,7 +150,7 @@ public final class IndexBenchmark implements Callable<Integer> {
     var owner = Owner.of((int) (number % owners));
     var listing = new Listing(1, Hashes.of(id), id, source, 1, false, seqNo, 1, 1, owner);
     index.remove(id);
-    index.add(ListingFields.of(schema, Math.floorMod(listing.hash(), 12), listing));
+    index.add(id, ListingFields.of(schema, Math.floorMod(listing.hash(), 12), listing));
   }
 
   private void write(IndexFolder index, Corpus corpus, int round) throws IOException {

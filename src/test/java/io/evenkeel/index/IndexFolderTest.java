@@ -65,7 +65,7 @@ class IndexFolderTest {
     try (IndexFolder folder = open()) {
       byte[] source = "{}".getBytes(StandardCharsets.UTF_8);
       var listing = new Listing(1, 1, "a", source, 1, false, 1, 1, 1, Owner.of(0));
-      folder.add(ListingFields.of(Schema.parse(Schema.define(source)), 0, listing));
+      folder.add(listing.id(), ListingFields.of(Schema.parse(Schema.define(source)), 0, listing));
       folder.refresh();
       folder.commit();
     }

@@ -2,7 +2,6 @@ package io.evenkeel.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.evenkeel.runtime.Headroom;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
@@ -11,6 +10,7 @@ import io.evenkeel.map.Replica;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Headroom;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
@@ -72,7 +72,13 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
     index =
         ServerIndex.start(
             new Indexer.Parts(
-                folder, 0, this, this, backlog, () -> System.nanoTime() + skippedNanos, new Headroom()));
+                folder,
+                0,
+                this,
+                this,
+                backlog,
+                () -> System.nanoTime() + skippedNanos,
+                new Headroom()));
     IntStream.range(0, GROUPS).forEach(index::reset);
     return this;
   }

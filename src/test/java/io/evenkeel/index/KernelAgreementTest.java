@@ -142,7 +142,7 @@ class KernelAgreementTest {
       Sample.some(200, new RandomPlans(random)::plan).forEach(plan -> compare(part, plan));
 
       assertThat(compared.get()).isPositive();
-      assertThat(new Kernel(folder, 6_000, 3, () -> 0).advance(reader)).isNull();
+      assertThat(new Kernel(folder, 6_000, 3, () -> 0).advance(reader, List.of())).isNull();
     }
   }
 

@@ -3,11 +3,14 @@ package io.evenkeel.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.index.lucene.ListingFields;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.store.Listing;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +21,11 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.MultiDocValues;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.TermQuery;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -126,6 +134,72 @@ class MoveVisibilityTest {
     assertThat(served).isEqualTo(IDS / 3 - 1);
   }
 
+  @Test
+  void aMoveWritesADocumentOnlyIntoTheIndexThatLacksOneAndARestartWritesNone() {
+    int group = IndexedServer.groupOf("id0");
+    long serial = servedSerial("id0");
+
+    server.move(group, Map.of("id0", 1));
+    server.refresh();
+    assertThat(servedSerial("id0")).isEqualTo(serial);
+
+    server.close();
+    server.start().refresh();
+    assertThat(servedSerial("id0")).isEqualTo(serial);
+    owners.get("id0").put(1L, 1);
+    server.publishNextGeneration(group);
+    assertThat(check(server.current())).isEmpty();
+  }
+
+  @Test
+  void movedListingsKeepTheirOwnersThroughMerges() {
+    var random = new Random(2);
+    for (int round = 0; round < 40; round++) {
+      int group = round % IndexedServer.GROUPS;
+      moveSome(group, random);
+      server.write("id" + random.nextInt(IDS), SOURCE, 0);
+      server.refresh();
+      server.publishNextGeneration(group);
+      assertThat(check(server.current())).isEmpty();
+    }
+    int segments = server.index().readServing(reader -> reader.leaves().size());
+    assertThat(segments).isLessThan(20);
+  }
+
+  @Test
+  void aCopyFromBeforeAMoveTakesItBack() {
+    int group = IndexedServer.groupOf("id1");
+    List<Listing> before =
+        server.live().stream().filter(each -> IndexedServer.groupOf(each.id()) == group).toList();
+    server.move(group, Map.of("id1", 2));
+    server.refresh();
+
+    server.replaceGroup(group, before, 1_000);
+    server.refresh();
+    server.publishNextGeneration(group);
+
+    assertThat(check(server.current())).isEmpty();
+  }
+
+  private long servedSerial(String id) {
+    return server.index().readServing(reader -> serialOf(reader, id));
+  }
+
+  private static long serialOf(IndexReader reader, String id) {
+    try {
+      int doc =
+          new IndexSearcher(reader)
+              .search(new TermQuery(ListingFields.idTerm(id)), 1)
+              .scoreDocs[0]
+              .doc;
+      NumericDocValues serials = MultiDocValues.getNumericValues(reader, ListingFields.SERIAL);
+      assertThat(serials.advanceExact(doc)).isTrue();
+      return serials.longValue();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private void moveSome(int group, Random random) {
     Map<String, Integer> targets = new TreeMap<>();
     for (int i = 0; i < IDS; i++) {
@@ -172,7 +246,12 @@ class MoveVisibilityTest {
       assertThat(view.search(ALL).hits())
           .<List<?>>extracting(hit -> List.of(hit.id(), hit.seqNo(), hit.server()))
           .containsExactlyInAnyOrderElementsOf(expected);
+      for (Part part : view.parts()) {
+        assertThat(part.byLucene(ALL).hits()).isEqualTo(part.search(ALL).hits());
+      }
       return view.refused();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

@@ -138,6 +138,57 @@ class GroupMoverTest {
     assertThat(rescued).hasSize(200).doesNotContainAnyElementsOf(drained);
   }
 
+  @Test
+  void fillingAndEvacuatingTakeOnlyTheirPartOfABusyMachine() {
+    stock(0, 1_000, 1);
+    stock(7, 1_000, 1);
+    var mover = new GroupMover(withTotals(10_000, 10_000, 0), 0);
+    mover.heed(0.125f, Handovers.NONE);
+
+    assertThat(level(mover)).hasSize(4);
+    assertThat(mover.evacuate(List.of(7), true, _ -> 2, this::next, tick())).hasSize(25);
+  }
+
+  @Test
+  void aHotWordAndACrowdedServerDoNotYield() {
+    stock(0, 1_000, 1);
+    int[] few = counts(12_000, 3_000);
+    var hot =
+        new GroupMover(
+            loads(Rule.DEFAULT, means(12_000, 5_000), counts(12_000, 9_000), few, few), 0);
+    var crowded = new GroupMover(withTotals(11_200, 9_000, 9_000), now);
+    List.of(hot, crowded).forEach(mover -> mover.heed(0.125f, Handovers.NONE));
+
+    assertThat(hot.isUrgent(SERVERS)).isTrue();
+    assertThat(crowded.isUrgent(SERVERS)).isFalse();
+    assertThat(crowded.level(SERVERS, List::of, this::next, tick())).hasSize(30);
+    assertThat(hot.level(SERVERS, List::of, this::next, now)).hasSize(20);
+  }
+
+  @Test
+  void totalsAreLeftToTheHandoversThatWillLevelThemUnlessAServerGrows() {
+    stock(0, 1_000, 1);
+    var waiting = new GroupMover(withTotals(12_000, 12_000, 2_000), 0);
+    var growing = new GroupMover(withTotals(14_000, 12_000, 2_000), 0);
+    List.of(waiting, growing).forEach(mover -> mover.heed(1, new Handovers(true, 0.8f)));
+
+    assertThat(level(waiting)).isEmpty();
+    assertThat(level(growing)).isNotEmpty();
+
+    waiting.heed(1, Handovers.NONE);
+    assertThat(level(waiting)).isNotEmpty();
+  }
+
+  /** The mean is 10,000, and every listing has the one word. */
+  private static Loads withTotals(int first, int second, int third) {
+    return loads(
+        Rule.DEFAULT,
+        means(10_000, 10_000),
+        counts(first, first),
+        counts(second, second),
+        counts(third, third));
+  }
+
   private List<Planned<Item>> level(GroupMover mover) {
     return mover.level(SERVERS, List::of, this::next, tick());
   }

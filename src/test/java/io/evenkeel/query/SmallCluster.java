@@ -72,7 +72,7 @@ final class SmallCluster implements TermStatistics {
       var all = new Selection(Map.of(0, new Selection.Owners(0, Set.of(0))));
       KernelSearch kernel =
           new Kernel(Path.of(System.getProperty("java.io.tmpdir")), 1 << 24, 3, () -> 0L)
-              .advance(readers[server])
+              .advance(readers[server], roles)
               .select(all);
       servers.add(new Server(new LuceneSearch(readers[server], roles, all), kernel));
     }

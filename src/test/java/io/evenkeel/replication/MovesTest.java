@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Outcome;
+import io.evenkeel.runtime.Headroom;
 import io.evenkeel.store.Owner;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +33,20 @@ class MovesTest {
   private void setMembers(List<Integer> members) {
     assertThat(rig.coordinator.apply(new Command.SetMembers(0, rig.group().members(), members)))
         .isInstanceOf(Outcome.Applied.class);
+  }
+
+  @Test
+  void theLeaderLearnsWhileAnyMemberIsShortOfCores() {
+    Mover mover = rig.server(rig.leader()).replication();
+    assertThat(mover.headroom(0)).isEqualTo(1);
+
+    rig.server(rig.follower(1)).node().delayTimers(Duration.ofMillis(5));
+    rig.run(2);
+    assertThat(mover.headroom(0)).isEqualTo(Headroom.LEAST);
+
+    rig.server(rig.follower(1)).node().delayTimers(Duration.ZERO);
+    rig.run(7);
+    assertThat(mover.headroom(0)).isEqualTo(1);
   }
 
   @Test

@@ -67,17 +67,43 @@ class RejoinTest {
 
   @Test
   void copiesAreThrottled() {
+    startBlankAfterThreeMegabytes(rig.follower(0));
+
+    assertThat(rig.time(rig::settle)).as("3 MB at 1 MiB/s").isGreaterThan(Duration.ofMillis(3500));
+  }
+
+  @Test
+  void aCopyToAServerThatIsShortOfCoresSlowsDownAndStillEnds() {
+    int blank = rig.follower(0);
+    startBlankAfterThreeMegabytes(blank);
+    rig.server(blank).node().delayTimers(Duration.ofMillis(5));
+
+    assertThat(rig.time(rig::settle)).isBetween(Duration.ofSeconds(12), Duration.ofSeconds(30));
+  }
+
+  @Test
+  void theOnlyCopyLeftIsCopiedAtFullPaceOnBusyServers() {
+    int blank = rig.follower(0);
+    int lost = rig.follower(1);
+    startBlankAfterThreeMegabytes(blank);
+    rig.kill(lost);
+    List.of(rig.leader(), blank)
+        .forEach(server -> rig.server(server).node().delayTimers(Duration.ofMillis(5)));
+
+    Duration took = rig.time(() -> rig.until(() -> rig.map().serves(blank, rig.group())));
+
+    assertThat(took).isLessThan(Duration.ofSeconds(8));
+  }
+
+  private void startBlankAfterThreeMegabytes(int blank) {
     rig.await(
         rig.router.write(
             IntStream.range(0, 300).mapToObj(i -> rig.op("id" + i, "x".repeat(10_000))).toList()));
     rig.run(1);
     rig.load("trim", 100);
     rig.run(1);
-    int blank = rig.follower(0);
     rig.disks.put(blank, new MemoryDisk());
     rig.start(blank);
-
-    assertThat(rig.time(rig::settle)).as("3 MB at 1 MiB/s").isGreaterThan(Duration.ofMillis(3500));
   }
 
   @Test

@@ -1,16 +1,16 @@
 package io.evenkeel.replication;
 
-import io.evenkeel.runtime.Headroom;
 import io.evenkeel.map.CoordinatorClient;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Replica;
+import io.evenkeel.runtime.Headroom;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.store.MemoryDisk;
 import io.evenkeel.store.RecordStore;
 
 /** One run of a simulated server: the real replication and record store, on a simulated disk. */
 public record SimServer(
-    SimNode node, Replica self, RecordStore store, SimIndex index, Replication replication, Headroom headroom) {
+    SimNode node, Replica self, RecordStore store, SimIndex index, Replication replication) {
 
   /** Small, so that a few writes are enough to need a copy of several pieces. */
   public static final Replication.Limits LIMITS = new Replication.Limits(8 << 10, 1 << 20, 1 << 10);
@@ -20,7 +20,6 @@ public record SimServer(
       SimNode node, Replica self, MemoryDisk disk, MapSource maps, CoordinatorClient coordinators) {
     var store = new RecordStore(disk.mount(node), "simulated");
     var index = new SimIndex(node, store, maps);
-    var headroom = new Headroom();
     var replication =
         new Replication(
             self,
@@ -35,9 +34,9 @@ public record SimServer(
                 index,
                 Placer.BY_HASH,
                 node,
-                headroom,
+                new Headroom(),
                 LIMITS));
     replication.start();
-    return new SimServer(node, self, store, index, replication, headroom);
+    return new SimServer(node, self, store, index, replication);
   }
 }

@@ -22,6 +22,7 @@ public final class SimNode extends Receivers implements Loop {
   private final Calls calls;
   private long clockOffsetNanos;
   private double clockDrift;
+  private long timerDelayNanos;
   private boolean alive = true;
   private boolean silent;
   private boolean paused;
@@ -85,6 +86,11 @@ public final class SimNode extends Receivers implements Loop {
     clockOffsetNanos += before - nowNanos();
   }
 
+  /** Makes the timers set from now on run late, as on a machine that is short of cores. */
+  public void delayTimers(Duration by) {
+    timerDelayNanos = by.toNanos();
+  }
+
   public long messagesSent() {
     return sent;
   }
@@ -121,7 +127,8 @@ public final class SimNode extends Receivers implements Loop {
           }
         };
     world.afterNanos(
-        (long) Math.ceil(delay.toNanos() / (1 + clockDrift)), () -> runNow(unlessCancelled));
+        (long) Math.ceil(delay.toNanos() / (1 + clockDrift)) + timerDelayNanos,
+        () -> runNow(unlessCancelled));
     return () -> pending[0] = null;
   }
 

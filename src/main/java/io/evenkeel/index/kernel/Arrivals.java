@@ -3,7 +3,7 @@ package io.evenkeel.index.kernel;
 import com.carrotsearch.hppc.IntIntHashMap;
 import com.carrotsearch.hppc.LongArrayList;
 import io.evenkeel.index.lucene.ListingFields;
-import io.evenkeel.index.lucene.Role;
+import io.evenkeel.index.lucene.SegmentRoles;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,7 +34,7 @@ final class Arrivals {
   private static final int COORDINATE_BITS = 15;
 
   private record Segment(
-      LeafReader reader, int[] slots, long[] serials, int[] docs, Role[] roles) {}
+      LeafReader reader, int[] slots, long[] serials, int[] docs, SegmentRoles roles) {}
 
   private final String placeField;
   private final List<Segment> segments = new ArrayList<>();
@@ -65,19 +65,15 @@ final class Arrivals {
   }
 
   /** Notes a segment's waiting documents. {@link #seat} fills in their slots. */
-  void add(LeafReader reader, int[] slots, long[] serials) throws IOException {
+  void add(LeafReader reader, SegmentRoles roles, int[] slots, long[] serials) throws IOException {
     int[] docs = IntStream.range(0, slots.length).filter(doc -> slots[doc] == WAITING).toArray();
     if (docs.length == 0) {
       return;
     }
-    SortedDocValues roleValues = DocValues.getSorted(reader, ListingFields.ROLE);
-    Role[] roles = new Role[roleValues.getValueCount()];
-    for (int ordinal = 0; ordinal < roles.length; ordinal++) {
-      roles[ordinal] = Role.of(roleValues.lookupOrd(ordinal));
-    }
+    SegmentRoles.Ordinals ordinals = roles.ordinals(reader);
     SortedNumericDocValues points = DocValues.getSortedNumeric(reader, placeField);
     for (int doc : docs) {
-      int owner = roles[ordinal(roleValues, doc)].owner().server();
+      int owner = roles.roles().get(ordinals.of(doc)).owner().server();
       ownerNumbers.putIfAbsent(owner, ownerNumbers.size());
       long place = points.advanceExact(doc) ? zOrder(points.nextValue()) : 0;
       long order = (long) ownerNumbers.get(owner) << (2 * COORDINATE_BITS) | place;
@@ -110,8 +106,8 @@ final class Arrivals {
   }
 
   private static void writeRows(Segment segment, Table table) throws IOException {
-    int[] roleNumbers = Arrays.stream(segment.roles()).mapToInt(table::numberOf).toArray();
-    SortedDocValues roles = DocValues.getSorted(segment.reader(), ListingFields.ROLE);
+    int[] roleNumbers = segment.roles().roles().stream().mapToInt(table::numberOf).toArray();
+    SegmentRoles.Ordinals roles = segment.roles().ordinals(segment.reader());
     NumericDocValues hashes = DocValues.getNumeric(segment.reader(), ListingFields.HASH);
     NumericDocValues seqNos = DocValues.getNumeric(segment.reader(), ListingFields.SEQ_NO);
     for (int doc : segment.docs()) {
@@ -121,7 +117,7 @@ final class Arrivals {
           segment.serials()[doc],
           hashes.longValue(),
           seqNos.longValue(),
-          roleNumbers[ordinal(roles, doc)]);
+          roleNumbers[roles.of(doc)]);
     }
   }
 

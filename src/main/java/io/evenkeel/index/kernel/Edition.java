@@ -34,6 +34,7 @@ public final class Edition {
   private final History history;
   private final long[] live;
   private final int roleCount;
+  private final int[] roleOfSlot;
   private final Derivations derivations;
 
   Edition(
@@ -49,6 +50,7 @@ public final class Edition {
     this.history = history;
     this.live = live;
     this.roleCount = table.roleCount();
+    this.roleOfSlot = table.roleNumbers();
     this.derivations = derivations;
   }
 
@@ -64,7 +66,8 @@ public final class Edition {
       ownerBits |= seen[role] << owners[role];
       all &= seen[role] != 0;
     }
-    return new KernelSearch(this, owners, all ? live : liveWithRoles(seen, ownerBits));
+    return new KernelSearch(
+        this, slot -> owners[roleOfSlot[slot]], all ? live : liveWithRoles(seen, ownerBits));
   }
 
   private long[] liveWithRoles(long[] seen, long ownerBits) {
@@ -74,7 +77,7 @@ public final class Edition {
       long candidates = (table.ownerBits(word) & ownerBits) == 0 ? 0 : live[word];
       for (long rest = candidates; rest != 0; rest &= rest - 1) {
         int slot = Words.lowest(word, rest);
-        bits |= seen[table.roleNumber(slot)] << slot;
+        bits |= seen[roleOfSlot[slot]] << slot;
       }
       visible[word] = bits;
     }

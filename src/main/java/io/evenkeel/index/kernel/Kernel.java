@@ -1,6 +1,7 @@
 package io.evenkeel.index.kernel;
 
 import com.carrotsearch.hppc.BitMixer;
+import io.evenkeel.index.lucene.SegmentRoles;
 import io.evenkeel.runtime.Clock;
 import java.io.Closeable;
 import java.io.IOException;
@@ -81,7 +82,8 @@ public final class Kernel implements Closeable {
   }
 
   /** The edition of a reader, usable while that is open, or null if the index is too large. */
-  public @Nullable Edition advance(IndexReader reader) throws IOException {
+  public @Nullable Edition advance(IndexReader reader, List<SegmentRoles> roles)
+      throws IOException {
     if (reader.numDocs() > maxDocuments) {
       if (numbering != null || tables == 0) {
         LOG.warn(
@@ -98,12 +100,16 @@ public final class Kernel implements Closeable {
     long tablesBefore = tables;
     Numbering current = numbering;
     int sizeBefore = current == null ? 0 : current.size();
-    boolean keep = current != null && !untidy && sizeBefore <= 2 * (reader.numDocs() + LEAST_TAIL);
-    List<SegmentSlots> segments = current != null && keep ? current.follow(reader) : null;
+    // A reassigned slot is out of its owner's order, and leaves a role behind as a dead one does.
+    boolean keep =
+        current != null
+            && !untidy
+            && sizeBefore + current.reassigned() <= 2 * (reader.numDocs() + LEAST_TAIL);
+    List<SegmentSlots> segments = current != null && keep ? current.follow(reader, roles) : null;
     if (current == null || segments == null) {
       int capacity = reader.numDocs() + reader.numDocs() / 4 + LEAST_TAIL;
       current = new Numbering(new Table(++tables, capacity, new Lexicons(folder, maxDocuments)));
-      segments = Objects.requireNonNull(current.follow(reader));
+      segments = Objects.requireNonNull(current.follow(reader, roles));
       replaceNumbering(current);
     }
     var extent =

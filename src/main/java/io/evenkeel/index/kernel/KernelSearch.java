@@ -8,6 +8,7 @@ import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Answers plans over the listings of one edition that a selection sees. */
@@ -16,13 +17,13 @@ public final class KernelSearch {
   private static final int FEW_MATCHES = 32;
 
   private final Edition edition;
-  private final int[] ownerByRole;
+  private final IntUnaryOperator ownerOfSlot;
   private final long[] visible;
   private final Window whole;
 
-  KernelSearch(Edition edition, int[] ownerByRole, long[] visible) {
+  KernelSearch(Edition edition, IntUnaryOperator ownerOfSlot, long[] visible) {
     this.edition = edition;
-    this.ownerByRole = ownerByRole;
+    this.ownerOfSlot = ownerOfSlot;
     this.visible = visible;
     this.whole = windowOf(visible, Words.toHold(edition.extent().size()));
   }
@@ -91,7 +92,7 @@ public final class KernelSearch {
     } else {
       ranking.offerAll(matches);
     }
-    return ranking.hits(ownerByRole);
+    return ranking.hits(ownerOfSlot);
   }
 
   private static boolean scoresAlike(Node node) {

@@ -1,6 +1,7 @@
 package io.evenkeel.index.kernel;
 
 import io.evenkeel.index.lucene.ListingFields;
+import io.evenkeel.index.lucene.SegmentRoles;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Numbering {
   private final Table table;
   private final LiveSlots live;
+  private final SlotRoles slotRoles;
 
   private Map<IndexReader.CacheKey, SegmentSlots> known = Map.of();
   private int size;
@@ -26,10 +28,16 @@ final class Numbering {
   Numbering(Table table) {
     this.table = table;
     this.live = new LiveSlots(table);
+    this.slotRoles = new SlotRoles(table);
   }
 
   LiveSlots live() {
     return live;
+  }
+
+  /** How many times a slot has changed role. */
+  int reassigned() {
+    return slotRoles.changes();
   }
 
   Table table() {
@@ -46,14 +54,15 @@ final class Numbering {
   }
 
   /** The slots of each of the reader's segments, or null if the new documents do not fit. */
-  @Nullable List<SegmentSlots> follow(IndexReader reader) throws IOException {
+  @Nullable List<SegmentSlots> follow(IndexReader reader, List<SegmentRoles> roles)
+      throws IOException {
     Map<IndexReader.CacheKey, SegmentSlots> current = new HashMap<>();
     List<SegmentSlots> segments = new ArrayList<>();
     var arrivals = new Arrivals(reader);
     for (LeafReaderContext leaf : reader.leaves()) {
       IndexReader.CacheKey key = leaf.reader().getCoreCacheHelper().getKey();
       SegmentSlots slots = known.get(key);
-      segments.add(slots != null ? slots : locate(leaf.reader(), arrivals));
+      segments.add(slots != null ? slots : locate(leaf.reader(), roles.get(leaf.ord), arrivals));
       current.put(key, segments.getLast());
     }
     int end = size + arrivals.count();
@@ -61,12 +70,14 @@ final class Numbering {
       return null;
     }
     arrivals.seat(table, size);
+    slotRoles.follow(reader, segments, roles);
     size = end;
     known = current;
     return segments;
   }
 
-  private SegmentSlots locate(LeafReader segment, Arrivals arrivals) throws IOException {
+  private SegmentSlots locate(LeafReader segment, SegmentRoles roles, Arrivals arrivals)
+      throws IOException {
     long[] serials = new long[segment.maxDoc()];
     int[] slots = new int[segment.maxDoc()];
     Bits liveDocs = segment.getLiveDocs();
@@ -80,7 +91,7 @@ final class Numbering {
         slots[doc] = slot == SegmentSlots.NONE ? Arrivals.WAITING : slot;
       }
     }
-    arrivals.add(segment, slots, serials);
+    arrivals.add(segment, roles, slots, serials);
     return SegmentSlots.of(slots, serials);
   }
 

@@ -5,6 +5,7 @@ import io.evenkeel.query.result.Hit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /** Finds the first hits among the matches that it is offered, in a plan's order. */
 final class Ranking {
@@ -146,7 +147,7 @@ final class Ranking {
     return byHeads != 0 ? byHeads : table.compareIds(slot(a), slot(b));
   }
 
-  List<Hit> hits(int[] ownerByRole) {
+  List<Hit> hits(IntUnaryOperator ownerOfSlot) {
     long[] best = leaders.drain();
     int[] slots = new int[best.length];
     for (int i = 0; i < slots.length; i++) {
@@ -162,7 +163,7 @@ final class Ranking {
               ids[i],
               table.hash(slot),
               table.seqNo(slot),
-              ownerByRole[table.roleInRow(slot)],
+              ownerOfSlot.applyAsInt(slot),
               scored ? score : Float.NaN,
               order.sortValues(slot, score)));
     }

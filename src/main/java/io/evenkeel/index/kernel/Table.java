@@ -21,7 +21,7 @@ final class Table {
   private static final int ID = 2;
   private static final int SERIAL = 3;
 
-  // The id's long is 32 bits of its offset, 22 of the role's number and 10 of its length.
+  // The id's long is 32 bits of its offset, and its length in the lowest 10.
   private static final int ID_LENGTH_BITS = 10;
   private static final int MAX_ID_BYTES = 1 << ID_LENGTH_BITS;
 
@@ -29,7 +29,6 @@ final class Table {
   private final int capacity;
   private final Lexicons lexicons;
   private final long[] rows;
-  private final int[] roleOfSlot;
   private final byte[] hashHeads;
   private final long[] ownerBits;
   private final long[] lowestHashes;
@@ -39,6 +38,8 @@ final class Table {
   private volatile Role[] roles = new Role[0];
   private volatile byte[] ids = new byte[0];
   private int idsEnd;
+  private int[] roleOfSlot;
+  private boolean rolesShared;
 
   /** {@code number} is one more than that of the table before it. */
   Table(long number, int capacity, Lexicons lexicons) {
@@ -133,13 +134,29 @@ final class Table {
     return ownerBits[word];
   }
 
-  /** As {@link #roleNumber}, for a slot whose row has just been read. */
-  int roleInRow(int slot) {
-    return (int) rows[slot * ROW + ID] >>> ID_LENGTH_BITS;
+  /** For the writing thread: the number of each slot's role. Those so far will not change in it. */
+  int[] roleNumbers() {
+    rolesShared = true;
+    return roleOfSlot;
   }
 
-  int roleNumber(int slot) {
-    return roleOfSlot[slot];
+  /** Gives a slot another role in the editions to come, and says whether it is another. */
+  boolean reassign(int slot, int roleNumber) {
+    if (roleOfSlot[slot] == roleNumber) {
+      return false;
+    }
+    if (rolesShared) {
+      roleOfSlot = roleOfSlot.clone();
+      rolesShared = false;
+    }
+    setRole(slot, roleNumber);
+    return true;
+  }
+
+  private void setRole(int slot, int roleNumber) {
+    roleOfSlot[slot] = roleNumber;
+    Owner owner = role(roleNumber).owner();
+    ownerBits[slot >>> 6] |= 1L << owner.server() | 1L << owner.previous();
   }
 
   Role role(int roleNumber) {
@@ -167,10 +184,8 @@ final class Table {
     rows[slot * ROW + SERIAL] = serial;
     rows[slot * ROW + HASH] = hash;
     rows[slot * ROW + SEQ_NO] = seqNo;
-    roleOfSlot[slot] = roleNumber;
     hashHeads[slot] = (byte) (hash >> 56);
-    Owner owner = role(roleNumber).owner();
-    ownerBits[slot >>> 6] |= 1L << owner.server() | 1L << owner.previous();
+    setRole(slot, roleNumber);
     lowestHashes[slot >>> 6] = Math.min(lowestHashes[slot >>> 6], hash);
     byHash.add(hash, slot);
     bySerial.add(serial, slot);
@@ -180,8 +195,7 @@ final class Table {
     byte[] grown = ArrayUtil.grow(ids, idsEnd + id.length + 1);
     System.arraycopy(id.bytes, id.offset, grown, idsEnd, id.length);
     ids = grown;
-    rows[slot * ROW + ID] =
-        (long) idsEnd << 32 | (long) roleOfSlot[slot] << ID_LENGTH_BITS | id.length;
+    rows[slot * ROW + ID] = (long) idsEnd << 32 | id.length;
     idsEnd += id.length;
   }
 }

@@ -58,7 +58,7 @@ public final class LuceneSearch {
       SegmentHits top = plan.topN() == 0 ? null : segmentHits(plan, leaf.reader(), found.hits());
       var collector = new MatchCollector(part(matches, leaf), part(allowed, leaf), top, scored);
       scorer.score(collector, visible.get(leaf.ord), 0, NO_MORE_DOCS);
-      List<Hit> hits = top == null ? List.of() : top.hits(roles.get(leaf.ord).roles(), selection);
+      List<Hit> hits = top == null ? List.of() : top.hits(roles.get(leaf.ord), selection);
       found = Partial.merge(plan, List.of(found, new Partial(collector.total(), hits, List.of())));
     }
     return matches == null

@@ -2,7 +2,6 @@ package io.evenkeel.index.lucene;
 
 import io.evenkeel.store.Owner;
 import java.nio.ByteBuffer;
-import org.apache.lucene.index.Term;
 import org.apache.lucene.util.BytesRef;
 
 /** What decides which searches see a listing. Its bytes start with the group, and sort by it. */
@@ -18,10 +17,5 @@ public record Role(int group, Owner owner) {
     ByteBuffer out = ByteBuffer.allocate(BYTES).putInt(group);
     out.putInt(owner.server()).putInt(owner.previous()).putLong(owner.generation());
     return new BytesRef(out.array());
-  }
-
-  /** The term that every listing of this role has. */
-  public Term term() {
-    return new Term(ListingFields.ROLE, bytes());
   }
 }

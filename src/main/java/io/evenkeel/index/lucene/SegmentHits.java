@@ -67,26 +67,25 @@ final class SegmentHits {
     }
   }
 
-  List<Hit> hits(List<Role> roles, Selection selection) throws IOException {
+  List<Hit> hits(SegmentRoles roles, Selection selection) throws IOException {
     List<TopRows.Row> rows = top.rows();
     if (rows.isEmpty()) {
       return List.of();
     }
     rows.sort(Comparator.comparingInt(TopRows.Row::doc));
     SortedDocValues ids = DocValues.getSorted(segment, ListingFields.ID);
-    SortedDocValues roleOrdinals = DocValues.getSorted(segment, ListingFields.ROLE);
+    SegmentRoles.Ordinals roleOrdinals = roles.ordinals(segment);
     NumericDocValues seqNos = DocValues.getNumeric(segment, ListingFields.SEQ_NO);
     List<Hit> hits = new ArrayList<>(rows.size());
     for (TopRows.Row row : rows) {
       int doc = row.doc();
-      ListingFields.require(
-          ids.advanceExact(doc) && roleOrdinals.advanceExact(doc) && seqNos.advanceExact(doc));
+      ListingFields.require(ids.advanceExact(doc) && seqNos.advanceExact(doc));
       hits.add(
           new Hit(
               ids.lookupOrd(ids.ordValue()).utf8ToString(),
               row.ranks()[rankers.length],
               seqNos.longValue(),
-              selection.ownerOf(roles.get(roleOrdinals.ordValue())),
+              selection.ownerOf(roles.roles().get(roleOrdinals.of(doc))),
               plan.scored() ? row.score() : Float.NaN,
               sortValues(row)));
     }
