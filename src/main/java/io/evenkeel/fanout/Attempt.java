@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One try at getting each unit of a source answered.
@@ -33,8 +34,11 @@ final class Attempt {
   private final List<Reply> replies = new ArrayList<>(1);
   private final Set<Try> failed = new HashSet<>();
   private final Set<Integer> refused = new HashSet<>();
+  private final Set<Integer> outdated = new HashSet<>();
   private final List<Integer> postponed = new ArrayList<>();
   private final Map<Integer, Integer> timesTakenBack = new TreeMap<>();
+  private @Nullable Call partial;
+  private int leftOut;
   private long askAgainAtMillis;
   private long patientUntilMillis;
   private int callsMade;
@@ -67,11 +71,17 @@ final class Attempt {
     return failed.isEmpty() && !peers.isAvoided(server);
   }
 
-  /** A second attempt that leaves out the server that this one waits for. It is not started. */
+  /**
+   * A second attempt that leaves out the server that this one waits for, or that left owners out.
+   * It is not started.
+   */
   Attempt hedge() {
     var hedge = new Attempt(peers, frame, source, whenDone);
     hedge.patientUntilMillis = 0;
     open.forEach(call -> hedge.exclude(call.server, call.units));
+    if (partial != null) {
+      hedge.exclude(partial.server, partial.units);
+    }
     return hedge;
   }
 
@@ -86,6 +96,26 @@ final class Attempt {
 
   int unanswered() {
     return unanswered;
+  }
+
+  /** How many owners would be named as missing if this attempt counted. */
+  int missingOwners() {
+    return unanswered > 0 ? source.owners().size() : leftOut;
+  }
+
+  /**
+   * Whether a relay left owners out that another might reach. The fault can be in the relay's own
+   * links. If it is not, the outage soon counts as a lasting one, and nobody is asked twice.
+   */
+  boolean deservesSecondOpinion() {
+    return partial != null && peers.outages().isWorthWaiting(source, partial.units.getFirst());
+  }
+
+  /** Notes that another attempt did better, so that a relay that left owners out loses its duty. */
+  void outdone() {
+    if (partial != null) {
+      peers.laggards().demote(partial.server, peers.watchedMillis());
+    }
   }
 
   List<Reply> replies() {
@@ -149,10 +179,13 @@ final class Attempt {
     }
   }
 
+  /** An outdated frame waits only for this node to get a newer map, with which to search again. */
   private boolean isWorthAskingAgain(int unit) {
-    return refused.contains(unit)
-        && peers.outages().isWorthWaiting(source, unit)
-        && peers.watchedMillis() < patientUntilMillis;
+    boolean hopeful =
+        refused.contains(unit)
+            ? peers.outages().isWorthWaiting(source, unit)
+            : outdated.contains(unit) && peers.map().version() <= frame.mapVersion();
+    return hopeful && peers.watchedMillis() < patientUntilMillis;
   }
 
   /**
@@ -165,7 +198,9 @@ final class Attempt {
     List<Integer> candidates = source.candidates(unit, map);
     for (int place = 0; place < candidates.size(); place++) {
       int server = candidates.get(place);
-      if (peers.isLost(server) || failed.contains(new Try(server, unit))) {
+      if (source.isReserve(place) && outdated.contains(unit)) {
+        break;
+      } else if (peers.isLost(server) || failed.contains(new Try(server, unit))) {
         continue;
       }
       int rank =
@@ -195,8 +230,10 @@ final class Attempt {
     if (open.remove(call)) {
       if (!reply.answers().isEmpty()) {
         replies.add(reply);
+        leftOut = reply.mostMissing();
+        partial = leftOut > 0 ? call : null;
       }
-      refused.addAll(reply.refused());
+      (reply.outdated() ? outdated : refused).addAll(reply.refused());
       exclude(call.server, reply.refused());
       assign(reply.refused());
     }

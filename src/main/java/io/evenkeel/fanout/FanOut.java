@@ -24,8 +24,9 @@ public final class FanOut {
   public FanOut(Loop loop, Calls calls, MapSource maps, Tuning tuning) {
     this.loop = loop;
     pace = new Pace(tuning.spacing(), loop.nowNanos());
-    var dispatcher =
-        new Dispatcher(calls.self(), loop, new Peers(loop, calls, maps), ownership, tuning);
+    var peers = new Peers(loop, calls, maps);
+    var sources = new Sources(calls.self(), ownership, peers.laggards(), tuning.directOwners());
+    var dispatcher = new Dispatcher(loop, peers, sources, tuning);
     cheap = new Lane(loop, dispatcher, false, pace::took, this::sendSoon);
     costly = new Lane(loop, dispatcher, true, _ -> {}, this::sendSoon);
   }

@@ -31,6 +31,7 @@ final class Laggards {
   private final Map<Integer, Deque<Long>> owedSinceMillis = new HashMap<>();
   private final Set<Integer> setAside = new HashSet<>();
   private final Map<Integer, Long> laggedAtMillis = new HashMap<>();
+  private long demotions;
 
   void asked(int server, long nowMillis) {
     owedSinceMillis.computeIfAbsent(server, _ -> new ArrayDeque<>()).addLast(nowMillis);
@@ -65,9 +66,20 @@ final class Laggards {
           && debt.ageMillis >= Math.max(lagMillis, LAG_FACTOR * medianMillis)
           && setAside.size() < Math.max(1, servers / SERVERS_PER_LAGGARD)) {
         setAside.add(debt.server);
-        laggedAtMillis.put(debt.server, nowMillis);
+        demote(debt.server, nowMillis);
       }
     }
+  }
+
+  /** Puts the server last in {@link #soundestFirst}. */
+  void demote(int server, long nowMillis) {
+    laggedAtMillis.put(server, nowMillis);
+    demotions++;
+  }
+
+  /** While this count stays the same, so does the order of {@link #soundestFirst}. */
+  long demotions() {
+    return demotions;
   }
 
   boolean contains(int server) {

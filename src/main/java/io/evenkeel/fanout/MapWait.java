@@ -31,14 +31,16 @@ record MapWait(Loop loop, MapSource maps) {
   }
 
   Reply reply(List<Answer> answers, List<Integer> refused) {
-    return new Reply(answers, refused, maps.current().version());
+    return new Reply(answers, refused, maps.current().version(), false);
   }
 
   private CompletableFuture<Reply> answerOrRefuse(
       Frame frame, List<Integer> units, Function<ClusterMap, CompletableFuture<Reply>> work) {
+    long newest = maps.current().version();
     ClusterMap map = maps.at(frame.mapVersion());
     return map == null
-        ? CompletableFuture.completedFuture(reply(List.of(), units))
+        ? CompletableFuture.completedFuture(
+            new Reply(List.of(), units, newest, newest > frame.mapVersion()))
         : Futures.attempt(() -> work.apply(map));
   }
 }

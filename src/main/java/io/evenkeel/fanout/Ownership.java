@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 final class Ownership {
   private final NavigableMap<Integer, List<Integer>> owners = new TreeMap<>();
   private ClusterMap known = ClusterMap.EMPTY;
+  private long changes;
 
   /**
    * The groups in which each owner has a share. The lists never change, but the next call may
@@ -21,14 +22,27 @@ final class Ownership {
    */
   NavigableMap<Integer, List<Integer>> in(ClusterMap map) {
     if (map.version() != known.version()) {
-      known.groupsChangedSince(map).forEach(this::remove);
-      map.groupsChangedSince(known).forEach(this::add);
+      withOtherOwners(known, map).forEach(this::remove);
+      withOtherOwners(map, known).forEach(this::add);
       known = map;
     }
     return Collections.unmodifiableNavigableMap(owners);
   }
 
+  /** While this count stays the same, so does what {@link #in} gives. */
+  long changes() {
+    return changes;
+  }
+
+  /** Most changes to a group are new generations, which leave its owners as they were. */
+  private static Stream<Group> withOtherOwners(ClusterMap map, ClusterMap other) {
+    return map.groupsChangedSince(other).stream()
+        .filter(
+            group -> !other.laidOut() || !group.owners().equals(other.group(group.id()).owners()));
+  }
+
   private void add(Group group) {
+    changes++;
     for (int owner : group.owners()) {
       owners.merge(
           owner,
@@ -38,6 +52,7 @@ final class Ownership {
   }
 
   private void remove(Group group) {
+    changes++;
     for (int owner : group.owners()) {
       owners.computeIfPresent(
           owner,

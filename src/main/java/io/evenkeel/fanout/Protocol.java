@@ -18,8 +18,18 @@ final class Protocol {
    *
    * @param refused the units that the answers leave out
    * @param newestMap the answering server's map version, from which the asker may catch up
+   * @param outdated whether it refused because the frame's map version is gone there for good
    */
-  record Reply(List<Answer> answers, List<Integer> refused, long newestMap) {}
+  record Reply(List<Answer> answers, List<Integer> refused, long newestMap, boolean outdated) {
+    /** The most owners that one answer leaves out. Only a relay's leave out any. */
+    int mostMissing() {
+      int most = 0;
+      for (Answer answer : answers) {
+        most = Math.max(most, answer.missing().size());
+      }
+      return most;
+    }
+  }
 
   /** Answered at once, ahead of any search, to tell a busy server from a frozen one. */
   record Probe() implements Request<Probe> {}

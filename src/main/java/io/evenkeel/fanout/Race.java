@@ -8,6 +8,8 @@ import java.util.function.Consumer;
 /** The first attempt at a source against its hedges, if it gets any. Exactly one of them counts. */
 final class Race {
   private static final int MAX_RESCUES = 2;
+  private static final Comparator<Attempt> FULLEST_FIRST =
+      Comparator.comparingInt(Attempt::missingOwners).thenComparingInt(Attempt::unanswered);
 
   private final Source source;
   private final Consumer<Attempt> whenWon;
@@ -58,15 +60,29 @@ final class Race {
   }
 
   private void finished(Attempt attempt) {
-    if (won || (attempt.unanswered() > 0 && !attempts.stream().allMatch(Attempt::isDone))) {
+    if (won) {
       return;
+    } else if (attempt.missingOwners() == 0) {
+      win(attempt);
+    } else if (attempts.size() == 1 && attempt.deservesSecondOpinion()) {
+      hedge();
+    } else if (attempts.stream().allMatch(Attempt::isDone) || hasTwoOpinions()) {
+      win(attempts.stream().filter(Attempt::isDone).min(FULLEST_FIRST).orElseThrow());
     }
+  }
+
+  private boolean hasTwoOpinions() {
+    return attempts.stream().filter(each -> each.isDone() && each.unanswered() == 0).count() >= 2;
+  }
+
+  private void win(Attempt winner) {
     won = true;
-    Attempt winner =
-        attempt.unanswered() == 0
-            ? attempt
-            : attempts.stream().min(Comparator.comparingInt(Attempt::unanswered)).orElseThrow();
-    attempts.forEach(Attempt::abandon);
+    for (Attempt attempt : attempts) {
+      attempt.abandon();
+      if (attempt.missingOwners() > winner.missingOwners()) {
+        attempt.outdone();
+      }
+    }
     whenWon.accept(winner);
   }
 }

@@ -2,7 +2,9 @@ package io.evenkeel.map;
 
 import io.evenkeel.runtime.Address;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Cuts the server ids into about as many ranges as each range has ids. The cuts depend only on how
@@ -11,6 +13,9 @@ import java.util.List;
 public record Ranges(int width) {
   /** How many servers of a range share the duty of relay, each for some of the askers. */
   public static final int RELAYS = 4;
+
+  /** Relays in this many zones outlive the loss of any two. */
+  private static final int ZONES = 3;
 
   public static Ranges of(ClusterMap map) {
     int ids = Math.max(1, map.servers().size());
@@ -22,9 +27,10 @@ public record Ranges(int width) {
   }
 
   /**
-   * The servers that can stand between the asker and a range, best first: the live ones, or all if
-   * none is. The first few are far apart, since close ids tend to share a machine. A short last
-   * range borrows servers from the one before, so that it is not lost with its own few.
+   * The servers that can stand between the asker and a range, best first. The range's live servers
+   * come first, and the first few are far apart, since close ids tend to share a machine. A short
+   * last range takes in servers from the one before. If the whole cluster is down, it gives those
+   * of the range.
    */
   public List<Integer> relays(ClusterMap map, int range, Address asker) {
     int span = Math.min(width, map.servers().size());
@@ -38,6 +44,32 @@ public record Ranges(int width) {
       int id = start + ((turn + i) % parts + 1) * (span / parts) - 1 - i / parts;
       (map.server(id).live() ? live : down).add(id);
     }
+    borrow(map, start + span, map.servers().size() - span, live);
     return live.isEmpty() ? down : live;
+  }
+
+  /**
+   * Adds servers from that many following ids, until the relays are on several machines and in
+   * several zones. A range can be one rack, or one server among ids that are gone. Its shares can
+   * still be covered when it is lost, but only if somebody is left to ask for them.
+   */
+  private static void borrow(ClusterMap map, int from, int count, List<Integer> relays) {
+    Set<String> machines = new HashSet<>();
+    Set<String> zones = new HashSet<>();
+    for (int relay : relays) {
+      machines.add(map.server(relay).machine());
+      zones.add(map.server(relay).zone());
+    }
+    for (int i = 0; i < count && (machines.size() < RELAYS || zones.size() < ZONES); i++) {
+      ServerInfo server = map.server((from + i) % map.servers().size());
+      boolean widens =
+          (machines.size() < RELAYS && !machines.contains(server.machine()))
+              || (zones.size() < ZONES && !zones.contains(server.zone()));
+      if (widens && server.live()) {
+        relays.add(server.id());
+        machines.add(server.machine());
+        zones.add(server.zone());
+      }
+    }
   }
 }

@@ -72,10 +72,10 @@ final class Reads implements ShareGuard {
     return (doubts ? poll(request.group()) : completedFuture(true))
         .thenCompose(
             settled -> {
-              log.apply(host.map.version());
               if (!settled) {
                 throw unreadable(request.group());
               }
+              log.apply(host.map.version());
               return scanPast(log.committed(), request, before, SCAN_TRIES);
             });
   }
@@ -85,15 +85,14 @@ final class Reads implements ShareGuard {
    */
   private CompletableFuture<ScanPage> scanPast(
       long position, ScanGroup request, Standing before, int tries) {
-    if (tries == 0) {
-      return CompletableFuture.failedFuture(unreadable(request.group()));
-    }
     return CompletableFuture.supplyAsync(
             () -> pagePast(position, request, before), host.parts.readers())
         .thenCompose(
             page -> {
               if (page.isPresent()) {
                 return completedFuture(page.get());
+              } else if (tries == 1) {
+                throw unreadable(request.group());
               }
               return host.loop
                   .after(SCAN_PAUSE)

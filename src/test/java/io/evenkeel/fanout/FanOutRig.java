@@ -27,6 +27,7 @@ import java.util.concurrent.Executor;
 final class FanOutRig {
   final SimWorld world;
   final ClusterMap map;
+  final LocalCoordinator maps;
   final List<SimNode> servers = new ArrayList<>();
   final Map<Integer, ShareGuard> guards = new HashMap<>();
   final Map<Integer, Duration> searchTimes = new HashMap<>();
@@ -38,9 +39,13 @@ final class FanOutRig {
   private final FanOut fanOut;
 
   FanOutRig(long seed, int count, Tuning tuning) {
+    this(seed, Layout.example(count, 4 * count, 3, seed), tuning);
+  }
+
+  FanOutRig(long seed, ClusterMap map, Tuning tuning) {
     world = new SimWorld(seed);
-    map = Layout.example(count, 4 * count, 3, seed);
-    var maps = new LocalCoordinator(map, world::nowNanos);
+    this.map = map;
+    maps = new LocalCoordinator(map, world::nowNanos);
     for (ServerInfo server : map.servers()) {
       int id = server.id();
       SimNode node = world.boot(server.address());

@@ -142,13 +142,17 @@ final class Clients {
 
   /** Reads the ids through a random router. The future is of the raw results. */
   CompletableFuture<List<ReadResult>> read(Ledger ledger, List<IdHistory> ids) {
+    return read(ledger, ids, READ_TIMEOUT);
+  }
+
+  CompletableFuture<List<ReadResult>> read(Ledger ledger, List<IdHistory> ids, Duration timeout) {
     RouterProcess router = cluster.any(cluster.routers);
     if (!router.node.isAlive() || !ledger.isCurrentIn(router.maps.current())) {
       return CompletableFuture.completedFuture(List.of(ReadResult.UNCONFIRMED));
     }
     List<Integer> floors = ids.stream().map(IdHistory::floor).toList();
     var reply =
-        router.documents.read(ledger.indexId, ids.stream().map(id -> id.id).toList(), READ_TIMEOUT);
+        router.documents.read(ledger.indexId, ids.stream().map(id -> id.id).toList(), timeout);
     then(ledger, reply, results -> wasRead(ids, floors, results));
     return reply;
   }

@@ -66,6 +66,7 @@ final class Run {
     cluster.await(
         () -> operator.idle() && cluster.unrest().isEmpty(), RECOVERY_LIMIT, () -> "no start");
     startLoad();
+    WideSearches wide = world.directServers() == 0 ? searchThroughRelays() : null;
     Faults faults = startFaults();
     world.runFor(Duration.ofSeconds(random.nextInt(5, 30)));
     faulting = false;
@@ -75,6 +76,9 @@ final class Run {
     replaceMachines();
     cluster.awaitRest(RECOVERY_LIMIT);
     new FinalAudit(cluster, clients, ledger).run();
+    if (wide != null) {
+      new LastFailure(cluster, wide, clients, ledger).run(trace);
+    }
     tally.add("simulated seconds", world.nowNanos() / 1_000_000_000);
     tally.add("events", world.events());
   }
@@ -113,6 +117,12 @@ final class Run {
     cluster.repeat(pick(30, 100), () -> loaded(() -> clients.readSome(ledger)));
     cluster.repeat(100, () -> loaded(() -> searches.search(ledger)));
     cluster.repeat(500, () -> shuffler.moveSome(loading ? moveChance : 0));
+  }
+
+  private WideSearches searchThroughRelays() {
+    var wide = new WideSearches(cluster, tally, 1);
+    cluster.repeat(300, () -> loaded(wide::search));
+    return wide;
   }
 
   private void loaded(Runnable task) {

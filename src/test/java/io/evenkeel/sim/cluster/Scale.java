@@ -47,7 +47,7 @@ public final class Scale {
     var shape = new SimCluster.Shape(3, servers, 1, 4 * servers, 3, Math.max(2, servers / 40));
     cluster = new SimCluster(world, shape, TUNING);
     clients = new Clients(cluster, tally);
-    wide = new WideSearches(cluster, tally);
+    wide = new WideSearches(cluster, tally, 64);
     world.invariant(cluster.maps::check);
   }
 

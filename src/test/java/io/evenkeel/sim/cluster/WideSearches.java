@@ -21,11 +21,11 @@ import io.evenkeel.tree.Tree;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.StringField;
@@ -49,21 +49,31 @@ final class WideSearches {
 
   private final SimCluster cluster;
   private final Tally tally;
-  private final Tuning tuning = new Tuning(64, 0.05);
+  private final Tuning tuning;
   private final Map<ServerProcess, SimServer> served = new HashMap<>();
-  private final List<Router> routers = new ArrayList<>();
+  private final Map<RouterProcess, Router> routers = new HashMap<>();
   private final Map<Long, Long> totalsByVersion = new HashMap<>();
   private long slowestNanos;
 
-  WideSearches(SimCluster cluster, Tally tally) {
+  /** Routers ask up to that many owners directly, and more through relays. */
+  WideSearches(SimCluster cluster, Tally tally, int directOwners) {
+    tuning = new Tuning(directOwners, 0.05);
     this.cluster = cluster;
     this.tally = tally;
-    cluster.routers.forEach(process -> routers.add(new Router(process)));
+    cluster.servers.forEach(this::serveIfNew);
+    cluster.routers.forEach(this::routerOf);
     cluster.repeat(20, () -> cluster.servers.forEach(this::serveIfNew));
   }
 
-  void search() {
-    cluster.any(routers).search();
+  /** The answer never comes if the router dies. */
+  CompletableFuture<Answer> search() {
+    return routerOf(cluster.any(cluster.routers)).search();
+  }
+
+  private Router routerOf(RouterProcess process) {
+    return routers.compute(
+        process,
+        (_, run) -> run != null && run.node.equals(process.node) ? run : new Router(process));
   }
 
   /** The longest that a search has taken since the last call. */
@@ -74,7 +84,8 @@ final class WideSearches {
   }
 
   boolean everyRouterHasStatistics(long indexId) {
-    return routers.stream().allMatch(router -> router.statistics.newest(indexId).version() != 0);
+    return routers.values().stream()
+        .allMatch(router -> router.statistics.newest(indexId).version() != 0);
   }
 
   private void serveIfNew(ServerProcess server) {
@@ -152,19 +163,17 @@ final class WideSearches {
       process.maps.subscribe(node, map -> node.schedule(SETTLING, () -> settled = map));
     }
 
-    void search() {
+    CompletableFuture<Answer> search() {
       ClusterMap asOf = settled;
       long startNanos = cluster.world.nowNanos();
+      var result = new CompletableFuture<Answer>();
+      // In an event of its own, because a future would swallow the violation.
+      result.thenAccept(
+          answer -> cluster.world.after(Duration.ZERO, () -> check(answer, asOf, startNanos)));
       Job job = Job.inFull(Plan.of(Node.ALL, 0));
       node.execute(
-          () ->
-              fanOut
-                  .search(job, asOf, 0, Integer.MAX_VALUE)
-                  .thenAccept(
-                      // In an event of its own, because a future would swallow the violation.
-                      answer ->
-                          cluster.world.after(
-                              Duration.ZERO, () -> check(answer, asOf, startNanos))));
+          () -> fanOut.search(job, asOf, 0, Integer.MAX_VALUE).thenAccept(result::complete));
+      return result;
     }
 
     private void check(Answer answer, ClusterMap asOf, long startNanos) {

@@ -1,0 +1,87 @@
+package io.evenkeel.fanout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.Layout;
+import io.evenkeel.map.LocalCoordinator;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.map.Ranges;
+import io.evenkeel.runtime.Address;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A router that uses relays names no server that a router without them would cover. */
+class RelaysTest {
+  private static final Tuning RELAYED = new Tuning(1, 0.05);
+  private static final Duration QUICKLY = Duration.ofMillis(30);
+
+  @Test
+  void theOnlyServerLeftInARangeIsCoveredWhenItDies() {
+    var rig = new FanOutRig(1, twelve(id -> id % 3, List.of(3, 4, 5, 6)), RELAYED);
+    rig.assertComplete(rig.search(QUICKLY));
+    rig.servers.subList(3, 8).forEach(server -> server.crash(false));
+    rig.assertComplete(rig.search(QUICKLY));
+  }
+
+  @Test
+  void aRangeThatIsOneZoneIsCoveredWhenItDies() {
+    var rig = new FanOutRig(1, twelve(id -> id / 4, List.of()), RELAYED);
+    rig.servers.subList(4, 8).forEach(server -> server.crash(false));
+    rig.assertComplete(rig.search(QUICKLY));
+  }
+
+  @Test
+  void aRelayThatReachesOnlyTheRouterIsNotBelievedAndLosesItsDuty() {
+    var rig = new FanOutRig(1, 4, RELAYED);
+    int relay = Ranges.of(rig.map).relays(rig.map, 0, rig.router.self()).getFirst();
+    Address cutOff = rig.servers.get(relay).self();
+    rig.servers.forEach(other -> rig.world.cut(cutOff, other.self()));
+
+    rig.assertComplete(rig.search(Duration.ofSeconds(2)));
+    rig.world.runFor(Duration.ofSeconds(2));
+    rig.assertComplete(rig.search(QUICKLY));
+  }
+
+  @Test
+  void aLastingOutageIsNotSearchedTwice() {
+    var rig = new FanOutRig(1, 4, RELAYED);
+    IntStream.range(0, 4).forEach(id -> rig.guards.put(id, (group, _) -> group != 0));
+    assertThat(rig.search(Duration.ofSeconds(4)).missing()).hasSize(3);
+    rig.world.runFor(Duration.ofSeconds(1));
+    long before = rig.router.messagesSent();
+
+    assertThat(rig.search(QUICKLY).missing()).hasSize(3);
+    assertThat(rig.router.messagesSent() - before).isOne();
+  }
+
+  @Test
+  void aMapVersionThatHasExpiredIsGivenUpAtOnceAndNoReserveIsAsked() {
+    var rig = new FanOutRig(1, 100, RELAYED);
+    var direct = new FanOutRig(1, 12, new Tuning(64, 0.05));
+    for (FanOutRig each : List.of(rig, direct)) {
+      each.maps.apply(new Command.Drain(0));
+      each.world.runFor(MapSource.KEPT);
+      assertThat(each.search(QUICKLY).missing()).hasSameSizeAs(each.servers);
+    }
+    assertThat(rig.router.messagesSent()).as("9 ranges").isEqualTo(9 * Ranges.RELAYS);
+  }
+
+  /** Twelve ids, in ranges of four. */
+  private static ClusterMap twelve(IntUnaryOperator zoneOf, List<Integer> gone) {
+    var maps = new LocalCoordinator(ClusterMap.EMPTY, () -> 0);
+    for (int id = 0; id < 12; id++) {
+      String name = "server-" + id;
+      String zone = "zone-" + zoneOf.applyAsInt(id);
+      maps.apply(new Command.RegisterServer(name, new Address(name, 1), name, zone, 1));
+    }
+    gone.forEach(id -> maps.apply(new Command.DeclareLost(id)));
+    maps.apply(Layout.initial(maps.current(), 48, 3, new SplittableRandom(1)));
+    return maps.current();
+  }
+}
