@@ -55,13 +55,20 @@ public final class VerifyCommand implements Callable<Integer> {
 
   /** What goes on while the clients work. */
   private interface Meanwhile {
-    void run(Session session, Workload workload) throws IOException;
+    void run(Session session, Workload workload, List<FaultKind> kinds, int seconds)
+        throws IOException;
   }
 
   @Option(
       names = "--seconds",
       description = "How long to go on. Default: each fault once, or 60 with --url.")
   private int seconds;
+
+  @Option(
+      names = "--recreate-seconds",
+      paramLabel = "N",
+      description = "Afterwards, delete and create the index again and again for so long.")
+  private int recreateSeconds;
 
   @Option(names = "--seed", description = "Chooses the faults and their order. Default: random.")
   private long seed = ThreadLocalRandom.current().nextInt(1_000_000);
@@ -104,8 +111,8 @@ public final class VerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (seconds < 0 || clients < 1 || listings < 2) {
-      throw new CommandException("--seconds, --clients and --listings must be positive.");
+    if (seconds < 0 || recreateSeconds < 0 || clients < 1 || listings < 2) {
+      throw new CommandException("Times, --clients and --listings must be positive.");
     }
     if (servers < FEWEST_SERVERS || servers > PortBlock.MAX_SERVERS) {
       throw new CommandException(
@@ -114,6 +121,9 @@ public final class VerifyCommand implements Callable<Integer> {
     boolean local = !spec.commandLine().getParseResult().hasMatchedOption("--url");
     if (local && !index.equals(Listings.OWN_INDEX)) {
       throw new CommandException("--guest needs --url.");
+    }
+    if (recreateSeconds > 0 && !index.equals(Listings.OWN_INDEX)) {
+      throw new CommandException("A guest never deletes the index; leave out --recreate-seconds.");
     }
     Path folder = dir == null ? Files.createTempDirectory("evenkeel-verify") : dir;
     Path history = Files.createDirectories(folder).resolve("history.jsonl.gz");
@@ -125,7 +135,7 @@ public final class VerifyCommand implements Callable<Integer> {
       record(
           remote.endpoint(),
           history,
-          (_, _) -> Wait.sleep(Duration.ofSeconds(seconds == 0 ? 60 : seconds)));
+          (_, _, _, time) -> Wait.sleep(Duration.ofSeconds(time == 0 ? 60 : time)));
       return Verdict.print(List.of(history), List.of(), out());
     }
     recordLocally(folder, history);
@@ -150,9 +160,9 @@ public final class VerifyCommand implements Callable<Integer> {
         record(
             cluster.endpoint(),
             history,
-            (session, workload) ->
+            (session, workload, kinds, time) ->
                 new Saboteur(new Stage(cluster, network, session, workload, seed), out())
-                    .run(faults, Duration.ofSeconds(seconds)));
+                    .run(kinds, Duration.ofSeconds(time)));
       } finally {
         cluster.killAll();
       }
@@ -166,10 +176,21 @@ public final class VerifyCommand implements Callable<Integer> {
       var session = new Session(routers, recorder, new Listings(index, run, listings / 2));
       try (Workload workload = Workload.start(session, clients, seed)) {
         out().println("The listings are loaded, and the clients are running.");
-        meanwhile.run(session, workload);
+        meanwhile.run(session, workload, faults, seconds);
       }
       new Observer(session).settle();
+      if (recreateSeconds > 0) {
+        recreate(session, meanwhile);
+      }
       recorder.add(new End(recorder.now()));
+    }
+  }
+
+  private void recreate(Session session, Meanwhile meanwhile) throws IOException {
+    try (Workload workload = Workload.recreating(session, seed)) {
+      out().println("The index is now deleted and created again and again.");
+      var kinds = faults.stream().filter(kind -> !kind.writes()).toList();
+      meanwhile.run(session, workload, kinds, recreateSeconds);
     }
   }
 

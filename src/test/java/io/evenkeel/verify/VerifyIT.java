@@ -25,6 +25,7 @@ class VerifyIT {
             "--clients=1",
             "--listings=2000",
             "--faults=empty-disk,cut-off-leader,resent-bulk",
+            "--recreate-seconds=1",
             "--dir=" + dir);
 
     // The product is known to pass 1.3x for moments after uneven deletes: see docs/guarantees.md.
@@ -33,7 +34,7 @@ class VerifyIT {
     var findings = new Findings();
     Checker.check(Recorder.read(dir.resolve("history.jsonl.gz")), findings);
     for (Promise promise : Promise.values()) {
-      if (promise != Promise.CLEAR_ERRORS) {
+      if (promise != Promise.CLEAR_ERRORS && promise != Promise.NAMED) {
         assertThat(findings.checks(promise)).as("checks of %s", promise).isPositive();
       }
     }

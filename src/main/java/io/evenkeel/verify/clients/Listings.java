@@ -3,6 +3,7 @@ package io.evenkeel.verify.clients;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.client.Json;
 import io.evenkeel.client.Request;
+import io.evenkeel.verify.history.BlockKind;
 import io.evenkeel.verify.history.Change;
 import io.evenkeel.verify.history.Question;
 import java.util.SplittableRandom;
@@ -18,8 +19,14 @@ public record Listings(String index, String run, int anchors) {
 
   static final String FIELDS =
       """
-      "properties": {
-        "text": {"type": "text"}, "key": {"type": "keyword"}, "number": {"type": "long"}}""";
+      "text": {"type": "text"}, "key": {"type": "keyword"}, "number": {"type": "long"}""";
+
+  /** Each object is named for the kind of block whose fields it takes. */
+  static final String OBJECTS =
+      """
+      "dynamic_fields": {"type": "object", "dynamic": true},
+      "strict_fields": {"type": "object", "dynamic": "strict"},
+      "lax_fields": {"type": "object", "dynamic": false}""";
 
   private static final int VOCABULARY = 200;
   private static final int COMMON_WORDS = 30;
@@ -38,8 +45,23 @@ public record Listings(String index, String run, int anchors) {
 
   ObjectNode changing(Change change) {
     String id = change.id();
-    return listing(
-        id, shaded(Change.blockOf(id), Change.shadeOf(change.revision())), id, change.revision());
+    String block = Change.blockOf(id);
+    ObjectNode listing =
+        listing(id, shaded(block, Change.shadeOf(change.revision())), id, change.revision());
+    if (BlockKind.of(block).hasOwnField()) {
+      listing.putObject(objectOf(block)).put(block, 1);
+    }
+    return listing;
+  }
+
+  /** Adds a block's own field. */
+  static String mappingOf(String block) {
+    return "{\"properties\": {\"%s\": {\"properties\": {\"%s\": {\"type\": \"keyword\"}}}}}"
+        .formatted(objectOf(block), block);
+  }
+
+  private static String objectOf(String block) {
+    return BlockKind.of(block) + "_fields";
   }
 
   static String shaded(String block, int shade) {
@@ -62,9 +84,18 @@ public record Listings(String index, String run, int anchors) {
 
   String search(String block, int shade) {
     return """
-    {"query": %s, "size": %d, "version": true, "track_total_hits": true, "_source": ["number"],
+    {"query": %s, "size": %d, "version": true, "track_total_hits": true, "_source": ["number", "key"],
      "aggs": {"keys": {"terms": {"field": "key", "size": %d}}}}"""
-        .formatted(allOf(shaded(block, shade)), BLOCK_LIMIT, BLOCK_LIMIT);
+        .formatted(query(block, shade), BLOCK_LIMIT, BLOCK_LIMIT);
+  }
+
+  /** Only plain blocks are searched by shade. */
+  private static String query(String block, int shade) {
+    return switch (BlockKind.of(block)) {
+      case PLAIN, POSTED -> allOf(shaded(block, shade));
+      case DYNAMIC, STRICT, LAX -> "{\"term\": {\"%s.%s\": 1}}".formatted(objectOf(block), block);
+      case SOLE -> "{\"match_all\": {}}";
+    };
   }
 
   /** For {@code _count} if the question wants neither hits nor facets, else for {@code _search}. */

@@ -6,12 +6,14 @@ import io.evenkeel.local.Wait;
 import io.evenkeel.verify.history.Change;
 import io.evenkeel.verify.history.Event.Awaited;
 import io.evenkeel.verify.history.Event.Health;
+import io.evenkeel.verify.history.Event.Survey;
 import io.evenkeel.verify.history.Promise;
 import io.evenkeel.verify.history.Question;
 import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -24,6 +26,7 @@ public final class Observer {
   private static final int EXPORT_PAGE = 5_000;
   private static final int LEAST_MEAN = 32;
   private static final int LOOKS_PER_COUNT = 10;
+  private static final int SURVEYED = 50;
   private static final int COUNTS_AT_ONCE = 16;
 
   private final Session session;
@@ -64,6 +67,36 @@ public final class Observer {
     double from32 = balance.path("ratio_from_32").asDouble();
     long now = session.recorder().now();
     session.recorder().add(new Health(now, green, word, ratio, counted, from32, moved));
+    if (greenLooks % LOOKS_PER_COUNT == 1) {
+      survey();
+    }
+  }
+
+  /** Records who serves the anchors that the pages of a census hold. */
+  private void survey() {
+    if (session.listings().isGuest()) {
+      return;
+    }
+    List<String> servers = servers(routers);
+    var owners = new TreeMap<Integer, String>();
+    var highest = new Question(session.listings().anchors(), Question.ALL, SURVEYED, false);
+    servers.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                COUNTS_AT_ONCE, server -> Map.entry(server, hitsOn(server, highest))))
+        .forEach(hits -> hits.getValue().forEach(hit -> owners.put(hit, hits.getKey())));
+    session.recorder().add(new Survey(session.recorder().now(), servers, owners));
+  }
+
+  private List<Integer> hitsOn(String server, Question question) {
+    var request = Request.post(onlyOn(server, "/_search"), session.listings().census(question));
+    return Session.anchors(routers.send(request).body());
+  }
+
+  private String onlyOn(String server, String endpoint) {
+    return session.listings().path(endpoint)
+        + "?allow_partial_search_results=false&preference=_only_nodes:"
+        + Request.escape(server);
   }
 
   /** Run once writes have stopped. The reads that it makes are checked like any others. */
@@ -71,6 +104,7 @@ public final class Observer {
     if (await(Promise.RECOVERS, "green on every router", RECOVERY_LIMIT, this::allGreen)) {
       await(Promise.RECOVERS, "every coordinator to vote", RECOVERY_LIMIT, this::allVote);
       Wait.sleep(Duration.ofSeconds(2));
+      survey();
       await(Promise.RECOVERS, "every listing read in full", RECOVERY_LIMIT, this::readAll);
       if (!session.listings().isGuest()) {
         var exporter = new Exporter(session);
@@ -143,11 +177,7 @@ public final class Observer {
   private long count(String server, String word) {
     String[] parts = word.split("=", 2);
     var term = parts.length == 2 ? Map.of(parts[0], parts[1]) : Map.of("text", word);
-    String path =
-        session.listings().path("/_count")
-            + "?allow_partial_search_results=false&preference=_only_nodes:"
-            + Request.escape(server);
-    var request = Request.post(path, Map.of("query", Map.of("term", term)));
+    var request = Request.post(onlyOn(server, "/_count"), Map.of("query", Map.of("term", term)));
     return routers.send(request).body().path("count").asLong(-1);
   }
 

@@ -40,15 +40,19 @@ final class Population {
   }
 
   /** Another run may have been first. */
-  private Reply create() {
-    String body = "{\"mappings\": {\"dynamic\": \"strict\", " + Listings.FIELDS + "}}";
+  Reply create() {
+    String body =
+        "{\"mappings\": {\"dynamic\": \"strict\", \"properties\": {%s, %s}}}"
+            .formatted(Listings.FIELDS, Listings.OBJECTS);
     Reply created = routers.send(Request.put(listings.path(""), body));
-    Reply found = routers.send(Request.get(listings.path("")));
-    return created.ok() || !found.ok() ? created : found;
+    boolean exists =
+        created.body().at("/error/type").asText().equals("resource_already_exists_exception");
+    return exists ? routers.send(Request.get(listings.path(""))) : created;
   }
 
   private Reply addFields() {
-    return routers.send(Request.put(listings.path("/_mapping"), "{" + Listings.FIELDS + "}"));
+    return routers.send(
+        Request.put(listings.path("/_mapping"), "{\"properties\": {" + Listings.FIELDS + "}}"));
   }
 
   void load() {

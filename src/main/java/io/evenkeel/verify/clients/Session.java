@@ -7,6 +7,7 @@ import io.evenkeel.verify.history.Change;
 import io.evenkeel.verify.history.Event.Call;
 import io.evenkeel.verify.history.Event.Census;
 import io.evenkeel.verify.history.Event.Coverage;
+import io.evenkeel.verify.history.Event.Drop;
 import io.evenkeel.verify.history.Event.Get;
 import io.evenkeel.verify.history.Event.Receipt;
 import io.evenkeel.verify.history.Event.Refresh;
@@ -34,6 +35,7 @@ public final class Session {
   private final Listings listings;
   private final WriteRequests requests;
   private final Map<String, Set<String>> idsByBlock = new ConcurrentHashMap<>();
+  private final Map<String, String> generatedIds = new ConcurrentHashMap<>();
 
   public Session(Routers routers, Recorder recorder, Listings listings) {
     this.routers = routers;
@@ -94,15 +96,23 @@ public final class Session {
 
   /** Reads every listing of a block, and returns whether all could be read. */
   public boolean get(int router, String block) {
-    List<String> ids = List.copyOf(Objects.requireNonNull(idsByBlock.get(block)));
-    Reply reply = routers.send(router, Request.post(listings.path("/_mget"), Map.of("ids", ids)));
+    List<String> ids =
+        Objects.requireNonNull(idsByBlock.get(block)).stream()
+            .filter(id -> !WriteRequests.isPosted(id) || generatedIds.containsKey(id))
+            .toList();
+    if (ids.isEmpty()) {
+      return true;
+    }
+    var asked = Map.of("ids", ids.stream().map(id -> generatedIds.getOrDefault(id, id)).toList());
+    Reply reply = routers.send(router, Request.post(listings.path("/_mget"), asked));
     var found = new ArrayList<Shown>();
     var absent = new ArrayList<String>();
-    for (JsonNode listing : reply.body().path("docs")) {
-      if (listing.path("found").asBoolean()) {
+    for (int i = 0; i < ids.size(); i++) {
+      JsonNode listing = reply.body().path("docs").path(i);
+      if (listing.path("found").asBoolean() && shown(listing).id().equals(ids.get(i))) {
         found.add(shown(listing));
-      } else if (listing.has("found")) {
-        absent.add(listing.path("_id").asText());
+      } else if (listing.has("found") || lacksIndex(listing)) {
+        absent.add(ids.get(i));
       }
     }
     recorder.add(new Get(reply.call(), found, absent));
@@ -114,8 +124,10 @@ public final class Session {
         routers.send(
             router, Request.post(listings.path("/_search"), listings.search(block, shade)));
     JsonNode body = reply.body();
-    return recorder.add(
-        new Search(reply.call(), block, shade, coverage(body), hits(body), facet(body)));
+    // To say that there is no index is to say that nothing matches.
+    Call call = lacksIndex(body) ? withStatus(reply.call(), 200) : reply.call();
+    Coverage coverage = lacksIndex(body) ? new Coverage(0, true, List.of()) : coverage(body);
+    return recorder.add(new Search(call, block, shade, coverage, hits(body), facet(body)));
   }
 
   public Census census(int router, Question question, boolean strict) {
@@ -123,9 +135,8 @@ public final class Session {
     String path = listings.path(endpoint + "?allow_partial_search_results=" + !strict);
     Reply reply = routers.send(router, Request.post(path, listings.census(question)));
     JsonNode body = reply.body();
-    List<Integer> hits = hits(body).stream().map(hit -> (int) hit.revision()).toList();
     return recorder.add(
-        new Census(reply.call(), question, strict, coverage(body), hits, facet(body)));
+        new Census(reply.call(), question, strict, coverage(body), anchors(body), facet(body)));
   }
 
   /** Deletes the listings of a block that have a shade. */
@@ -135,6 +146,13 @@ public final class Session {
     Reply reply = routers.send(router, Request.post(path, query));
     long deleted = reply.body().path("deleted").asLong(Sweep.NO_COUNT);
     return recorder.add(new Sweep(reply.call(), block, shade, revision, deleted, refresh));
+  }
+
+  /** Deletes the index, which holds only this block. */
+  Drop drop(int router, String block, long revision) {
+    Reply reply = routers.send(router, Request.delete(listings.path("")));
+    boolean confirmed = reply.body().path("acknowledged").asBoolean();
+    return recorder.add(new Drop(reply.call(), block, revision, confirmed));
   }
 
   void refresh(int router) {
@@ -153,14 +171,24 @@ public final class Session {
     var write = new Write(call, change, receipt);
     if (write.acknowledged()) {
       requests.remember(write);
+      if (WriteRequests.isPosted(change.id())) {
+        generatedIds.put(change.id(), result.path("_id").asText());
+      }
     }
     return recorder.add(write);
   }
 
   /** A bulk's 200 says nothing of an item that it lacks, so that gets a status that is an error. */
   private static Call ofItem(Call bulk, JsonNode item) {
-    int status = bulk.status() == 200 ? item.path("status").asInt(500) : bulk.status();
-    return new Call(bulk.router(), bulk.start(), bulk.end(), status);
+    return bulk.status() == 200 ? withStatus(bulk, item.path("status").asInt(500)) : bulk;
+  }
+
+  private static Call withStatus(Call call, int status) {
+    return new Call(call.router(), call.start(), call.end(), status);
+  }
+
+  private static boolean lacksIndex(JsonNode body) {
+    return body.at("/error/type").asText().equals("index_not_found_exception");
   }
 
   private static boolean noServerFailed(JsonNode body) {
@@ -168,10 +196,16 @@ public final class Session {
   }
 
   static Shown shown(JsonNode listing) {
+    String key = listing.at("/_source/key").asText();
     return new Shown(
-        listing.path("_id").asText(),
+        WriteRequests.isPosted(key) ? key : listing.path("_id").asText(),
         listing.at("/_source/number").asLong(),
         listing.path("_version").asLong());
+  }
+
+  /** The numbers of a census's hits. */
+  static List<Integer> anchors(JsonNode body) {
+    return hits(body).stream().map(hit -> (int) hit.revision()).toList();
   }
 
   private static List<Shown> hits(JsonNode body) {

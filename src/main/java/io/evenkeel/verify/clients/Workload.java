@@ -1,6 +1,7 @@
 package io.evenkeel.verify.clients;
 
 import io.evenkeel.local.Wait;
+import io.evenkeel.verify.history.BlockKind;
 import io.evenkeel.verify.history.Change;
 import io.evenkeel.verify.history.Question;
 import java.time.Duration;
@@ -17,6 +18,8 @@ public final class Workload implements AutoCloseable {
   private static final Duration READ_PAUSE = Duration.ofMillis(25);
   private static final Duration BALLAST_PAUSE = Duration.ofSeconds(6);
   private static final Duration REPLAY_PAUSE = Duration.ofSeconds(10);
+  private static final Duration POST_PAUSE = Duration.ofSeconds(2);
+  private static final Duration FIELD_PAUSE = Duration.ofSeconds(4);
   private static final Duration LOOK_PAUSE = Duration.ofMillis(500);
   private static final Duration PAGE_PAUSE = Duration.ofMillis(250);
 
@@ -51,6 +54,16 @@ public final class Workload implements AutoCloseable {
     return workload;
   }
 
+  /** Starts clients that delete the index, create it again, and read it through every router. */
+  public static Workload recreating(Session session, long seed) {
+    var workload = new Workload(session, seed);
+    var demolisher = new Demolisher(session);
+    workload.keep(Duration.ZERO, demolisher::step);
+    IntStream.range(0, session.routers().count())
+        .forEach(router -> workload.keep(READ_PAUSE, _ -> demolisher.read(router)));
+    return workload;
+  }
+
   /** For requests that give work to every server of what may be a very large cluster. */
   private Duration rarerAsGuest(Duration pause) {
     return session.listings().isGuest() ? pause.multipliedBy(GUEST_SLOWDOWN) : pause;
@@ -72,7 +85,11 @@ public final class Workload implements AutoCloseable {
     keepWriting(REPLAY_PAUSE, _ -> graveyard.replay());
     keepWriting(rarerAsGuest(SWEEP_PAUSE), new Sweeper(session)::step);
     keepWriting(WRITE_PAUSE, population::touchAnchors);
+    var pioneer = new Pioneer(session);
+    keepWriting(rarerAsGuest(POST_PAUSE), pioneer::postListings);
+    keep(WRITE_PAUSE, pioneer::read);
     if (!session.listings().isGuest()) {
+      keepWriting(FIELD_PAUSE, pioneer::addField);
       keepWriting(BALLAST_PAUSE, population::shiftBallast);
       var exporter = new Exporter(session);
       keep(PAGE_PAUSE, random -> exporter.step(random.nextInt(1, LARGEST_EXPORT_PAGE)));
@@ -91,7 +108,8 @@ public final class Workload implements AutoCloseable {
   }
 
   private void read(int router, String hotBlock, SplittableRandom random) {
-    List<String> blocks = session.blocks();
+    List<String> blocks =
+        session.blocks().stream().filter(each -> BlockKind.of(each) == BlockKind.PLAIN).toList();
     String block = random.nextInt(3) == 0 ? hotBlock : blocks.get(random.nextInt(blocks.size()));
     if (random.nextInt(3) == 0) {
       session.get(router, block);

@@ -3,6 +3,7 @@ package io.evenkeel.verify.clients;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.client.Json;
 import io.evenkeel.client.Request;
+import io.evenkeel.verify.history.BlockKind;
 import io.evenkeel.verify.history.Change;
 import io.evenkeel.verify.history.Change.Condition;
 import io.evenkeel.verify.history.Change.Verb;
@@ -36,6 +37,9 @@ final class WriteRequests {
             .propertyStream()
             .map(parameter -> parameter.getKey() + "=" + parameter.getValue().asText())
             .collect(Collectors.joining("&"));
+    if (isPosted(change.id())) {
+      return Request.post(listings.path("/_doc?" + parameters), body(change));
+    }
     String rest = "/" + change.id() + "?" + parameters;
     return switch (action(change)) {
       case "delete" -> Request.delete(listings.path("/_doc" + rest));
@@ -49,7 +53,8 @@ final class WriteRequests {
     var lines = new StringBuilder();
     for (Change change : changes) {
       ObjectNode action = Json.object();
-      action.set(action(change), conditions(change).put("_id", change.id()));
+      ObjectNode options = conditions(change);
+      action.set(action(change), isPosted(change.id()) ? options : options.put("_id", change.id()));
       lines.append(action).append('\n');
       if (!change.deletes()) {
         lines.append(body(change)).append('\n');
@@ -63,8 +68,14 @@ final class WriteRequests {
     return switch (change.verb()) {
       case DELETE, SWEEP -> "delete";
       case UPDATE, UPSERT -> "update";
-      case PUT -> change.condition() == Condition.CREATE ? "create" : "index";
+      case PUT ->
+          change.condition() == Condition.CREATE && !isPosted(change.id()) ? "create" : "index";
     };
+  }
+
+  /** Whether this is only the history's name for a listing whose id the cluster chooses. */
+  static boolean isPosted(String id) {
+    return BlockKind.of(Change.blockOf(id)) == BlockKind.POSTED;
   }
 
   /** An update leaves out the key. If it failed to keep the old one, the facet would show that. */

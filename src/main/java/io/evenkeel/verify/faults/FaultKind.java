@@ -59,6 +59,13 @@ public enum FaultKind {
         .contains(this);
   }
 
+  /** Whether it writes listings of its own, and so needs the index to last. */
+  public boolean writes() {
+    return this == COORDINATOR_THEN_ZONE
+        || this == ISOLATE_MAJORITY
+        || EnumSet.range(REPLAY_AFTER_DELETE, RESENT_BULK).contains(this);
+  }
+
   /** Starts from a green cluster, and returns with every node running. */
   void strike(Stage stage) throws IOException {
     switch (this) {

@@ -33,6 +33,9 @@ public final class Saboteur {
     do {
       var round = new ArrayList<>(kinds);
       Collections.shuffle(round, stage.random);
+      if (round.isEmpty()) {
+        Stage.sleep(CALM_MILLIS);
+      }
       for (FaultKind kind : round) {
         Stage.sleep(CALM_MILLIS);
         if ((!time.isZero() && recorder.now() > end) || !strike(kind)) {

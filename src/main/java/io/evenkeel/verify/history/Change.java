@@ -17,7 +17,7 @@ public record Change(String id, long revision, Verb verb, Condition condition, l
     UPDATE,
     /** An {@code _update} with {@code doc_as_upsert}. */
     UPSERT,
-    /** One listing's part in a {@link Event.Sweep}, whose reply gives no version. */
+    /** One listing's part in a {@link Event.Sweep} or {@link Event.Drop}, which give no version. */
     SWEEP
   }
 

@@ -4,6 +4,7 @@ import io.evenkeel.verify.history.Event.Awaited;
 import io.evenkeel.verify.history.Event.Call;
 import io.evenkeel.verify.history.Event.Census;
 import io.evenkeel.verify.history.Event.Coverage;
+import io.evenkeel.verify.history.Event.Drop;
 import io.evenkeel.verify.history.Event.End;
 import io.evenkeel.verify.history.Event.Export;
 import io.evenkeel.verify.history.Event.Fault;
@@ -13,6 +14,7 @@ import io.evenkeel.verify.history.Event.Health;
 import io.evenkeel.verify.history.Event.Query;
 import io.evenkeel.verify.history.Event.Refresh;
 import io.evenkeel.verify.history.Event.Search;
+import io.evenkeel.verify.history.Event.Survey;
 import io.evenkeel.verify.history.Event.Sweep;
 import io.evenkeel.verify.history.Event.Write;
 import java.util.Comparator;
@@ -31,12 +33,14 @@ public final class Checker {
   private final Findings findings;
   private final ReadCheck reads;
   private final BalanceCheck balance;
+  private final NameCheck names;
   private final Map<Question, Answer> rightAnswers = new HashMap<>();
 
   private Checker(Findings findings) {
     this.findings = findings;
     reads = new ReadCheck(findings);
     balance = new BalanceCheck(findings);
+    names = new NameCheck(findings);
   }
 
   public static void check(List<Event> history, Findings findings) {
@@ -48,17 +52,31 @@ public final class Checker {
         checker.reads.add(refresh);
       } else if (event instanceof Sweep sweep) {
         SweepCheck.check(sweep, checker.reads, findings);
+      } else if (event instanceof Drop drop) {
+        SweepCheck.add(drop, checker.reads);
+      } else if (event instanceof Survey survey) {
+        checker.names.add(survey);
       }
     }
     history.stream().sorted(Comparator.comparingLong(Checker::end)).forEach(checker::check);
-    checker.reads.lives().forEach(life -> WriteCheck.check(life, findings));
+    checker.reads.lives().forEach(life -> WriteCheck.check(life, findings.about(life.block)));
   }
 
   private static long end(Event event) {
     return switch (event) {
       case Get get -> get.call().end();
       case Query query -> query.call().end();
-      case Write _, Sweep _, Refresh _, Export _, Awaited _, Header _, Health _, Fault _, End _ ->
+      case Write _,
+          Sweep _,
+          Drop _,
+          Survey _,
+          Refresh _,
+          Export _,
+          Awaited _,
+          Header _,
+          Health _,
+          Fault _,
+          End _ ->
           0;
     };
   }
@@ -79,6 +97,11 @@ public final class Checker {
           checkStatus(sweep.call(), sweep);
         }
       }
+      case Drop drop -> {
+        if (!drop.decided()) {
+          checkFailure(drop.call(), drop);
+        }
+      }
       case Refresh refresh -> checkStatus(refresh.call(), refresh);
       case Export export -> {
         boolean whole = export.missing().isEmpty() && export.repeated().isEmpty();
@@ -96,7 +119,7 @@ public final class Checker {
       }
       case Awaited(long time, Promise promise, boolean came, String what) ->
           findings.check(promise, came, time, () -> what);
-      case Header _, Fault _, End _ -> {}
+      case Header _, Survey _, Fault _, End _ -> {}
     }
   }
 
@@ -115,6 +138,7 @@ public final class Checker {
     Coverage coverage = query.coverage();
     boolean honest = coverage.exact() == coverage.missing().isEmpty();
     findings.check(Promise.EXACTLY_ONCE, honest, query.call().end(), query::toString);
+    names.check(query);
   }
 
   private void checkCensus(Census census) {

@@ -86,6 +86,19 @@ public sealed interface Event {
     public static final long NO_COUNT = -1;
   }
 
+  /**
+   * A deletion of the index, which holds only one block.
+   *
+   * @param revision what the block's listings then have
+   * @param confirmed whether the reply said that every server knows
+   */
+  record Drop(Call call, String block, long revision, boolean confirmed) implements Event {
+    /** Whether there is no need to ask again. */
+    public boolean decided() {
+      return call.status() == 200 || call.status() == 404;
+    }
+  }
+
   /** A {@code _refresh}, and whether every server confirmed it. */
   record Refresh(Call call, boolean confirmed) implements Event {}
 
@@ -151,6 +164,9 @@ public sealed interface Event {
       return Math.max(ratio, counted);
     }
   }
+
+  /** The servers of a green cluster, and which of them serves each of the highest anchors. */
+  record Survey(long time, List<String> servers, Map<Integer, String> owners) implements Event {}
 
   /** A fault, from its start until the cluster was whole again or the next one began. */
   record Fault(long start, long end, String kind, String detail) implements Event {}

@@ -11,14 +11,30 @@ import java.util.function.Supplier;
 public final class Findings {
   public record Violation(Promise promise, long time, String evidence) {}
 
-  private final Map<Promise, Long> checks = new EnumMap<>(Promise.class);
-  private final List<Violation> violations = new ArrayList<>();
+  private final Map<Promise, Long> checks;
+  private final List<Violation> violations;
+  private final BlockKind kind;
+
+  public Findings() {
+    this(new EnumMap<>(Promise.class), new ArrayList<>(), BlockKind.PLAIN);
+  }
+
+  private Findings(Map<Promise, Long> checks, List<Violation> violations, BlockKind kind) {
+    this.checks = checks;
+    this.violations = violations;
+    this.kind = kind;
+  }
+
+  /** A view that counts each check for the promise that the block is there to test. */
+  Findings about(String block) {
+    return new Findings(checks, violations, BlockKind.of(block));
+  }
 
   /** Counts one check, and returns whether it held. */
   boolean check(Promise promise, boolean held, long time, Supplier<String> evidence) {
-    checks.merge(promise, 1L, Long::sum);
+    checks.merge(kind.testedBy(promise), 1L, Long::sum);
     if (!held) {
-      violations.add(new Violation(promise, time, evidence.get()));
+      violations.add(new Violation(kind.testedBy(promise), time, evidence.get()));
     }
     return held;
   }

@@ -21,7 +21,10 @@ final class Life {
   private final Staircase refreshed = new Staircase();
   private final Staircase known = new Staircase();
 
+  final String block;
+
   Life(String id) {
+    block = Change.blockOf(id);
     add(new Write(new Call(0, 0, 0, 200), Change.delete(id, 0, Condition.NONE), Receipt.NONE));
   }
 

@@ -62,7 +62,9 @@ final class ReadCheck {
     boolean matching =
         block(search.block()).keySet().containsAll(search.facet().keySet())
             && search.hits().stream().allMatch(hit -> matches(search, hit));
-    findings.check(Promise.EXACTLY_ONCE, once && matching, call.end(), search::toString);
+    findings
+        .about(search.block())
+        .check(Promise.EXACTLY_ONCE, once && matching, call.end(), search::toString);
     block(search.block()).forEach((id, life) -> checkIndexed(search, id, life, hits.contains(id)));
   }
 
@@ -81,6 +83,7 @@ final class ReadCheck {
 
   private boolean checkIndexed(
       Promise promise, Search search, String id, List<Write> states, boolean hit) {
+    Findings found = findings.about(search.block());
     long matching = states.stream().filter(state -> state.change().matches(search.shade())).count();
     boolean counted = search.facet().containsKey(id);
     Supplier<String> evidence =
@@ -88,14 +91,15 @@ final class ReadCheck {
             "%s, shade %d: %s has hit=%b and counted=%b after %s"
                 .formatted(search.call(), search.shade(), id, hit, counted, states);
     if (matching == 0) {
-      return findings.check(promise, !counted, search.call().end(), evidence);
+      return found.check(promise, !counted, search.call().end(), evidence);
     }
     boolean due = matching == states.size() && search.complete();
-    return !due || findings.check(promise, hit && counted, search.call().end(), evidence);
+    return !due || found.check(promise, hit && counted, search.call().end(), evidence);
   }
 
   private void checkShown(String how, Call call, Shown shown) {
     Life life = life(shown.id());
+    Findings found = findings.about(life.block);
     List<Write> sources = life.writesOf(shown.revision());
     List<Write> newest = life.writesOf(life.floor(call));
     Supplier<String> evidence =
@@ -109,32 +113,36 @@ final class ReadCheck {
                     source.mayHaveApplied()
                         && !source.change().deletes()
                         && source.call().start() <= call.end());
-    if (!findings.check(Promise.REFUSED, written, call.end(), evidence)) {
+    if (!found.check(Promise.REFUSED, written, call.end(), evidence)) {
       return;
     }
     Promise promise =
         newest.getFirst().change().deletes() ? Promise.STAYS_DELETED : Promise.NEVER_OLDER;
-    findings.check(promise, shown.revision() >= life.floor(call), call.end(), evidence);
+    found.check(promise, shown.revision() >= life.floor(call), call.end(), evidence);
     boolean sameVersion =
         sources.stream()
             .filter(Write::acknowledged)
             .allMatch(source -> source.version() == shown.version());
-    findings.check(Promise.VERSIONS, sameVersion, call.end(), evidence);
-    findings.check(Promise.DURABLE, true, call.end(), evidence);
+    found.check(Promise.VERSIONS, sameVersion, call.end(), evidence);
+    found.check(Promise.DURABLE, true, call.end(), evidence);
     life.shown(call, shown.revision());
   }
 
   /** Credits the oldest delete that explains the absence, which constrains later reads least. */
   private void checkAbsent(Call call, String id) {
     Life life = life(id);
+    Findings found = findings.about(life.block);
     Optional<Write> delete =
         life.storedDuring(call).filter(write -> write.change().deletes()).findFirst();
     Supplier<String> evidence =
         () ->
             "get %s did not find %s after %s".formatted(call, id, life.writesOf(life.floor(call)));
-    if (findings.check(Promise.DURABLE, delete.isPresent(), call.end(), evidence)) {
-      findings.check(Promise.STAYS_DELETED, true, call.end(), evidence);
-      life.shown(call, delete.orElseThrow().change().revision());
+    if (found.check(Promise.DURABLE, delete.isPresent(), call.end(), evidence)) {
+      found.check(Promise.STAYS_DELETED, true, call.end(), evidence);
+      // The deletion of an index reaches the nodes one by one, and holds once it is confirmed.
+      if (BlockKind.of(life.block) != BlockKind.SOLE) {
+        life.shown(call, delete.orElseThrow().change().revision());
+      }
     }
   }
 

@@ -3,14 +3,15 @@ package io.evenkeel.verify.history;
 import io.evenkeel.verify.history.Change.Condition;
 import io.evenkeel.verify.history.Change.Verb;
 import io.evenkeel.verify.history.Event.Call;
+import io.evenkeel.verify.history.Event.Drop;
 import io.evenkeel.verify.history.Event.Receipt;
 import io.evenkeel.verify.history.Event.Sweep;
 import io.evenkeel.verify.history.Event.Write;
 import java.util.Map;
 
 /**
- * Turns a delete by query into a write to each listing that it must or may have deleted. Later
- * reads then catch it if it spared one that it must not, or deleted any other.
+ * Turns a delete by query, or of the index, into a write to each listing that it must or may have
+ * deleted. Later reads then catch it if it spared one that it must not, or deleted any other.
  */
 final class SweepCheck {
   private SweepCheck() {}
@@ -31,7 +32,7 @@ final class SweepCheck {
             call.status() == 200
                 && reads.indexedDuring(life, call).stream()
                     .allMatch(state -> state.change().matches(sweep.shade()));
-        life.add(delete(sweep, listing.getKey(), sure));
+        life.add(delete(call, listing.getKey(), sweep.revision(), sure, sweep.refreshed()));
         must += sure ? 1 : 0;
         may++;
       }
@@ -43,11 +44,21 @@ final class SweepCheck {
     }
   }
 
-  private static Write delete(Sweep sweep, String id, boolean sure) {
-    Call call = sweep.call();
+  /** The same. A 404 says that the index is gone already. */
+  static void add(Drop drop, ReadCheck reads) {
+    boolean sure = drop.confirmed() || drop.call().status() == 404;
+    if (!drop.call().refused()) {
+      reads
+          .block(drop.block())
+          .forEach((id, life) -> life.add(delete(drop.call(), id, drop.revision(), sure, true)));
+    }
+  }
+
+  private static Write delete(
+      Call call, String id, long revision, boolean sure, boolean refreshed) {
     return new Write(
         new Call(call.router(), call.start(), call.end(), sure ? 200 : 504),
-        new Change(id, sweep.revision(), Verb.SWEEP, Condition.NONE, 0),
-        new Receipt(0, 0, 0, 0, sure && sweep.refreshed()));
+        new Change(id, revision, Verb.SWEEP, Condition.NONE, 0),
+        new Receipt(0, 0, 0, 0, sure && refreshed));
   }
 }

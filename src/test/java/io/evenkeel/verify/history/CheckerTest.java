@@ -10,6 +10,7 @@ import io.evenkeel.verify.history.Change.Verb;
 import io.evenkeel.verify.history.Event.Call;
 import io.evenkeel.verify.history.Event.Census;
 import io.evenkeel.verify.history.Event.Coverage;
+import io.evenkeel.verify.history.Event.Drop;
 import io.evenkeel.verify.history.Event.Export;
 import io.evenkeel.verify.history.Event.Get;
 import io.evenkeel.verify.history.Event.Health;
@@ -17,6 +18,7 @@ import io.evenkeel.verify.history.Event.Receipt;
 import io.evenkeel.verify.history.Event.Refresh;
 import io.evenkeel.verify.history.Event.Search;
 import io.evenkeel.verify.history.Event.Shown;
+import io.evenkeel.verify.history.Event.Survey;
 import io.evenkeel.verify.history.Event.Sweep;
 import io.evenkeel.verify.history.Event.Write;
 import java.util.List;
@@ -218,6 +220,88 @@ class CheckerTest {
         .containsExactly(Promise.BALANCED);
   }
 
+  @Test
+  void aListingWithAGeneratedIdIsStoredOnceOrNotAtAll() {
+    String block = BlockKind.POSTED.block("b");
+    Write posted = create(100, block, 1, 201);
+
+    assertThat(broken(posted, search(3000, block, 1, 1))).isEmpty();
+    assertThat(broken(create(100, block, 1, 504), search(3000, block, 1, 1))).isEmpty();
+    assertThat(
+            List.of(
+                broken(posted, search(3000, block, 2, 1, 1)),
+                broken(posted, search(3000, block, 0)),
+                broken(posted, absent(200, block)),
+                broken(create(100, block, 1, 503), search(3000, block, 1, 1)),
+                broken(create(100, block, 1, 409))))
+        .containsOnly(List.of(Promise.GENERATED));
+  }
+
+  @Test
+  void aNewFieldThatFindsNothingOrIsRefusedIsCaught() {
+    String block = BlockKind.LAX.block("b");
+
+    assertThat(broken(create(100, block, 1, 201), search(2100, block, 0))).isEmpty();
+    assertThat(broken(create(100, block, 1, 201), search(2120, block, 0)))
+        .containsExactly(Promise.MAPPED);
+    assertThat(broken(create(100, BlockKind.STRICT.block("b"), 1, 400)))
+        .containsExactly(Promise.CLEAR_ERRORS);
+  }
+
+  @Test
+  void nothingOutlivesItsIndexAndNothingGoesToADeletedOne() {
+    String block = BlockKind.SOLE.block("b");
+    Write first = create(100, block, 1, 201);
+    var drop = new Drop(call(200, 200), block, 2, true);
+    var unconfirmed = new Drop(call(200, 200), block, 2, false);
+    Write again = create(300, block, 3, 201);
+
+    assertThat(broken(first, drop, absent(220, block), again, search(400, block, 1, 3))).isEmpty();
+    assertThat(broken(first, unconfirmed, absent(205, block), search(220, block, 1, 1))).isEmpty();
+    assertThat(
+            List.of(
+                broken(first, drop, search(220, block, 1)),
+                broken(first, drop, again, search(400, block, 1, 1)),
+                broken(first, drop, create(300, block, 3, 409)),
+                broken(first, drop, again, absent(400, block)),
+                broken(first, new Drop(call(200, 404), block, 2, false), search(220, block, 1, 1)),
+                broken(first, new Drop(call(200, 503), block, 2, false), absent(220, block))))
+        .containsOnly(List.of(Promise.RECREATED));
+  }
+
+  @Test
+  void anIncompleteAnswerMustNameTheServerOfWhatItLacks() {
+    var servers = List.of("a", "b");
+    var before = new Survey(0, servers, Map.of(99, "a", 98, "b", 97, "b", 96, "b", 95, "a"));
+    var after = new Survey(200_000, servers, before.owners());
+    var moved = new Survey(200_000, servers, Map.of(98, "a", 97, "a", 96, "a"));
+
+    assertThat(broken(before, census(90, false, List.of("b"), 99, 95), after)).isEmpty();
+    assertThat(broken(before, census(90, false, List.of("a"), 99, 95), moved)).isEmpty();
+    assertThat(broken(before, census(90, false, List.of("a"), 99, 95), after))
+        .containsExactly(Promise.NAMED);
+    assertThat(broken(before, census(90, false, List.of("b", "c"), 99, 95), after))
+        .containsExactly(Promise.NAMED);
+  }
+
+  private static Write create(long millis, String block, long revision, int status) {
+    return write(
+        millis, Change.put(Change.id(block, 0), revision, CREATE), status, status < 300 ? 1 : 0);
+  }
+
+  private static Get absent(long millis, String block) {
+    return new Get(call(millis, 200), List.of(), List.of(Change.id(block, 0)));
+  }
+
+  private static Search search(long millis, String block, long counted, long... revisions) {
+    String id = Change.id(block, 0);
+    return search(
+        millis,
+        id,
+        counted,
+        LongStream.of(revisions).mapToObj(each -> new Shown(id, each, 1)).toList());
+  }
+
   private static Sweep sweep(long millis, int shade, int status, long deleted) {
     return new Sweep(call(millis, status), "b", shade, 9, deleted, false);
   }
@@ -250,9 +334,14 @@ class CheckerTest {
   }
 
   private static Search search(long millis, long counted, long... hits) {
-    Map<String, Long> facet = counted == 0 ? Map.of() : Map.of(ID, counted);
+    return search(millis, ID, counted, shown(hits));
+  }
+
+  private static Search search(long millis, String id, long counted, List<Shown> hits) {
+    Map<String, Long> facet = counted == 0 ? Map.of() : Map.of(id, counted);
     var coverage = new Coverage(counted, true, List.of());
-    return new Search(call(millis, 200), "b", Change.ANY_SHADE, coverage, shown(hits), facet);
+    return new Search(
+        call(millis, 200), Change.blockOf(id), Change.ANY_SHADE, coverage, hits, facet);
   }
 
   private static Census census(long total, boolean exact, List<String> missing, Integer... hits) {

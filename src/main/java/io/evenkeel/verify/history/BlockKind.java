@@ -1,0 +1,50 @@
+package io.evenkeel.verify.history;
+
+import java.util.Arrays;
+import java.util.Locale;
+
+/** How a block is written and searched. Its name tells which. */
+public enum BlockKind {
+  PLAIN,
+  /** The cluster chooses the ids. In the history, each listing has the id that its key holds. */
+  POSTED,
+  /** Searched by a field of its own, which its first write adds to the mapping. */
+  DYNAMIC,
+  /** The same, but the field is added beforehand, to an object that refuses unknown fields. */
+  STRICT,
+  /** The same, to an object that ignores unknown fields. */
+  LAX,
+  /** All that the index holds, while the index is deleted and created again and again. */
+  SOLE;
+
+  public static BlockKind of(String block) {
+    return Arrays.stream(values())
+        .filter(kind -> block.endsWith("_" + kind))
+        .findFirst()
+        .orElse(PLAIN);
+  }
+
+  /** A name for a block of this kind. It is still one word. */
+  public String block(String stem) {
+    return stem + "_" + this;
+  }
+
+  public boolean hasOwnField() {
+    return this == DYNAMIC || this == STRICT || this == LAX;
+  }
+
+  /** The promise that a check counts for, if it is made on a block of this kind. */
+  Promise testedBy(Promise check) {
+    return switch (this) {
+      case PLAIN -> check;
+      case POSTED -> Promise.GENERATED;
+      case DYNAMIC, STRICT, LAX -> Promise.MAPPED;
+      case SOLE -> Promise.RECREATED;
+    };
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}
