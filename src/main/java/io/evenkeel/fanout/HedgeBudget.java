@@ -8,6 +8,7 @@ final class HedgeBudget {
       Counter.builder()
           .name("evenkeel_hedged_owners")
           .help("Owners asked a second time in a frame for being late")
+          .withoutExemplars()
           .register();
   private static final double MAX_SAVED = 100;
 

@@ -29,11 +29,13 @@ public final class ShareServer {
       Counter.builder()
           .name("evenkeel_share_searches")
           .help("Plans run on this server, covers included")
+          .withoutExemplars()
           .register();
   private static final Counter FRAMES =
       Counter.builder()
           .name("evenkeel_share_frames")
           .help("Frames answered by this server")
+          .withoutExemplars()
           .register();
 
   /**

@@ -28,6 +28,8 @@ final class Indexer implements AutoCloseable {
   private static final long SETTLE_NANOS = MapSource.KEPT.plusSeconds(1).toNanos();
   private static final long COMMIT_NANOS = Duration.ofMinutes(1).toNanos();
   private static final long RETRY_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long NAP_NANOS = Duration.ofMillis(375).toNanos();
+  private static final long FEW_BYTES = 64 << 10;
   private static final int FAILURES_BEFORE_EMPTYING = 3;
 
   /** What the indexer works on. */
@@ -51,6 +53,7 @@ final class Indexer implements AutoCloseable {
   private final Thread thread = new Thread(this::run, "indexer");
   private volatile boolean closed;
   private volatile boolean suspect;
+  private volatile boolean wakesSoon;
 
   private @Nullable Follower follower;
   private @Nullable Thread committer;
@@ -60,7 +63,7 @@ final class Indexer implements AutoCloseable {
   private long verifyAtNanos;
   private long retryAtNanos;
   private int failures;
-  private boolean deferring;
+  private Deferred deferring = Deferred.NEITHER;
 
   Indexer(Parts parts, Pace pace, Consumer<Snapshot> publisher, Runnable onCaughtUp) {
     this.parts = parts;
@@ -86,9 +89,19 @@ final class Indexer implements AutoCloseable {
     LockSupport.unpark(thread);
   }
 
-  /** Says that a search is starting, which ends any deferral. */
-  void searched() {
-    deferral.searched(clock.nowNanos());
+  /**
+   * Says that the backlog has grown. A few changes wait for the thread's next round, if that is
+   * near, because each is far dearer to index by itself with cold CPU caches.
+   */
+  void changed() {
+    if (!wakesSoon || backlog.bytes() > FEW_BYTES) {
+      wake();
+    }
+  }
+
+  /** Says that a search is starting, which ends any deferral of the indexes that it reads. */
+  void searched(boolean cover) {
+    deferral.searched(cover, clock.nowNanos());
   }
 
   /** Asks for the indexes' checksums to be verified. */
@@ -100,7 +113,10 @@ final class Indexer implements AutoCloseable {
   private void run() {
     while (!closed) {
       try {
-        LockSupport.parkNanos(Math.min(work(), SETTLE_NANOS));
+        wakesSoon = false;
+        long wait = work();
+        wakesSoon = wait <= 2 * NAP_NANOS;
+        LockSupport.parkNanos(Math.min(wait, wakesSoon ? NAP_NANOS : SETTLE_NANOS));
       } catch (IOException | RuntimeException e) {
         failed(e);
       }
@@ -222,8 +238,9 @@ final class Indexer implements AutoCloseable {
 
   private long publishIfDue(Follower current) throws IOException {
     long now = clock.nowNanos();
-    boolean defer = deferral.allowed(now);
-    long wait = deferring && !defer ? 0 : pace.untilDueNanos(now, backlog.peek() == null);
+    Deferred defer = deferral.allowed(current.indexes().standby().unrefreshedWrites(), now);
+    boolean awaited = defer != deferring && deferring.holdsUp(deferral.isCovering(now));
+    long wait = awaited ? 0 : pace.untilDueNanos(now, backlog.peek() == null);
     if (wait > 0) {
       return wait;
     }
@@ -235,10 +252,9 @@ final class Indexer implements AutoCloseable {
     pace.published(now, clock.nowNanos());
     publisher.accept(snapshot);
     deferring = defer;
-    if (defer) {
+    deferral.published(defer, now);
+    if (defer == Deferred.BOTH) {
       pace.unpublished(now);
-    } else {
-      deferral.refreshed(now);
     }
     return 0;
   }

@@ -61,7 +61,7 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
    * is in sync is not checked here. Opening the same shares again is cheap.
    */
   public View open(ClusterMap asOf, List<Share> wanted) {
-    Snapshot acquired = acquireFor(Snapshot.indexIdOf(asOf));
+    Snapshot acquired = acquireFor(Snapshot.indexIdOf(asOf), coversAny(wanted));
     try {
       return new View(acquired, acquired.scope(asOf, wanted, self, backlog), indexer::suspect);
     } catch (RuntimeException e) {
@@ -85,7 +85,7 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
   @Override
   public void applied(int group, long position, List<Change> changes) {
     backlog.add(group, position, changes, clock.nowNanos());
-    indexer.wake();
+    indexer.changed();
   }
 
   @Override
@@ -107,7 +107,7 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
 
   @Override
   public void hurry() {
-    indexer.searched();
+    indexer.searched(false);
     publishSoon();
   }
 
@@ -119,7 +119,7 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
 
   @Override
   public boolean defersRefresh() {
-    return snapshot.deferred();
+    return snapshot.deferred() == Deferred.BOTH;
   }
 
   @Override
@@ -135,15 +135,24 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
     replace(Snapshot.nothing(Long.MAX_VALUE));
   }
 
+  private boolean coversAny(List<Share> shares) {
+    for (Share share : shares) {
+      if (share.owner() != self) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
    * The current snapshot, after waiting for one that can answer if that is only a moment away: the
    * index has just been created, or a refresh was deferred.
    */
-  private Snapshot acquireFor(long indexId) {
-    indexer.searched();
+  private Snapshot acquireFor(long indexId, boolean cover) {
+    indexer.searched(cover);
     Snapshot acquired = acquire();
     long started = System.nanoTime();
-    while ((acquired.deferred() || acquired.indexId() < indexId)
+    while ((acquired.deferred().holdsUp(cover) || acquired.indexId() < indexId)
         && System.nanoTime() - started < LONGEST_WAIT.toNanos()) {
       acquired.release();
       indexer.wake();

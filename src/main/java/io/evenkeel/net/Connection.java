@@ -8,14 +8,15 @@ import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.MalformedException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +26,7 @@ final class Connection extends ByteToMessageDecoder {
   /** The largest message, and the most that may wait for a peer before more is dropped. */
   static final int MAX_BYTES = 128 << 20;
 
+  private static final int JOINED_BYTES = 64 << 10;
   private static final int MAX_HELLO_BYTES = 1024;
   private static final long CROSSING_NANOS = Duration.ofSeconds(2).toNanos();
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
@@ -34,13 +36,15 @@ final class Connection extends ByteToMessageDecoder {
   record Lane(Address peer, boolean bulky) {}
 
   private final NettyNetwork network;
-  private final List<ByteBuf> waiting = new ArrayList<>();
-  private long waitingBytes;
   private final long createdNanos = System.nanoTime();
   private final boolean dialled;
-  private volatile boolean quiet;
+  private volatile long usedNanos = createdNanos;
   private @Nullable Lane lane;
-  private volatile @Nullable Channel channel;
+
+  // Guarded by this. While frames wait and the connection is open, a flush is on its way.
+  private List<ByteBuffer> waiting = new ArrayList<>();
+  private long waitingBytes;
+  private @Nullable ChannelHandlerContext open;
 
   /** The lane is null for an accepted connection, until its hello arrives. */
   Connection(NettyNetwork network, @Nullable Lane lane) {
@@ -55,48 +59,69 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   void send(Message message) {
-    var out = new ByteWriter(512);
+    var out = new ByteWriter();
     out.writeInt(0);
     MESSAGES.write(out, message);
     if (out.size() > MAX_BYTES) {
       LOG.warn("Dropped a {} of {} bytes", message.getClass().getSimpleName(), out.size());
       return;
     }
-    ByteBuf frame = Unpooled.wrappedBuffer(out.view().putInt(0, out.size() - Integer.BYTES));
-    quiet = false;
-    Channel open = channel;
-    if (open == null) {
-      sendWhenOpen(frame);
-    } else if (open.isWritable()) {
-      open.writeAndFlush(frame, open.voidPromise());
+    usedNanos = System.nanoTime();
+    ChannelHandlerContext idle = queue(out.view().putInt(0, out.size() - Integer.BYTES));
+    if (idle != null) {
+      try {
+        idle.executor().execute(() -> flush(idle));
+      } catch (RejectedExecutionException _) {
+        LOG.debug("Dropped a message, because the network has closed");
+      }
     }
   }
 
-  private synchronized void sendWhenOpen(ByteBuf frame) {
-    Channel open = channel;
-    if (open != null) {
-      open.writeAndFlush(frame);
-    } else if (waitingBytes < MAX_BYTES) {
-      waitingBytes += frame.readableBytes();
-      waiting.add(frame);
+  /** Returns the context to flush, unless a flush is on its way or there is none yet. */
+  private synchronized @Nullable ChannelHandlerContext queue(ByteBuffer frame) {
+    if (waitingBytes >= MAX_BYTES || (open != null && !open.channel().isWritable())) {
+      return null;
     }
+    waitingBytes += frame.remaining();
+    waiting.add(frame);
+    return waiting.size() == 1 ? open : null;
+  }
+
+  /** What was sent together shares a buffer, a TLS record and a system call. */
+  private void flush(ChannelHandlerContext context) {
+    List<ByteBuffer> frames;
+    long bytes;
+    synchronized (this) {
+      open = context;
+      frames = waiting;
+      bytes = waitingBytes;
+      waiting = new ArrayList<>();
+      waitingBytes = 0;
+    }
+    if (bytes > JOINED_BYTES) {
+      frames.forEach(frame -> context.write(Unpooled.wrappedBuffer(frame), context.voidPromise()));
+    } else if (bytes > 0) {
+      ByteBuf joined = context.alloc().directBuffer((int) bytes);
+      frames.forEach(frame -> joined.writeBytes(frame.array(), 0, frame.limit()));
+      context.write(joined, context.voidPromise());
+    }
+    context.flush();
   }
 
   @Override
-  public synchronized void channelActive(ChannelHandlerContext context) {
+  public void channelActive(ChannelHandlerContext context) {
     if (lane != null) {
       ByteWriter hello = new Hello(network.clusterId(), network.self(), lane.bulky).encode();
       context.write(Unpooled.copyInt(hello.size()));
       context.write(Unpooled.wrappedBuffer(hello.view()));
-      waiting.forEach(context::write);
-      waiting.clear();
-      context.flush();
     }
-    channel = context.channel();
+    flush(context);
+    closeWhenIdle(context);
   }
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+    usedNanos = System.nanoTime();
     if (in.readableBytes() < Integer.BYTES) {
       return;
     }
@@ -106,7 +131,9 @@ final class Connection extends ByteToMessageDecoder {
       throw new MalformedException("it sent a frame of " + length + " bytes");
     }
     if (in.readableBytes() - Integer.BYTES >= length) {
-      var frame = new ByteReader(in.skipBytes(Integer.BYTES).readSlice(length).nioBuffer());
+      byte[] bytes = new byte[length];
+      in.skipBytes(Integer.BYTES).readBytes(bytes);
+      var frame = new ByteReader(bytes);
       if (lane == null) {
         Hello hello = Hello.read(frame, network.clusterId());
         lane = new Lane(hello.sender(), hello.bulky());
@@ -118,7 +145,6 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   private void receive(Address from, ByteReader frame) {
-    quiet = false;
     Message message;
     try {
       message = MESSAGES.read(frame);
@@ -134,20 +160,19 @@ final class Connection extends ByteToMessageDecoder {
    * One idle period makes it quiet, and the second closes it. So whichever end closes first, the
    * other finds it quiet, reports no failure, and fails no call on the other lane.
    */
-  @Override
-  public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof IdleStateEvent) {
-      if (quiet) {
-        forget(false);
-        context.close();
-      }
-      quiet = true;
+  private void closeWhenIdle(ChannelHandlerContext context) {
+    long leftNanos = usedNanos + 2 * network.idlePeriod().toNanos() - System.nanoTime();
+    if (leftNanos <= 0) {
+      forget(false);
+      context.close();
+    } else if (context.channel().isActive()) {
+      context.executor().schedule(() -> closeWhenIdle(context), leftNanos, TimeUnit.NANOSECONDS);
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    forget(!quiet);
+    forget(System.nanoTime() - usedNanos < network.idlePeriod().toNanos());
   }
 
   @Override

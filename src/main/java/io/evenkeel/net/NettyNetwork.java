@@ -13,9 +13,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -150,13 +148,13 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
         if (tls != null) {
           channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
-        channel
-            .pipeline()
-            .addLast(new FlushConsolidationHandler(64, true))
-            .addLast(new IdleStateHandler(0, 0, idlePeriod.toMillis(), TimeUnit.MILLISECONDS))
-            .addLast(connection.get());
+        channel.pipeline().addLast(connection.get());
       }
     };
+  }
+
+  Duration idlePeriod() {
+    return idlePeriod;
   }
 
   String clusterId() {

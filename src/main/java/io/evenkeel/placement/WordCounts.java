@@ -8,7 +8,6 @@ import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.LongIntHashMap;
 import java.util.Arrays;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +54,10 @@ final class WordCounts {
   private int[] totals = new int[1];
   private byte[] @Nullable [] names = new byte[1][];
 
+  // Ascending words, each with its present number or UNKNOWN.
+  private long[] listed = {};
+  private int[] listedNumbers = {};
+
   /** Counts distinct words once more. Their names, in UTF-8, are asked for by index and seldom. */
   void add(int group, long[] words, IntFunction<byte[]> nameAt) {
     // A loop that does nothing else lets the processor wait for several cache misses at once.
@@ -95,8 +98,26 @@ final class WordCounts {
     return totals[numbers.get(word)];
   }
 
+  /** Much the same long list is counted every second, so its words' numbers are remembered. */
   int[] counts(long[] words) {
-    return IntStream.range(0, words.length).map(i -> count(words[i])).toArray();
+    int[] counts = new int[words.length];
+    int[] found = new int[words.length];
+    boolean ascending = true;
+    int at = 0;
+    for (int i = 0; i < words.length; i++) {
+      while (at < listed.length && listed[at] < words[i]) {
+        at++;
+      }
+      boolean known = at < listed.length && listed[at] == words[i] && listedNumbers[at] != UNKNOWN;
+      found[i] = known ? listedNumbers[at] : numbers.get(words[i]);
+      counts[i] = totals[found[i]];
+      ascending &= i == 0 || words[i - 1] < words[i];
+    }
+    if (ascending && words.length >= listed.length / 2) {
+      listed = words.clone();
+      listedNumbers = found;
+    }
+    return counts;
   }
 
   @Nullable String name(long word) {
@@ -137,6 +158,10 @@ final class WordCounts {
     if (total == 0 && isUnused(number)) {
       numbers.remove(word);
       freeNumbers.add(number);
+      int at = Arrays.binarySearch(listed, word);
+      if (at >= 0) {
+        listedNumbers[at] = UNKNOWN;
+      }
     }
     return total;
   }

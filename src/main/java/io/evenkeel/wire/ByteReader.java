@@ -3,6 +3,7 @@ package io.evenkeel.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * Reads what a {@link ByteWriter} wrote. It trusts nothing: a length is checked against the bytes
@@ -11,34 +12,42 @@ import java.nio.ByteBuffer;
 public final class ByteReader {
   private static final int MAX_DEPTH = 256;
 
-  private final ByteBuffer buffer;
+  private final byte[] bytes;
+  private int position;
   private int depth;
 
   public ByteReader(byte[] bytes) {
-    this(ByteBuffer.wrap(bytes));
-  }
-
-  public ByteReader(ByteBuffer buffer) {
-    this.buffer = buffer;
+    this.bytes = bytes;
   }
 
   public byte readByte() {
-    return need(1).get();
+    return bytes[take(1)];
   }
 
   public short readShort() {
-    return need(2).getShort();
+    return (short) readFixed(Short.BYTES);
   }
 
   public int readInt() {
-    return need(4).getInt();
+    return (int) readFixed(Integer.BYTES);
   }
 
   public long readLong() {
-    return need(8).getLong();
+    return readFixed(Long.BYTES);
+  }
+
+  private long readFixed(int width) {
+    long value = 0;
+    for (int at = take(width); at < position; at++) {
+      value = value << Byte.SIZE | (bytes[at] & 0xFF);
+    }
+    return value;
   }
 
   public long readUnsigned() {
+    if (position < bytes.length && bytes[position] >= 0) {
+      return bytes[position++];
+    }
     long value = 0;
     for (int shift = 0; shift < 64; shift += 7) {
       byte next = readByte();
@@ -66,24 +75,30 @@ public final class ByteReader {
   /** Reads how many items follow, where each takes at least the given number of bytes. */
   public int readCount(int bytesEach) {
     long count = readUnsigned();
-    if (count < 0 || count > buffer.remaining() / bytesEach) {
+    if (count < 0 || count > remaining() / bytesEach) {
       throw new MalformedException(count + " items cannot fit in " + remaining() + " bytes");
     }
     return (int) count;
   }
 
+  /** Reads how many items follow, and gives their bytes without a copy. */
+  ByteBuffer readItems(int bytesEach) {
+    int length = readCount(bytesEach) * bytesEach;
+    return ByteBuffer.wrap(bytes, take(length), length);
+  }
+
   public byte[] readBytes() {
-    byte[] bytes = new byte[readCount(1)];
-    buffer.get(bytes);
-    return bytes;
+    int from = take(readCount(1));
+    return Arrays.copyOfRange(bytes, from, position);
   }
 
   public String readString() {
-    return new String(readBytes(), UTF_8);
+    int length = readCount(1);
+    return new String(bytes, take(length), length, UTF_8);
   }
 
   public int remaining() {
-    return buffer.remaining();
+    return bytes.length - position;
   }
 
   void enter() {
@@ -96,10 +111,12 @@ public final class ByteReader {
     depth--;
   }
 
-  private ByteBuffer need(int bytes) {
-    if (buffer.remaining() < bytes) {
+  /** Moves past that many bytes, and returns where they begin. */
+  private int take(int length) {
+    if (remaining() < length) {
       throw new MalformedException("the bytes end too soon");
     }
-    return buffer;
+    position += length;
+    return position - length;
   }
 }

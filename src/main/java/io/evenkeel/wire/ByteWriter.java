@@ -7,41 +7,52 @@ import java.util.Arrays;
 
 /** A growing buffer. Fixed-width numbers are big-endian; {@link ByteReader} reads it all back. */
 public final class ByteWriter {
-  private ByteBuffer buffer;
+  private static final int LONGEST_NUMBER = 10;
+
+  private byte[] bytes;
+  private int size;
 
   public ByteWriter() {
     this(128);
   }
 
   public ByteWriter(int capacity) {
-    buffer = ByteBuffer.allocate(capacity);
+    bytes = new byte[capacity];
   }
 
   public void writeByte(int value) {
-    room(1).put((byte) value);
+    makeRoom(1);
+    bytes[size++] = (byte) value;
   }
 
   public void writeShort(int value) {
-    room(2).putShort((short) value);
+    writeFixed(value, Short.BYTES);
   }
 
   public void writeInt(int value) {
-    room(4).putInt(value);
+    writeFixed(value, Integer.BYTES);
   }
 
   public void writeLong(long value) {
-    room(8).putLong(value);
+    writeFixed(value, Long.BYTES);
+  }
+
+  private void writeFixed(long value, int width) {
+    makeRoom(width);
+    for (int shift = (width - 1) * Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
+      bytes[size++] = (byte) (value >> shift);
+    }
   }
 
   /** Seven bits to a byte, so small counts take one. A negative value takes ten. */
   public void writeUnsigned(long value) {
-    ByteBuffer out = room(10);
+    makeRoom(LONGEST_NUMBER);
     long rest = value;
     while ((rest & ~0x7FL) != 0) {
-      out.put((byte) (rest | 0x80));
+      bytes[size++] = (byte) (rest | 0x80);
       rest >>>= 7;
     }
-    out.put((byte) rest);
+    bytes[size++] = (byte) rest;
   }
 
   /** Short for values near zero, of either sign. */
@@ -50,37 +61,50 @@ public final class ByteWriter {
   }
 
   /** The length, then the bytes. */
-  public void writeBytes(byte[] bytes) {
-    writeUnsigned(bytes.length);
-    writeRaw(bytes, 0, bytes.length);
+  public void writeBytes(byte[] value) {
+    writeUnsigned(value.length);
+    writeRaw(value, 0, value.length);
   }
 
-  public void writeRaw(byte[] bytes, int offset, int length) {
-    room(length).put(bytes, offset, length);
+  public void writeRaw(byte[] value, int offset, int length) {
+    makeRoom(length);
+    System.arraycopy(value, offset, bytes, size, length);
+    size += length;
   }
 
   public void writeString(String text) {
     writeBytes(text.getBytes(UTF_8));
   }
 
+  /** Writes how many items follow, and gives their room to be filled at once. */
+  ByteBuffer writeItems(int count, int bytesEach) {
+    writeUnsigned(count);
+    int length = Math.multiplyExact(count, bytesEach);
+    makeRoom(length);
+    size += length;
+    return ByteBuffer.wrap(bytes, size - length, length);
+  }
+
   public int size() {
-    return buffer.position();
+    return size;
   }
 
   public byte[] toByteArray() {
-    return Arrays.copyOf(buffer.array(), size());
+    return Arrays.copyOf(bytes, size);
   }
 
   /** What has been written, without a copy. */
   public ByteBuffer view() {
-    return ByteBuffer.wrap(buffer.array(), 0, size());
+    return ByteBuffer.wrap(bytes, 0, size);
   }
 
-  private ByteBuffer room(int bytes) {
-    if (buffer.remaining() < bytes) {
-      int capacity = Math.max(Math.addExact(size(), bytes + 64), buffer.capacity() * 2);
-      buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
+  private void makeRoom(int more) {
+    if (bytes.length - size < more) {
+      grow(more);
     }
-    return buffer;
+  }
+
+  private void grow(int more) {
+    bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more + 64), bytes.length * 2));
   }
 }

@@ -112,47 +112,35 @@ final class Scalars {
   }
 
   private static void writeLongs(ByteWriter out, long[] values) {
-    out.writeUnsigned(values.length);
-    for (long value : values) {
-      out.writeLong(value);
-    }
+    out.writeItems(values.length, Long.BYTES).asLongBuffer().put(values);
   }
 
   private static long[] readLongs(ByteReader in) {
-    long[] values = new long[in.readCount(8)];
-    for (int i = 0; i < values.length; i++) {
-      values[i] = in.readLong();
-    }
+    var items = in.readItems(Long.BYTES).asLongBuffer();
+    long[] values = new long[items.remaining()];
+    items.get(values);
     return values;
   }
 
   private static void writeFloats(ByteWriter out, float[] values) {
-    out.writeUnsigned(values.length);
-    for (float value : values) {
-      writeFloat(out, value);
-    }
+    out.writeItems(values.length, Float.BYTES).asFloatBuffer().put(values);
   }
 
   private static float[] readFloats(ByteReader in) {
-    float[] values = new float[in.readCount(4)];
-    for (int i = 0; i < values.length; i++) {
-      values[i] = readFloat(in);
-    }
+    var items = in.readItems(Float.BYTES).asFloatBuffer();
+    float[] values = new float[items.remaining()];
+    items.get(values);
     return values;
   }
 
   private static void writeDoubles(ByteWriter out, double[] values) {
-    out.writeUnsigned(values.length);
-    for (double value : values) {
-      writeDouble(out, value);
-    }
+    out.writeItems(values.length, Double.BYTES).asDoubleBuffer().put(values);
   }
 
   private static double[] readDoubles(ByteReader in) {
-    double[] values = new double[in.readCount(8)];
-    for (int i = 0; i < values.length; i++) {
-      values[i] = readDouble(in);
-    }
+    var items = in.readItems(Double.BYTES).asDoubleBuffer();
+    double[] values = new double[items.remaining()];
+    items.get(values);
     return values;
   }
 }

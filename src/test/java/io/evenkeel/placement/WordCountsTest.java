@@ -34,6 +34,11 @@ class WordCountsTest {
       }
 
       assertThat(counts.count(word)).isEqualTo(Arrays.stream(plain[word]).sum());
+      long[] asked = random.longs(WORDS, 0, WORDS).toArray();
+      asked = random.nextBoolean() ? asked : Arrays.stream(asked).sorted().distinct().toArray();
+      int[] sums =
+          Arrays.stream(asked).mapToInt(w -> Arrays.stream(plain[(int) w]).sum()).toArray();
+      assertThat(counts.counts(asked)).isEqualTo(sums);
       assertThat(counts.name(word)).isIn(null, "w" + word);
     }
   }
