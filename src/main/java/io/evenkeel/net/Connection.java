@@ -102,7 +102,7 @@ final class Connection extends ByteToMessageDecoder {
       frames.forEach(frame -> context.write(Unpooled.wrappedBuffer(frame), context.voidPromise()));
     } else if (bytes > 0) {
       ByteBuf joined = context.alloc().directBuffer((int) bytes);
-      frames.forEach(frame -> joined.writeBytes(frame.array(), 0, frame.limit()));
+      frames.forEach(joined::writeBytes);
       context.write(joined, context.voidPromise());
     }
     context.flush();
