@@ -46,7 +46,7 @@ final class Pioneer {
     }
     BlockKind kind = WITH_FIELDS.get(random.nextInt(WITH_FIELDS.size()));
     String block = newBlock(kind);
-    if (kind == BlockKind.DYNAMIC || declare(block)) {
+    if (kind == BlockKind.DYNAMIC || session.declare(routers.any(), block)) {
       write(block, random);
     }
   }
@@ -64,11 +64,6 @@ final class Pioneer {
 
   private synchronized String newBlock(BlockKind kind) {
     return kind.block(listings.run() + "p" + blocksUsed++);
-  }
-
-  private boolean declare(String block) {
-    var request = Request.put(listings.path("/_mapping"), Listings.mappingOf(block));
-    return routers.send(request).body().path("acknowledged").asBoolean();
   }
 
   /** One listing alone and the rest in a bulk, each through any router. */

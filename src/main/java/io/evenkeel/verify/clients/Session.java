@@ -148,6 +148,12 @@ public final class Session {
     return recorder.add(new Sweep(reply.call(), block, shade, revision, deleted, refresh));
   }
 
+  /** Adds a block's own field to the mapping, and returns whether every server confirmed it. */
+  public boolean declare(int router, String block) {
+    var request = Request.put(listings.path("/_mapping"), Listings.mappingOf(block));
+    return routers.send(router, request).body().path("acknowledged").asBoolean();
+  }
+
   /** Deletes the index, which holds only this block. */
   Drop drop(int router, String block, long revision) {
     Reply reply = routers.send(router, Request.delete(listings.path("")));

@@ -26,6 +26,7 @@ public enum FaultKind {
   ISOLATE_MAJORITY,
   ONE_WAY_CUT,
   RANDOM_CUTS,
+  TRAILING_ROUTER,
   STORM,
   EMPTY_DISK,
   OLD_DISK,
@@ -55,6 +56,7 @@ public enum FaultKind {
             ISOLATE_MAJORITY,
             ONE_WAY_CUT,
             RANDOM_CUTS,
+            TRAILING_ROUTER,
             CUT_OFF_LEADER)
         .contains(this);
   }
@@ -63,6 +65,7 @@ public enum FaultKind {
   public boolean writes() {
     return this == COORDINATOR_THEN_ZONE
         || this == ISOLATE_MAJORITY
+        || this == TRAILING_ROUTER
         || EnumSet.range(REPLAY_AFTER_DELETE, RESENT_BULK).contains(this);
   }
 
@@ -90,6 +93,7 @@ public enum FaultKind {
       case ISOLATE_MAJORITY -> Partitions.majorityFromCoordinators(stage);
       case ONE_WAY_CUT -> Partitions.oneWay(stage);
       case RANDOM_CUTS -> Partitions.atRandom(stage);
+      case TRAILING_ROUTER -> Scenarios.trailingRouter(stage);
       case STORM -> storm(stage);
       case EMPTY_DISK -> Disks.empty(stage, stage.pick("server"));
       case OLD_DISK -> Disks.rollBack(stage, stage.pick("server"));

@@ -1,6 +1,7 @@
 package io.evenkeel.verify.faults;
 
 import io.evenkeel.local.NodeFolder;
+import io.evenkeel.verify.history.BlockKind;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,6 +114,29 @@ final class Scenarios {
     Stage.kill(stage.zone(zone + stage.random.nextInt(1, 3)));
     script.insist(0, script.puts(1));
     stage.cluster.startAll();
+  }
+
+  /**
+   * Fields are added while a router is cut off. It is sent listings that have them, and a search of
+   * one that is 2 s old, and is let back while they wait.
+   */
+  static void trailingRouter(Stage stage) {
+    var searched = new Script(stage, BlockKind.DYNAMIC);
+    var written = List.of(new Script(stage, BlockKind.LAX), new Script(stage, BlockKind.STRICT));
+    var requests = new ArrayList<CompletableFuture<?>>();
+    stage.isolate(
+        List.of(stage.cluster.node("router-0")),
+        () -> {
+          searched.insist(1, searched.puts(1));
+          written.forEach(script -> script.declare(1));
+          Stage.sleep(2100);
+          requests.add(searched.peek(0));
+          written.forEach(script -> requests.add(script.send(0, script.puts(1))));
+          Stage.sleep(stage.random.nextInt(1000));
+        });
+    requests.forEach(CompletableFuture::join);
+    Stage.sleep(2100);
+    written.forEach(Script::read);
   }
 
   /** A router freezes with a bulk in hand, and wakes after it was resent and then deleted. */

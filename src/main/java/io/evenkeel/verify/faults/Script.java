@@ -4,6 +4,7 @@ import io.evenkeel.client.CommandException;
 import io.evenkeel.local.Wait;
 import io.evenkeel.verify.clients.Observer;
 import io.evenkeel.verify.clients.Session;
+import io.evenkeel.verify.history.BlockKind;
 import io.evenkeel.verify.history.Change;
 import io.evenkeel.verify.history.Change.Condition;
 import io.evenkeel.verify.history.Change.Verb;
@@ -23,8 +24,19 @@ final class Script {
   private final String block;
 
   Script(Stage stage) {
+    this(stage, BlockKind.PLAIN);
+  }
+
+  Script(Stage stage, BlockKind kind) {
     session = stage.session;
-    block = session.listings().run() + "s" + stage.random.nextLong(Long.MAX_VALUE);
+    block = kind.block(session.listings().run() + "s" + stage.random.nextLong(Long.MAX_VALUE));
+  }
+
+  /** Adds the block's own field to the mapping. */
+  void declare(int router) {
+    if (!Wait.until(Observer.RECOVERY_LIMIT, () -> session.declare(router, block))) {
+      throw new CommandException("The mapping could not be changed.");
+    }
   }
 
   List<Change> puts(long revision) {
