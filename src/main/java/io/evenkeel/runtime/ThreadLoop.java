@@ -47,7 +47,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     return random;
   }
 
-  private static void run(Runnable task) {
+  static void run(Runnable task) {
     try {
       task.run();
     } catch (RuntimeException | Error failure) {

@@ -20,6 +20,7 @@ import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Headroom;
 import io.evenkeel.runtime.ThreadLoop;
+import io.evenkeel.runtime.Workers;
 import io.evenkeel.statistics.Publisher;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
@@ -31,13 +32,11 @@ import io.evenkeel.wire.Codec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -178,18 +177,9 @@ public final class ServerNode implements AutoCloseable {
     return started;
   }
 
-  private ExecutorService pool(String name, int threads) {
-    var pool =
-        new ThreadPoolExecutor(
-            threads,
-            threads,
-            1,
-            TimeUnit.MINUTES,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name(name + "-", 0).daemon().factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
-    pool.allowCoreThreadTimeOut(true);
-    closers.push(pool::shutdown);
+  private Workers pool(String name, int threads) {
+    var pool = new Workers(name, threads, Duration.ofSeconds(5));
+    closers.push(pool::close);
     return pool;
   }
 
