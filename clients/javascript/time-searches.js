@@ -1,0 +1,147 @@
+// Times each kind of search on engines that hold the same `bench` listings, and compares their totals.
+// Usage: node time-searches.js SEED URL=DIR [URL=DIR...]. DIR/nodes/*/pid names an engine's processes.
+// ROWS, a regular expression, picks rows. It needs Linux.
+import { readFileSync, readdirSync } from 'node:fs';
+import { Client } from '@opensearch-project/opensearch';
+
+const WARM_UP_ROUNDS = Number(process.env.WARM_UP_ROUNDS ?? 6);
+const ROUNDS = 3;
+const SEARCHES = 250;
+const CONNECTIONS = 4;
+const index = 'bench';
+const engines = process.argv.slice(3).map((argument) => {
+  const [node, dir] = argument.split('=');
+  const pids = readdirSync(`${dir}/nodes`).map((name) => readFileSync(`${dir}/nodes/${name}/pid`, 'utf8').trim());
+  return { client: new Client({ node }), pids };
+});
+
+let seed = Number(process.argv[2]);
+const below = (bound) => (seed = (seed * 48271) % 2147483647) % bound;
+const wordsOf = (text) => text.toLowerCase().match(/[a-z]+/g);
+const ids = Array.from({ length: 2000 }, (_, number) => `job-${number}`);
+const listings = (await engines[0].client.mget({ index, body: { ids } })).body.docs.map((doc) => doc._source);
+const any = () => listings[below(listings.length)];
+
+/** Consecutive words of some description, the last with at least that many letters. */
+function text(count, letters = 1) {
+  const words = wordsOf(any().description);
+  const run = words.slice(below(words.length - count)).slice(0, count);
+  return run.at(-1).length >= letters ? run.join(' ') : text(count, letters);
+}
+
+const typed = (count, letters) => text(count, letters).replace(/\w+$/, (last) => last.slice(0, letters));
+const fields = ['title^3', 'description'];
+const match = () => ({ match: { description: text(2) } });
+const where = (query) => ({ query });
+const matching = (rest) => ({ query: match(), ...rest });
+const facet = (aggregation) => matching({ size: 0, aggs: { facet: aggregation } });
+const newest = [{ posted: 'desc' }];
+
+const rows = {
+  match_all: () => where({ match_all: {} }),
+  match: () => where(match()),
+  'match, minimum_should_match': () => where({ match: { description: { query: text(4), minimum_should_match: '75%' } } }),
+  multi_match: () => where({ multi_match: { query: text(2), fields } }),
+  cross_fields: () => where({ multi_match: { query: text(2), fields, type: 'cross_fields', operator: 'and' } }),
+  match_phrase: () => where({ match_phrase: { description: text(2) } }),
+  'match_phrase, slop': () => where({ match_phrase: { description: { query: text(2), slop: 2 } } }),
+  'match_phrase_prefix, 3 letters': () => where({ match_phrase_prefix: { description: typed(2, 3) } }),
+  'match_phrase_prefix, 1 letter': () => where({ match_phrase_prefix: { description: typed(2, 1) } }),
+  match_bool_prefix: () => where({ match_bool_prefix: { description: typed(2, 3) } }),
+  simple_query_string: () => where({ simple_query_string: { query: `"${text(2)}" | ${text(1)}`, fields } }),
+  query_string: () => where({ query_string: { query: `${text(1)} AND (${text(2)})`, fields } }),
+  prefix: () => where({ prefix: { description: typed(1, 3) } }),
+  wildcard: () => where({ wildcard: { description: text(1, 5).replace(/^(..).(.).*/, '$1?$2*') } }),
+  'fuzzy, two words in two fields': () => where({ multi_match: { query: text(2), fields, fuzziness: 'AUTO' } }),
+  term: () => where({ term: { employer: any().employer } }),
+  terms: () => where({ terms: { city: Array.from({ length: 10 }, () => any().city) } }),
+  ids: () => where({ ids: { values: Array.from({ length: 10 }, () => ids[below(ids.length)]) } }),
+  exists: () => where({ exists: { field: 'salary' } }),
+  range: () => where({ range: { salary: { gte: 20000 + below(100000) } } }),
+  'range, date maths': () => where({ range: { posted: { gte: `${any().posted}||-1d/h` } } }),
+  geo_distance: () => where({ geo_distance: { distance: `${10 + below(150)}km`, location: any().location } }),
+  geo_bounding_box: () => {
+    const { lat, lon } = any().location;
+    return where({ geo_bounding_box: { location: { top_left: [lon - 1, lat + 1], bottom_right: [lon + 1, lat - 1] } } });
+  },
+  bool: () =>
+    where({
+      bool: { must: match(), filter: { term: { category: any().category } }, must_not: { match: { title: text(1) } } },
+    }),
+  function_score: () =>
+    where({ function_score: { query: match(), gauss: { posted: { origin: any().posted, scale: '7d' } } } }),
+  'sort by date': () => matching({ sort: newest }),
+  'sort by keyword': () => matching({ sort: [{ employer: 'asc' }] }),
+  'sort by distance': () => matching({ sort: [{ _geo_distance: { location: any().location } }] }),
+  search_after: () => matching({ sort: newest, search_after: [Date.parse(any().posted)] }),
+  'from 990': () => matching({ from: 990 }),
+  'size 100': () => matching({ size: 100 }),
+  '`_source` filter': () => matching({ _source: ['title', 'city'] }),
+  highlight: () => matching({ highlight: { fields: { description: {} } } }),
+  post_filter: () => matching({ post_filter: { term: { job_type: any().job_type } } }),
+  'terms agg, few values': () => facet({ terms: { field: 'category' } }),
+  'terms agg, many values': () => facet({ terms: { field: 'employer' } }),
+  'terms agg, on a number': () => facet({ terms: { field: 'salary' } }),
+  'terms agg, no query': () => ({ size: 0, aggs: { facet: { terms: { field: 'city' } } } }),
+  'terms agg with avg': () => facet({ terms: { field: 'category' }, aggs: { pay: { avg: { field: 'salary' } } } }),
+  'range agg': () => facet({ range: { field: 'salary', ranges: [{ to: 5e4 }, { from: 5e4, to: 1e5 }, { from: 1e5 }] } }),
+  'date_range agg': () => facet({ date_range: { field: 'posted', ranges: [{ to: '2026-05-01' }, { from: '2026-05-01' }] } }),
+  'filters agg': () => facet({ filters: { filters: { remote: { term: { remote: true } }, paid: { exists: { field: 'salary' } } } } }),
+  'stats agg': () => facet({ stats: { field: 'salary' } }),
+};
+
+/** The nanoseconds that each thread has run for, apart from the JIT compiler's. */
+function threadTimes(pids) {
+  const times = new Map();
+  for (const task of pids.flatMap((pid) => readdirSync(`/proc/${pid}/task`).map((id) => `/proc/${pid}/task/${id}`))) {
+    try {
+      if (!readFileSync(`${task}/comm`, 'utf8').includes('Compiler')) {
+        times.set(task, parseInt(readFileSync(`${task}/schedstat`, 'utf8')));
+      }
+    } catch {
+      // The thread has just ended.
+    }
+  }
+  return times;
+}
+
+const median = (values) => values.toSorted((a, b) => a - b)[values.length >> 1];
+
+async function run({ client, pids }, bodies) {
+  const before = threadTimes(pids);
+  const totals = [];
+  const waits = [];
+  let next = 0;
+  const loop = async () => {
+    for (let at = next++; at < bodies.length; at = next++) {
+      const start = performance.now();
+      const { body } = await client.search({ index, body: { ...bodies[at], track_total_hits: true } });
+      waits.push(performance.now() - start);
+      if (body.timed_out || body._shards.failed > 0) throw new Error(`incomplete: ${JSON.stringify(bodies[at])}`);
+      totals[at] = body.hits.total.value;
+    }
+  };
+  await Promise.all(Array.from({ length: CONNECTIONS }, loop));
+  const nanos = [...threadTimes(pids)].reduce((sum, [task, time]) => sum + time - (before.get(task) ?? 0), 0);
+  return { cpu: nanos / 1e6 / bodies.length, wait: median(waits), totals };
+}
+
+const chosen = Object.entries(rows).filter(([name]) => name.match(process.env.ROWS ?? ''));
+const results = new Map(chosen.map(([name]) => [name, { runs: engines.map(() => []), more: 0, fewer: 0 }]));
+for (let round = -WARM_UP_ROUNDS; round < ROUNDS; round++) {
+  for (const [name, draw] of chosen) {
+    const bodies = Array.from({ length: SEARCHES }, draw);
+    const runs = [];
+    for (const engine of engines) runs.push(await run(engine, bodies));
+    const result = results.get(name);
+    result.more += runs[0].totals.filter((total, at) => total > runs.at(-1).totals[at]).length;
+    result.fewer += runs[0].totals.filter((total, at) => total < runs.at(-1).totals[at]).length;
+    if (round >= 0) runs.forEach((each, engine) => result.runs[engine].push(each));
+  }
+  console.error(`round ${round} done`);
+}
+console.log('Search | for each engine: CPU ms in each round; median wait ms | totals of the first above, below the last');
+for (const [name, { runs, more, fewer }] of results) {
+  const cells = runs.map((each) => `${each.map(({ cpu }) => cpu.toFixed(2)).join(', ')}; ${median(each.map(({ wait }) => wait)).toFixed(1)}`);
+  console.log([name, ...cells, `${more}, ${fewer}`].join(' | '));
+}
