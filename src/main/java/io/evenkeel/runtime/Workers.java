@@ -79,6 +79,7 @@ public final class Workers implements Executor, AutoCloseable {
   }
 
   /** An interrupt is not kept, as it would close the files that the next task reads. */
+  @SuppressWarnings("WaitNotInLoop") // The loop is the caller's.
   private static long await(Condition woken, long nanos) {
     try {
       return woken.awaitNanos(nanos);

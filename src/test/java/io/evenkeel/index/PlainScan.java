@@ -63,8 +63,19 @@ final class PlainScan {
           sample.numbers().get(n.field()).stream().anyMatch(v -> v >= n.min() && v <= n.max());
       case Node.Distance n ->
           meters(sample, n.field(), n.latitude(), n.longitude()).anyMatch(m -> m <= n.meters());
+      case Node.Box n -> sample.points().get(n.field()).stream().anyMatch(at -> isIn(n, at));
       default -> throw new IllegalArgumentException(filter.toString());
     };
+  }
+
+  private static boolean isIn(Node.Box box, double[] point) {
+    double north = GeoEncodingUtils.decodeLatitude(GeoEncodingUtils.encodeLatitude(point[0]));
+    double east = GeoEncodingUtils.decodeLongitude(GeoEncodingUtils.encodeLongitude(point[1]));
+    boolean between =
+        box.right() < box.left()
+            ? east >= box.left() || east <= box.right()
+            : east >= box.left() && east <= box.right();
+    return between && north >= box.bottom() && north <= box.top();
   }
 
   private static Double phrase(

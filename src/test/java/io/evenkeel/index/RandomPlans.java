@@ -73,7 +73,8 @@ final class RandomPlans {
   }
 
   private Node filter() {
-    return switch (random.nextInt(10)) {
+    return switch (random.nextInt(11)) {
+      case 10 -> box();
       case 9 ->
           new Node.TermSet(
               "_id",
@@ -98,6 +99,14 @@ final class RandomPlans {
         yield new Node.Distance(oneOf(Sample.POINTS), at[0], at[1], meters);
       }
     };
+  }
+
+  /** Its edges often run through listings, and it often crosses the date line. */
+  private Node box() {
+    double[] one = oneIn(8) ? new double[] {90, 180} : Sample.point(random);
+    double[] other = oneIn(8) ? new double[] {90, oneIn(2) ? 180 : -180} : Sample.point(random);
+    double bottom = Math.min(one[0], other[0]);
+    return new Node.Box(oneOf(Sample.POINTS), bottom, Math.max(one[0], other[0]), one[1], other[1]);
   }
 
   private AggPlan.Range range() {

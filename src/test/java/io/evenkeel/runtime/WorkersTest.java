@@ -62,7 +62,7 @@ class WorkersTest {
           workers.execute(
               () -> {
                 tooMany.compareAndSet(false, running.incrementAndGet() > 2);
-                Thread.yield();
+                LockSupport.parkNanos(10_000);
                 running.decrementAndGet();
                 done.countDown();
               });

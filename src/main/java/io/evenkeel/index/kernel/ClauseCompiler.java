@@ -66,6 +66,7 @@ final class ClauseCompiler {
       case Node.TermSet n -> anyTerm(n);
       case Node.NumberRange n -> range(n.field(), n.min(), n.max());
       case Node.Distance n -> radius(n);
+      case Node.Box n -> box(n);
       case Node.Constant n -> filter(n.filter());
       case Node.FunctionScore n -> filter(n.query());
       case Node.Bool n -> bool(n, false);
@@ -89,6 +90,13 @@ final class ClauseCompiler {
     }
     PointColumn column = edition.derive(new PointColumn.Of(radius.field()));
     return new Filters.Radius(column, new Circle(radius), scratch);
+  }
+
+  private Clause box(Node.Box box) throws IOException, Declined {
+    Postings postings = edition.deriveIfRepeated(source(box));
+    return postings != null
+        ? postings.clause(TermWeight.NONE, scratch)
+        : new BoxClause(box, edition.derive(new PointColumn.Of(box.field())).points(), scratch);
   }
 
   private Clause unscored(PostingsSource source) throws IOException, Declined {

@@ -17,7 +17,13 @@ import org.jspecify.annotations.Nullable;
  * enum of several kilobytes open for each.
  */
 final class Completions extends PositionsOnly {
-  private static final int WINDOW_DOCUMENTS = 2048;
+  /**
+   * Each window looks every term up again, so it is as large as about this many positions allow.
+   */
+  private static final int WINDOW_POSITIONS = 64 << 10;
+
+  /** A window of this many documents is read however many positions they have. */
+  private static final int LEAST_WINDOW = 2048;
 
   private final TermsEnum dictionary;
   private final List<Term> terms;
@@ -32,21 +38,33 @@ final class Completions extends PositionsOnly {
    * By place in the window, the index of the last link, or 0. A link is a position and the link
    * before.
    */
-  private final int[] lastLinks = new int[WINDOW_DOCUMENTS];
+  private final int[] lastLinks;
+
+  /** For each 64 documents, how many wanted ones come before them. */
+  private final int[] wantedBefore;
 
   private final IntArrayList links = new IntArrayList();
   private final IntArrayList positions = new IntArrayList();
   private @Nullable PostingsEnum reused;
+  private int windowLimit;
   private int place;
   private int doc = -1;
   private int nextPosition;
 
-  /** It takes the dictionary over. */
-  Completions(TermsEnum dictionary, List<Term> terms, FixedBitSet wanted) {
+  /** It takes the dictionary over. The terms have that many positions in all of the segment. */
+  Completions(TermsEnum dictionary, List<Term> terms, long allPositions, FixedBitSet wanted) {
     this.dictionary = dictionary;
     this.terms = terms;
     this.wanted = wanted;
     nextDocs = new int[terms.size()];
+    long[] words = wanted.getBits();
+    wantedBefore = new int[words.length + 1];
+    for (int word = 0; word < words.length; word++) {
+      wantedBefore[word + 1] = wantedBefore[word] + Long.bitCount(words[word]);
+    }
+    long fitting = (long) WINDOW_POSITIONS * wanted.length() / allPositions;
+    windowLimit = Math.clamp(fitting, LEAST_WINDOW, WINDOW_POSITIONS / 2);
+    lastLinks = new int[Math.min(windowLimit, wantedBefore[words.length])];
   }
 
   @Override
@@ -83,7 +101,7 @@ final class Completions extends PositionsOnly {
   private boolean readWindow(int from) throws IOException {
     window.elementsCount = 0;
     for (int at = nextWanted(from);
-        at != NO_MORE_DOCS && window.size() < WINDOW_DOCUMENTS;
+        at != NO_MORE_DOCS && window.size() < windowLimit;
         at = nextWanted(at + 1)) {
       window.add(at);
     }
@@ -95,6 +113,11 @@ final class Completions extends PositionsOnly {
       if (nextDocs[i] <= lastInWindow() && dictionary.seekExact(terms.get(i).bytes())) {
         reused = dictionary.postings(reused, PostingsEnum.POSITIONS);
         nextDocs[i] = read(reused);
+        if (isOverfull()) {
+          windowLimit = LEAST_WINDOW;
+          Arrays.fill(nextDocs, 0);
+          return readWindow(from);
+        }
       }
     }
     return !window.isEmpty();
@@ -104,25 +127,40 @@ final class Completions extends PositionsOnly {
     return from < wanted.length() ? wanted.nextSetBit(from) : NO_MORE_DOCS;
   }
 
+  /** Whether these documents have far more positions than the segment's usual ones. */
+  private boolean isOverfull() {
+    return windowLimit > LEAST_WINDOW && links.size() / 2 > 2 * WINDOW_POSITIONS;
+  }
+
   /** Links a term's positions in the window, and returns its first document beyond. */
   private int read(PostingsEnum term) throws IOException {
     int last = lastInWindow();
+    int first = rank(window.get(0));
     int at = term.advance(window.get(0));
-    for (; at <= last; at = term.nextDoc()) {
-      if (wanted.get(at)) {
-        int found = Arrays.binarySearch(window.buffer, 0, window.size(), at);
+    while (at <= last && !isOverfull()) {
+      int found = rank(at) - first;
+      if (window.buffer[found] == at) {
         for (int left = term.freq(); left > 0; left--) {
           links.add(term.nextPosition(), lastLinks[found]);
           lastLinks[found] = links.size() - 2;
         }
+        at = term.nextDoc();
+      } else {
+        at = term.advance(window.buffer[found]);
       }
     }
     return at;
   }
 
+  /** How many wanted documents come before that one. */
+  private int rank(int document) {
+    long earlier = wanted.getBits()[document >>> 6] & ((1L << document) - 1);
+    return wantedBefore[document >>> 6] + Long.bitCount(earlier);
+  }
+
   @Override
   public long cost() {
-    return wanted.cardinality();
+    return wantedBefore[wantedBefore.length - 1];
   }
 
   @Override

@@ -4,9 +4,12 @@ import io.evenkeel.query.plan.Node;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.lucene.index.IndexReader;
-import org.apache.lucene.index.MultiTerms;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.lucene.index.IndexReaderContext;
+import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.index.TermStates;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.BooleanClause;
@@ -47,7 +50,7 @@ final class FuzzyTermsQuery extends Query {
     }
     // Nested and never rewritten, so that Lucene's clause limit cannot fail on one server only.
     int limit = IndexSearcher.getMaxClauseCount();
-    List<Query> clauses = expand(searcher.getIndexReader());
+    List<Query> clauses = expand(searcher.getTopReaderContext());
     var outer = new BooleanQuery.Builder();
     for (int start = 0; start < clauses.size(); start += limit) {
       var inner = new BooleanQuery.Builder();
@@ -60,19 +63,27 @@ final class FuzzyTermsQuery extends Query {
     return outer.build().createWeight(searcher, mode, boost);
   }
 
-  private List<Query> expand(IndexReader reader) throws IOException {
-    Terms terms = MultiTerms.getTerms(reader, node.field());
-    List<Query> clauses = new ArrayList<>();
-    if (terms != null) {
-      NearTerms near = near(node);
-      TermsEnum found = near.automaton().getTermsEnum(terms);
-      for (BytesRef term = found.next(); term != null; term = found.next()) {
-        float weight = node.weight() * near.similarity(term);
-        clauses.add(
-            new WeightedQuery(
-                new TermQuery(new Term(node.field(), term)), weight, node.averageLength()));
+  /** Keeps where each segment has each term, which spares looking for all of them in all. */
+  private List<Query> expand(IndexReaderContext index) throws IOException {
+    NearTerms near = near(node);
+    Map<BytesRef, TermStates> found = new TreeMap<>();
+    for (LeafReaderContext leaf : index.leaves()) {
+      Terms terms = leaf.reader().terms(node.field());
+      TermsEnum each = terms == null ? TermsEnum.EMPTY : near.automaton().getTermsEnum(terms);
+      for (BytesRef term = each.next(); term != null; term = each.next()) {
+        found
+            .computeIfAbsent(BytesRef.deepCopyOf(term), _ -> new TermStates(index))
+            .register(each.termState(), leaf.ord, each.docFreq(), each.totalTermFreq());
       }
     }
+    List<Query> clauses = new ArrayList<>();
+    found.forEach(
+        (term, states) ->
+            clauses.add(
+                new WeightedQuery(
+                    new TermQuery(new Term(node.field(), term), states),
+                    node.weight() * near.similarity(term),
+                    node.averageLength())));
     return clauses;
   }
 

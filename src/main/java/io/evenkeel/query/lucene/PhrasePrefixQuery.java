@@ -2,10 +2,10 @@ package io.evenkeel.query.lucene;
 
 import io.evenkeel.query.plan.Node;
 import java.io.IOException;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
@@ -117,19 +117,22 @@ final class PhrasePrefixQuery extends Query {
   /** Any term that starts with one of a position's words, in the candidates. */
   private PhraseQuery.@Nullable PostingsAndFreq completions(
       TermsEnum dictionary, int position, FixedBitSet candidates) throws IOException {
-
-    Set<Term> found = new LinkedHashSet<>();
-
-    for (BytesRef prefix : textsAt(position)) {
+    List<Term> found = new ArrayList<>();
+    long positions = 0;
+    for (BytesRef prefix : textsAt(position).stream().sorted().toList()) {
+      if (!found.isEmpty() && found.getLast().bytes().compareTo(prefix) >= 0) {
+        continue; // A shorter prefix has found its terms.
+      }
       BytesRef term =
           dictionary.seekCeil(prefix) == TermsEnum.SeekStatus.END ? null : dictionary.term();
       for (; term != null && StringHelper.startsWith(term, prefix); term = dictionary.next()) {
         found.add(new Term(phrase.field(), term));
+        positions += dictionary.totalTermFreq();
       }
     }
     return found.isEmpty()
         ? null
-        : slot(new Completions(dictionary, List.copyOf(found), candidates), position, found);
+        : slot(new Completions(dictionary, found, positions, candidates), position, found);
   }
 
   private List<BytesRef> textsAt(int position) {
@@ -140,7 +143,7 @@ final class PhrasePrefixQuery extends Query {
   }
 
   private static PhraseQuery.PostingsAndFreq slot(
-      PostingsEnum postings, int position, Set<Term> terms) {
+      PostingsEnum postings, int position, Collection<Term> terms) {
     return new PhraseQuery.PostingsAndFreq(
         postings, new SlowImpactsEnum(postings), position, List.copyOf(terms));
   }

@@ -36,9 +36,16 @@ final class GeoQueries {
     boolean ignoreUnmapped = common(options);
     String path = options.soleRemaining("field");
     Options corners = options.object(path);
-    boolean falling = corners.has("top_left");
-    GeoPoint top = GeoPoint.parse(corners.require(falling ? "top_left" : "top_right"));
-    GeoPoint bottom = GeoPoint.parse(corners.require(falling ? "bottom_right" : "bottom_left"));
+    boolean edges = corners.has("top");
+    boolean falling = edges || corners.has("top_left");
+    GeoPoint top =
+        edges
+            ? corner(corners, "top", "left")
+            : GeoPoint.parse(corners.require(falling ? "top_left" : "top_right"));
+    GeoPoint bottom =
+        edges
+            ? corner(corners, "bottom", "right")
+            : GeoPoint.parse(corners.require(falling ? "bottom_right" : "bottom_left"));
     corners.finish();
     if (top.latitude() < bottom.latitude()) {
       throw options.error("has its top below its bottom");
@@ -48,6 +55,12 @@ final class GeoQueries {
     return isMapped(context, path, ignoreUnmapped)
         ? new Node.Box(path, bottom.latitude(), top.latitude(), left, right)
         : Node.NONE;
+  }
+
+  private static GeoPoint corner(Options edges, String latitude, String longitude) {
+    edges.require(latitude);
+    edges.require(longitude);
+    return new GeoPoint(edges.number(latitude, 0), edges.number(longitude, 0));
   }
 
   /** Reads the options that all geo queries have, and returns {@code ignore_unmapped}. */

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 
 class PhrasePrefixQueryTest {
   private static final int DOCUMENTS = 12_000;
+  private static final int CROWDED = 5_000;
   private static final int WORDS = 300;
 
   @Test
@@ -43,10 +44,15 @@ class PhrasePrefixQueryTest {
                 .collect(joining(" "));
         writer.addDocument(List.of(new TextField("text", text, Field.Store.NO)));
       }
+      // These have so many more completions than the others that a window has to shrink.
+      for (int i = 0; i < CROWDED; i++) {
+        String text = "w11 w12 w100 ".repeat(20) + (i % 3 == 0 ? "crowd w13" : "crowd w200");
+        writer.addDocument(List.of(new TextField("text", text, Field.Store.NO)));
+      }
       writer.forceMerge(1);
       try (var reader = DirectoryReader.open(writer)) {
         var searcher = new IndexSearcher(reader);
-        for (String first : List.of("w0", "w3", "w250")) {
+        for (String first : List.of("w0", "w3", "w250", "crowd")) {
           for (String prefix : List.of("w1", "w29", "w299")) {
             compare(searcher, first, prefix, 0);
             compare(searcher, first, prefix, 2);
@@ -87,7 +93,7 @@ class PhrasePrefixQueryTest {
   }
 
   private static List<Integer> matches(IndexSearcher searcher, Query query) throws IOException {
-    return Arrays.stream(searcher.search(query, DOCUMENTS, Sort.INDEXORDER).scoreDocs)
+    return Arrays.stream(searcher.search(query, DOCUMENTS + CROWDED, Sort.INDEXORDER).scoreDocs)
         .map(hit -> hit.doc)
         .toList();
   }
