@@ -117,16 +117,32 @@ Merges are half of what remains, at about 380 µs a write. Two ways to refresh l
 A second between refreshes would save about 2% of a server, out of the margin that keeps writes visible
 within 2 s. Refreshing the standby index only for a cover would save about 5%, and add 15 ms to every hedge.
 
-## One wrong answer, unexplained
+## One wrong answer, and its cause
 
 After the load at 3,936, the cluster was restarted and `bench --workload write-heavy --rate 200` called one of
-12,465 answers wrong. It came in the warm-up, the first 20 s after the restart. Only the summary was kept, so
-we do not know whether a total, a facet or the ranking was at fault.
+704 exactly checked answers wrong, in the first 20 s. Only the summary was kept. It did not come again in 18,000
+checks. We suspected the batches, and compared every term and position of 900,000 documents with the corpus.
+All agreed. We then suspected ranking without statistics. Both guesses were wrong.
 
-It did not come again in six more runs, four of them after a restart and three with the same searches, which
-checked 18,000 answers exactly. Every term, position and length in a loaded cluster's 900,000 documents was
-then compared with the corpus, and all agreed, so the batches are an unlikely cause. A router that has no
-statistics yet does rank without them, but nothing shows that it had none then.
+We repeated that run from one saved load, with `--sample 1500` and cores shared with other work, so that
+the indexes trailed the writes by as much as they may.
+
+| Commit | Runs | Checked exactly | Wrong |
+|---|---|---|---|
+| 0e74a33, as in that run | 4 | 13,423 | 2, in two runs |
+| ccb903a | 3 | 9,047 | 0 |
+
+Both were second pages in date order, whose first hit was too new. The listing had just been posted again.
+The index still had it on page two, the record store gave its new date, and the router sorted it within the
+page, though it now belonged on page one. A restart only widens the gap between a write and its indexing.
+f6ce1ca had fixed this meanwhile, on a reading of `Page`.
+
+Two against none proves little, so we provoked it: edit a listing of page two to be the newest, and ask for
+page two at once. At 0e74a33 it was shown there 100 times in 100, and at ccb903a never. `PageTest` holds the case.
+The first answer's own text is lost, so that it was the same is an inference from the same run failing so twice.
+
+The hunt found one more way to rank wrongly. A new router that got no statistics in 6 s, as from a frozen root,
+weighed all words alike. It now waits, and fails with a 503 in the end (eb6b375).
 
 ## Not done
 
