@@ -9,8 +9,10 @@ import io.evenkeel.runtime.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -70,6 +72,7 @@ final class Routes {
   private final Map<Address, Destination> destinations = new HashMap<>();
   private final Map<Address, Pulse> pulses = new HashMap<>();
   private final List<List<Address>> forwardersByRange = new ArrayList<>();
+  private final Set<Address> warm = new LinkedHashSet<>();
   private ClusterMap map = ClusterMap.EMPTY;
   private Ranges ranges = Ranges.of(ClusterMap.EMPTY);
 
@@ -95,14 +98,11 @@ final class Routes {
   private synchronized Address choose(Address node) {
     adopt(maps.get());
     Destination destination = destinations.get(node);
-    if (destination == null) {
+    if (destination == null || warm.contains(node)) {
       return node;
     }
     long now = loop.nowNanos();
     List<Address> few = forwardersByRange.get(ranges.containing(destination.id));
-    if (few.contains(node) && few.indexOf(node) < KEPT_WARM) {
-      return node;
-    }
     int skip = destination.ask(now);
     for (long patience : new long[] {LATE_NANOS, LOST_NANOS}) {
       for (int i = 0; i < few.size(); i++) {
@@ -146,9 +146,7 @@ final class Routes {
   private synchronized void keepWarm() {
     if (maps.get().servers().size() > directServers) {
       adopt(maps.get());
-      for (List<Address> few : forwardersByRange) {
-        few.stream().limit(KEPT_WARM).forEach(forwarder -> check(forwarder, loop.nowNanos()));
-      }
+      warm.forEach(forwarder -> check(forwarder, loop.nowNanos()));
     }
   }
 
@@ -171,6 +169,8 @@ final class Routes {
                 .map(id -> map.server(id).address())
                 .toList());
       }
+      warm.clear();
+      forwardersByRange.forEach(few -> few.stream().limit(KEPT_WARM).forEach(warm::add));
     }
   }
 }

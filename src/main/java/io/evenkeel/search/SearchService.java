@@ -43,7 +43,7 @@ public final class SearchService {
       Loop loop, Calls calls, MapSource maps, Tree tree, DocumentClient documents) {
     var fanOut = new FanOut(loop, calls, maps, Tuning.fromSystemProperties());
     parts = new Parts(loop, maps, new SettledMap(loop, maps), fanOut, documents);
-    statistics = new StatisticsClient(loop, calls, tree, ForkJoinPool.commonPool());
+    statistics = new StatisticsClient(loop, calls, tree, maps, ForkJoinPool.commonPool());
     admission = new Admission(loop.nowNanos());
   }
 

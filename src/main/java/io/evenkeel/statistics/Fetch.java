@@ -3,7 +3,7 @@ package io.evenkeel.statistics;
 import io.evenkeel.runtime.Request;
 import org.jspecify.annotations.Nullable;
 
-/** What a router asks the root for. */
+/** What a router asks for statistics with. */
 sealed interface Fetch extends Request<Fetch.Found> {
   @Override
   default boolean bulky() {
@@ -13,8 +13,21 @@ sealed interface Fetch extends Request<Fetch.Found> {
   /** The newest version, unless it is the one held; after a recount if {@code recount} is set. */
   record Newest(int held, boolean recount) implements Fetch {}
 
+  /** The same without a recount, asked of a server that passes it on: see {@link Mirror}. */
+  record Poll(int held) implements Fetch {}
+
   /** An earlier version, for a paging cursor. */
   record Earlier(int version) implements Fetch {}
 
-  record Found(@Nullable Published published) {}
+  /**
+   * The answer.
+   *
+   * @param none whether nothing came because there is no such version, and not because it is held
+   */
+  record Found(@Nullable Published published, boolean none) {
+    /** The newest version, or nothing if the asker holds it. */
+    static Found unless(int held, @Nullable Published newest) {
+      return new Found(newest == null || newest.version() == held ? null : newest, newest == null);
+    }
+  }
 }

@@ -55,9 +55,11 @@ public final class Publisher {
   private final Deque<Published> versions = new ArrayDeque<>();
   private CompletableFuture<Void> lastReview = completedFuture(null);
   private final Recounts recounts;
+  private final Mirror mirror;
   private boolean askedReviewWaits;
 
-  private Publisher(Loop loop, Tree tree, MapSource maps) {
+  private Publisher(Loop loop, Calls calls, Tree tree, MapSource maps) {
+    mirror = new Mirror(loop, calls, tree);
     this.loop = loop;
     this.tree = tree;
     this.maps = maps;
@@ -79,7 +81,7 @@ public final class Publisher {
         counting,
         _ -> completedFuture(index.read(TermCounts::of)),
         TermCounts::plus);
-    var publisher = new Publisher(loop, tree, maps);
+    var publisher = new Publisher(loop, calls, tree, maps);
     calls.serve(Fetch.class, loop, publisher::fetch);
     loop.every(PERIOD, publisher::tick);
   }
@@ -94,7 +96,8 @@ public final class Publisher {
     return switch (fetch) {
       case Fetch.Earlier(int version) ->
           completedFuture(
-              new Fetch.Found(
+              Fetch.Found.unless(
+                  0,
                   versions.stream()
                       .filter(each -> each.version() == version)
                       .findFirst()
@@ -107,13 +110,13 @@ public final class Publisher {
         }
         yield lastReview.thenApplyAsync(_ -> newestUnless(held), loop);
       }
+      case Fetch.Poll(int held) -> mirror.poll(held);
       case Fetch.Newest newest -> completedFuture(newestUnless(newest.held()));
     };
   }
 
   private Fetch.Found newestUnless(int held) {
-    Published newest = versions.peekLast();
-    return new Fetch.Found(newest == null || newest.version() == held ? null : newest);
+    return Fetch.Found.unless(held, versions.peekLast());
   }
 
   private CompletableFuture<Void> review(boolean asked) {

@@ -4,7 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.map.Ranges;
 import io.evenkeel.map.ServerInfo;
+import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
@@ -13,6 +17,8 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A router's copy of the statistics. When the root cannot be reached, it keeps what it has. */
 public final class StatisticsClient {
@@ -24,10 +30,12 @@ public final class StatisticsClient {
   private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(10);
 
   private static final int VERSIONS_KEPT = 4;
+  private static final int DIRECT_SERVERS = 64;
 
   private final Loop loop;
   private final Calls calls;
   private final Tree tree;
+  private final MapSource maps;
   private final Executor unpacking;
   private final Cache<Integer, Statistics> seen =
       Caffeine.newBuilder().maximumSize(VERSIONS_KEPT).build();
@@ -37,7 +45,8 @@ public final class StatisticsClient {
   private long newestFetch;
 
   /** A new version is unpacked on the executor, which takes too long for the loop. */
-  public StatisticsClient(Loop loop, Calls calls, Tree tree, Executor unpacking) {
+  public StatisticsClient(Loop loop, Calls calls, Tree tree, MapSource maps, Executor unpacking) {
+    this.maps = maps;
     this.unpacking = unpacking;
     this.calls = calls;
     this.tree = tree;
@@ -86,7 +95,9 @@ public final class StatisticsClient {
   /** That version if anyone still has it, and otherwise the newest, as {@link #first} gives it. */
   public CompletableFuture<Statistics> pinned(long indexId, int version) {
     Statistics held = version == newest.version() ? newest : seen.getIfPresent(version);
-    return (held != null ? completedFuture(Optional.of(held)) : fetch(new Fetch.Earlier(version)))
+    return (held != null
+            ? completedFuture(Optional.of(held))
+            : unpacked(askRoot(new Fetch.Earlier(version))))
         .thenCompose(
             found ->
                 found
@@ -99,21 +110,35 @@ public final class StatisticsClient {
    * Has the terms recounted if the index has changed enough, and adopts the result. Never fails.
    */
   public CompletableFuture<Void> refresh() {
-    return fetchNewest(true);
+    return unpacked(askRoot(new Fetch.Newest(newest.version(), true)))
+        .thenAccept(found -> found.ifPresent(statistics -> adopt(statistics, nextTicket())));
   }
 
   private void poll() {
-    fetchNewest(false)
+    long begun = nextTicket();
+    int held = newest.version();
+    Address mirror = mirror();
+    Supplier<CompletableFuture<Fetch.Found>> direct = () -> askRoot(new Fetch.Newest(held, false));
+    CompletableFuture<Fetch.Found> reply =
+        mirror == null
+            ? direct.get()
+            : calls
+                .call(mirror, new Fetch.Poll(held), TIMEOUT)
+                .exceptionallyCompose(_ -> direct.get());
+    // A recount's result is as new as its arrival; a poll's may have been overtaken on the way.
+    unpacked(reply)
+        .thenAccept(found -> found.ifPresent(statistics -> adopt(statistics, begun)))
         .thenRun(() -> loop.schedule(newest.version() == 0 ? EAGER_PERIOD : PERIOD, this::poll));
   }
 
-  private CompletableFuture<Void> fetchNewest(boolean recount) {
-    long begun = nextTicket();
-    // A recount's result is as new as its arrival; a poll's may have been overtaken on the way.
-    return fetch(new Fetch.Newest(newest.version(), recount))
-        .thenAccept(
-            found ->
-                found.ifPresent(statistics -> adopt(statistics, recount ? nextTicket() : begun)));
+  /**
+   * In a large cluster, this router's relay for the first range, to which it is connected anyway.
+   */
+  private @Nullable Address mirror() {
+    ClusterMap map = maps.current();
+    return map.servers().size() <= DIRECT_SERVERS
+        ? null
+        : map.server(Ranges.of(map).relays(map, 0, calls.self()).getFirst()).address();
   }
 
   private synchronized long nextTicket() {
@@ -127,13 +152,15 @@ public final class StatisticsClient {
     }
   }
 
-  private CompletableFuture<Optional<Statistics>> fetch(Fetch request) {
+  private CompletableFuture<Fetch.Found> askRoot(Fetch request) {
     ServerInfo root = tree.root();
-    if (root == null) {
-      return completedFuture(Optional.empty());
-    }
-    return calls
-        .call(root.address(), request, TIMEOUT)
+    return root == null
+        ? completedFuture(Fetch.Found.unless(0, null))
+        : calls.call(root.address(), request, TIMEOUT);
+  }
+
+  private CompletableFuture<Optional<Statistics>> unpacked(CompletableFuture<Fetch.Found> reply) {
+    return reply
         .thenApplyAsync(
             found -> Optional.ofNullable(found.published()).map(this::unpack), unpacking)
         .exceptionally(_ -> Optional.empty());

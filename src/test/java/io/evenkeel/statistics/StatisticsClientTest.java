@@ -36,11 +36,12 @@ class StatisticsClientTest {
             Fetch.class,
             root,
             fetch ->
-                completedFuture(new Fetch.Found(fetch instanceof Fetch.Newest ? PUBLISHED : null)));
+                completedFuture(
+                    Fetch.Found.unless(0, fetch instanceof Fetch.Newest ? PUBLISHED : null)));
     root.pause();
     SimNode router = world.boot(new Address("router", 1));
     var tree = new Tree(router.self(), maps, router.calls());
-    client = new StatisticsClient(router, router.calls(), tree, router);
+    client = new StatisticsClient(router, router.calls(), tree, maps, router);
   }
 
   @Test

@@ -159,7 +159,7 @@ final class WideSearches {
       node = process.node;
       fanOut = new FanOut(node, node.calls(), process.maps, tuning);
       var tree = new Tree(node.self(), process.maps, node.calls());
-      statistics = new StatisticsClient(node, node.calls(), tree, node);
+      statistics = new StatisticsClient(node, node.calls(), tree, process.maps, node);
       process.maps.subscribe(node, map -> node.schedule(SETTLING, () -> settled = map));
     }
 

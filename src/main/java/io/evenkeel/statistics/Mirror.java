@@ -1,0 +1,54 @@
+package io.evenkeel.statistics;
+
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.tree.Tree;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts many routers' polls to the root as one. Each is answered by a request made after it came, so
+ * no router is given a version older than one that it had from the root itself. Confined to a loop.
+ */
+final class Mirror {
+  private static final Duration GATHERING = Duration.ofMillis(250);
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private final Loop loop;
+  private final Calls calls;
+  private final Tree tree;
+  private @Nullable CompletableFuture<Fetch.Found> next;
+  private @Nullable Published held;
+
+  Mirror(Loop loop, Calls calls, Tree tree) {
+    this.loop = loop;
+    this.calls = calls;
+    this.tree = tree;
+  }
+
+  CompletableFuture<Fetch.Found> poll(int routerHolds) {
+    if (next == null) {
+      next = loop.after(GATHERING).thenComposeAsync(_ -> askRoot(), loop);
+    }
+    return next.thenApply(newest -> Fetch.Found.unless(routerHolds, newest.published()));
+  }
+
+  private CompletableFuture<Fetch.Found> askRoot() {
+    next = null;
+    ServerInfo root = tree.root();
+    if (root == null) {
+      return CompletableFuture.completedFuture(Fetch.Found.unless(0, null));
+    }
+    Published known = held;
+    return calls
+        .call(root.address(), new Fetch.Newest(known == null ? 0 : known.version(), false), TIMEOUT)
+        .thenApplyAsync(
+            found -> {
+              held = found.published() == null && !found.none() ? known : found.published();
+              return Fetch.Found.unless(0, held);
+            },
+            loop);
+  }
+}

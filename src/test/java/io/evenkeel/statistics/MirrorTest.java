@@ -1,0 +1,94 @@
+package io.evenkeel.statistics;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Layout;
+import io.evenkeel.map.LocalCoordinator;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.sim.SimNode;
+import io.evenkeel.sim.SimWorld;
+import io.evenkeel.tree.Tree;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Sixty routers in a cluster that is large enough for them to poll through mirrors. */
+class MirrorTest {
+  private static final long INDEX = 7;
+
+  private final SimWorld world = new SimWorld(1);
+  private final ClusterMap map = Layout.example(100, 1, 3, 1);
+  private final Address root = map.server(0).address();
+  private final List<StatisticsClient> routers = new ArrayList<>();
+  private Published newest = version(1);
+  private int requests;
+
+  @BeforeEach
+  void start() {
+    var maps = new LocalCoordinator(map, world::nowNanos);
+    SimNode first = world.boot(root);
+    first.calls().serve(Fetch.Newest.class, first, fetch -> completedFuture(answer(fetch)));
+    for (int id = 1; id < map.servers().size(); id++) {
+      SimNode node = world.boot(map.server(id).address());
+      var mirror = new Mirror(node, node.calls(), new Tree(node.self(), maps, node.calls()));
+      node.calls().serve(Fetch.Poll.class, node, poll -> mirror.poll(poll.held()));
+    }
+    for (int i = 0; i < 60; i++) {
+      SimNode node = world.boot(new Address("router-" + i, 1));
+      var tree = new Tree(node.self(), maps, node.calls());
+      routers.add(new StatisticsClient(node, node.calls(), tree, maps, node));
+    }
+    world.runFor(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void everyRouterGetsANewVersionThoughTheRootHearsFromFourServers() {
+    requests = 0;
+    newest = version(2);
+    world.runFor(Duration.ofSeconds(1));
+
+    assertAllHold(newest);
+    assertThat(requests).isBetween(4, 4 * 5);
+  }
+
+  @Test
+  void aMirrorNeverTakesARouterBackToAnOlderVersion() {
+    Published second = version(2);
+    newest = second;
+    routers.forEach(router -> router.refresh());
+    world.runFor(Duration.ofMillis(20));
+    newest = null; // As when another server has just become the root.
+
+    for (int step = 0; step < 40; step++) {
+      world.runFor(Duration.ofMillis(50));
+      assertAllHold(second);
+    }
+  }
+
+  @Test
+  void routersAskTheRootThemselvesWhenTheirMirrorsCannot() {
+    world.filter((from, to, _) -> to.equals(root) && from.host().startsWith("server"));
+    newest = version(2);
+    world.runFor(Duration.ofSeconds(5));
+
+    assertAllHold(newest);
+  }
+
+  private Fetch.Found answer(Fetch.Newest fetch) {
+    requests++;
+    return Fetch.Found.unless(fetch.held(), newest);
+  }
+
+  private void assertAllHold(Published published) {
+    assertThat(routers).allMatch(router -> router.newest(INDEX).version() == published.version());
+  }
+
+  private static Published version(int version) {
+    return new Published(INDEX, version, new TermCounts(Map.of(), 0));
+  }
+}
