@@ -17,9 +17,14 @@ import org.jspecify.annotations.Nullable;
  * @param more whether unseen hits may follow the last one
  * @param missing the owners of which some share is left out, in order
  * @param problem why the plan could not be run, in which case the rest means nothing
+ * @param redefinedBy a later map version in which some server knows the index to differ, or 0
  */
 public record Answer(
-    Partial partial, boolean more, List<Integer> missing, @Nullable Problem problem) {
+    Partial partial,
+    boolean more,
+    List<Integer> missing,
+    @Nullable Problem problem,
+    long redefinedBy) {
   /** An {@link ApiException} on the wire. */
   public record Problem(int status, String type, String reason) {
     public ApiException toException() {
@@ -28,7 +33,7 @@ public record Answer(
   }
 
   static Answer of(Plan plan, Partial partial) {
-    return new Answer(partial, isFull(plan, partial.hits()), List.of(), null);
+    return new Answer(partial, isFull(plan, partial.hits()), List.of(), null, 0);
   }
 
   static Answer failed(ApiException failure) {
@@ -36,7 +41,12 @@ public record Answer(
         Partial.EMPTY,
         false,
         List.of(),
-        new Problem(failure.status(), failure.type(), failure.reason()));
+        new Problem(failure.status(), failure.type(), failure.reason()),
+        0);
+  }
+
+  Answer redefinedBy(long mapVersion) {
+    return new Answer(partial, more, missing, problem, Math.max(redefinedBy, mapVersion));
   }
 
   /**
@@ -48,6 +58,7 @@ public record Answer(
     var missing = new TreeSet<>(unanswered);
     Comparator<Hit> order = Hit.order(plan);
     Hit horizon = null;
+    long redefinedBy = 0;
     for (Answer answer : answers) {
       if (answer.problem != null) {
         return answer;
@@ -60,6 +71,7 @@ public record Answer(
         horizon = horizon == null || order.compare(last, horizon) < 0 ? last : horizon;
       }
       missing.addAll(answer.missing);
+      redefinedBy = Math.max(redefinedBy, answer.redefinedBy);
     }
     try {
       Partial all = Partial.merge(plan, partials);
@@ -69,7 +81,8 @@ public record Answer(
           new Partial(all.total(), hits, all.aggs()),
           cut >= 0 || isFull(plan, hits),
           List.copyOf(missing),
-          null);
+          null,
+          redefinedBy);
     } catch (ApiException overLimit) {
       return failed(overLimit);
     }

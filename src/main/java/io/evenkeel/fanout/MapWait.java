@@ -7,6 +7,7 @@ import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -30,8 +31,13 @@ record MapWait(Loop loop, MapSource maps) {
     return waited.thenComposeAsync(_ -> answerOrRefuse(frame, units, work), executor);
   }
 
-  Reply reply(List<Answer> answers, List<Integer> refused) {
-    return new Reply(answers, refused, maps.current().version(), false);
+  Reply reply(ClusterMap asOf, List<Answer> answers, List<Integer> refused) {
+    ClusterMap newest = maps.current();
+    List<Answer> marked =
+        Objects.equals(newest.index(), asOf.index())
+            ? answers
+            : answers.stream().map(answer -> answer.redefinedBy(newest.version())).toList();
+    return new Reply(marked, refused, newest.version(), false);
   }
 
   private CompletableFuture<Reply> answerOrRefuse(

@@ -36,6 +36,6 @@ public final class Relay {
         ask.frame().decodeJobs().stream()
             .map(job -> fanOut.search(job, asOf, ask.first(), ask.last()))
             .toList();
-    return Futures.all(answers).thenApply(all -> mapWait.reply(all, List.of()));
+    return Futures.all(answers).thenApply(all -> mapWait.reply(asOf, all, List.of()));
   }
 }

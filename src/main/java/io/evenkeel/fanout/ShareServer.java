@@ -93,11 +93,11 @@ public final class ShareServer {
         List<Answer> answers = searched.isEmpty() ? List.of() : run(plans, snapshot);
         groups = allowed(searched, asOf);
         if (groups.size() == searched.size()) {
-          return mapWait.reply(answers, without(ask.groups(), searched));
+          return mapWait.reply(asOf, answers, without(ask.groups(), searched));
         }
       }
     }
-    return mapWait.reply(List.of(), ask.groups());
+    return mapWait.reply(asOf, List.of(), ask.groups());
   }
 
   private static List<Answer> run(List<Plan> plans, ShareIndex.Snapshot snapshot) {

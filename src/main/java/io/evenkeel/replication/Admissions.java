@@ -84,6 +84,9 @@ final class Admissions {
     if (!hasMapping(part)) {
       return host.map.version() >= attempt.mapVersion() ? Obstacle.NO_INDEX : Obstacle.NOT_LEADER;
     }
+    if (hasLaterMapping(part)) {
+      return Obstacle.OLD_MAPPING;
+    }
     if (!leader.admits()) {
       return Obstacle.TOO_FEW_REPLICAS;
     }
@@ -97,6 +100,14 @@ final class Admissions {
     return index != null
         && index.id() == part.indexId()
         && part.ops().stream().allMatch(op -> op.mappingVersion() <= index.mappingVersion());
+  }
+
+  private boolean hasLaterMapping(Part part) {
+    IndexInfo index = host.map.index();
+    return index != null
+        && part.ops().stream()
+            .anyMatch(
+                op -> op.needsNewestMapping() && op.mappingVersion() < index.mappingVersion());
   }
 
   private void reply(Address to, RequestId attempt, List<Verdict> verdicts) {

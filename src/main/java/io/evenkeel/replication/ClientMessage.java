@@ -58,7 +58,13 @@ sealed interface ClientMessage extends Message {
     NOT_LEADER,
     TOO_FEW_REPLICAS,
     OVERLOADED,
-    NO_INDEX
+    NO_INDEX,
+    OLD_MAPPING;
+
+    /** Whether only checking the writes against a newer map can help. */
+    boolean isIndexChange() {
+      return this == NO_INDEX || this == OLD_MAPPING;
+    }
   }
 
   /** Asks for listings by id. */

@@ -49,9 +49,10 @@ final class IdReads {
 
   void start() {
     ClusterMap map = host.map;
+    boolean readable = map.laidOut() && !Reads.isReplaced(map, request.indexId());
     boolean complete = true;
     for (int i = 0; i < findings.length; i++) {
-      findings[i] = map.laidOut() ? recall(map, request.ids().get(i)) : Finding.UNCONFIRMED;
+      findings[i] = readable ? recall(map, request.ids().get(i)) : Finding.UNCONFIRMED;
       complete &= findings[i] != null;
     }
     if (complete) {

@@ -16,6 +16,9 @@ import java.util.function.Function;
  * <p>Slow all round means that this server stalled, that peers on two machines were late and then
  * answered after all, or that more were late together than the loss of one zone would explain. One
  * troubled machine earns nobody patience.
+ *
+ * <p>Starved machines are late again and again, and a freeze is over when it ends. So patience that
+ * would hold up writes lasts only while delays keep coming.
  */
 final class Patience {
   private static final long MEMORY = 20 * Timing.SECOND;
@@ -23,6 +26,14 @@ final class Patience {
 
   /** With this much, a peer is still evicted before the extended lease from it ends. */
   private static final long MOST = 6 * Timing.SECOND;
+
+  /**
+   * With this much, a peer is still evicted before its own lease ends, so no write waits longer.
+   */
+  private static final long FREE = Timing.LEASE - Timing.SILENCE;
+
+  /** After this long with no delay, only the free patience is left. */
+  private static final long CALM = 3 * Timing.SECOND;
 
   /** After this long, the silence of nearly everyone is taken at face value. */
   private static final long LONGEST_DEAFNESS = 15 * Timing.SECOND;
@@ -35,6 +46,7 @@ final class Patience {
   private final Clock clock;
   private final Map<String, Delay> delays = new HashMap<>();
   private long manyLateNanos;
+  private long lastDelayNanos;
   private long extraNanos;
 
   Patience(Clock clock) {
@@ -61,6 +73,7 @@ final class Patience {
   private void note(String machine, long nanos) {
     if (nanos > NOTICED && nanos < Timing.STALL) {
       var delay = new Delay(nanos, clock.nowNanos());
+      lastDelayNanos = delay.seenNanos;
       delays.merge(machine, delay, (old, _) -> old.nanos > 2 * nanos ? old : delay);
       update();
     }
@@ -113,6 +126,7 @@ final class Patience {
     long usual = Math.max(secondLongest, own == null ? 0 : own.nanos);
     // The slowest of many are still silent when the rest have answered.
     boolean manyWereLate = clock.nowNanos() - manyLateNanos < MOST;
-    extraNanos = manyWereLate ? MOST : Math.clamp(3 * (usual - NOTICED), 0, MOST);
+    long most = clock.nowNanos() - lastDelayNanos < CALM ? MOST : FREE;
+    extraNanos = manyWereLate ? MOST : Math.clamp(3 * (usual - NOTICED), 0, most);
   }
 }

@@ -85,7 +85,7 @@ final class PendingPart {
     boolean busy = obstacle == Obstacle.OVERLOADED || obstacle == Obstacle.EXPIRED;
     boolean hopeless = open.isEmpty() || (declinedLast && obstacle == Obstacle.TOO_FEW_REPLICAS);
     long limit = hopeless && !busy ? REFUSAL : Timing.WRITE_DEADLINE;
-    return obstacle == Obstacle.NO_INDEX
+    return obstacle.isIndexChange()
         || unheardFor(nowNanos) > limit
         || nowNanos - startedNanos > Timing.LONGEST_WRITE;
   }

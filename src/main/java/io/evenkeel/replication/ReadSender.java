@@ -208,7 +208,7 @@ final class ReadSender {
     ClusterMap map = maps.current();
     long now = loop.nowNanos();
     for (PendingRead read : List.copyOf(reads)) {
-      if (now - read.deadlineNanos >= 0) {
+      if (now - read.deadlineNanos >= 0 || Reads.isReplaced(map, read.indexId)) {
         read.finish();
       } else if (!read.done.isDone()) {
         retryLate(map, read, now);

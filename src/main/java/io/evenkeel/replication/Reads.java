@@ -2,6 +2,8 @@ package io.evenkeel.replication;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.replication.ClientMessage.ReadIds;
 import io.evenkeel.replication.ClientMessage.ScanGroup;
 import io.evenkeel.replication.PeerMessage.AskCommit;
@@ -64,7 +66,7 @@ final class Reads implements ShareGuard {
   /** Gives a page that has every write shown before the call. Call it on the loop. */
   CompletableFuture<ScanPage> scan(ScanGroup request) {
     Standing before = standing(request.group());
-    if (before == null || !before.leased(host.now())) {
+    if (before == null || !before.leased(host.now()) || isReplaced(host.map, request.indexId())) {
       throw unreadable(request.group());
     }
     GroupLog log = before.log();
@@ -108,6 +110,12 @@ final class Reads implements ShareGuard {
               && confirmed(request.group(), before);
       return current ? Optional.of(page(scan, request.limit())) : Optional.empty();
     }
+  }
+
+  /** Whether a later index has taken that one's place. Its listings must not pass for absent. */
+  static boolean isReplaced(ClusterMap map, long indexId) {
+    IndexInfo index = map.index();
+    return index != null && index.id() > indexId;
   }
 
   static ApiException unreadable(int group) {

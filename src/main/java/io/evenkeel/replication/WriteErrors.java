@@ -4,6 +4,9 @@ import io.evenkeel.replication.ClientMessage.Obstacle;
 
 /** The ways in which a write can fail without being logged, or without a known outcome. */
 final class WriteErrors {
+  static final String OLD_MAPPING = "mapping_changed_exception";
+  static final String NO_INDEX = "index_not_found_exception";
+
   private WriteErrors() {}
 
   static WriteResult.Failed unavailable(String reason) {
@@ -20,8 +23,9 @@ final class WriteErrors {
       case OVERLOADED, EXPIRED ->
           new WriteResult.Failed(
               429, "rejected_execution_exception", "too many writes are waiting" + suffix);
-      case NO_INDEX ->
-          new WriteResult.Failed(404, "index_not_found_exception", "the index was deleted");
+      case NO_INDEX -> new WriteResult.Failed(404, NO_INDEX, "the index was deleted");
+      case OLD_MAPPING ->
+          new WriteResult.Failed(503, OLD_MAPPING, "the mapping has changed" + suffix);
     };
   }
 

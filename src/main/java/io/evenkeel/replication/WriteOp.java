@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param mappingVersion the mapping that the source was checked against
  * @param source null exactly for a delete
  * @param words the hashes of the source's placement words
+ * @param needsNewestMapping whether a leader that knows a later mapping must refuse it
  */
 public record WriteOp(
     Kind kind,
@@ -16,7 +17,8 @@ public record WriteOp(
     String id,
     byte @Nullable [] source,
     long[] words,
-    Condition condition) {
+    Condition condition,
+    boolean needsNewestMapping) {
 
   /** What the write does. */
   public enum Kind {
@@ -31,6 +33,22 @@ public record WriteOp(
     if ((kind == Kind.DELETE) != (source == null)) {
       throw new IllegalArgumentException("a write has a source unless it is a delete");
     }
+  }
+
+  /** A write that any mapping since its own admits. */
+  public WriteOp(
+      Kind kind,
+      long indexId,
+      int mappingVersion,
+      String id,
+      byte @Nullable [] source,
+      long[] words,
+      Condition condition) {
+    this(kind, indexId, mappingVersion, id, source, words, condition, false);
+  }
+
+  public WriteOp needingNewestMapping() {
+    return new WriteOp(kind, indexId, mappingVersion, id, source, words, condition, true);
   }
 
   public static WriteOp delete(long indexId, String id, Condition condition) {

@@ -18,6 +18,11 @@ public sealed interface WriteResult {
    * for a deleted index, 429 for overload, and 503 when too few replicas can be reached.
    */
   record Failed(int status, String type, String reason) implements WriteResult {
+    /** Whether it was refused because the index is no longer as the write's check found it. */
+    public boolean isIndexChange() {
+      return type.equals(WriteErrors.OLD_MAPPING) || type.equals(WriteErrors.NO_INDEX);
+    }
+
     public ApiException toException() {
       return new ApiException(status, type, reason);
     }

@@ -187,7 +187,14 @@ final class WriteSender {
         case Verdict.Declined(RequestId request, Obstacle obstacle) -> {
           PendingPart pending = active.get(request);
           if (pending != null) {
-            long pause = pending.declined(reply.attempt().number(), obstacle, loop.nowNanos());
+            // The caller hears of a changed index only once it can find the change in the map.
+            boolean early =
+                obstacle.isIndexChange() && maps.current().version() < reply.mapVersion();
+            long pause =
+                pending.declined(
+                    reply.attempt().number(),
+                    early ? Obstacle.NOT_LEADER : obstacle,
+                    loop.nowNanos());
             loop.schedule(Duration.ofNanos(pause), () -> review(pending));
           }
         }

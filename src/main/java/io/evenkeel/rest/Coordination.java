@@ -140,15 +140,23 @@ public final class Coordination {
    * just have changed the map, so this is asked before saying that something does not exist.
    */
   public CompletableFuture<ClusterMap> latest() {
+    return catchUp().thenApply(_ -> maps.current());
+  }
+
+  /** Completes with whether this router has been shown to know of every change made so far. */
+  public CompletableFuture<Boolean> catchUp() {
     if (!isCoordinated()) {
-      return CompletableFuture.completedFuture(maps.current());
+      return CompletableFuture.completedFuture(false);
     }
     return coordinators
         .submit(new Command.PinWords(List.of(), List.of()))
         .thenCompose(
-            outcome -> maps.atLeast(outcome instanceof Outcome.Applied(long version) ? version : 0))
-        .orTimeout(CATCH_UP_WAIT.toMillis(), TimeUnit.MILLISECONDS)
-        .handle((_, _) -> maps.current());
+            outcome ->
+                outcome instanceof Outcome.Applied(long version)
+                    ? maps.atLeast(version).thenApply(_ -> true)
+                    : CompletableFuture.completedFuture(false))
+        .completeOnTimeout(false, CATCH_UP_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionally(_ -> false);
   }
 
   /** Blocks until the command is applied or rejected. Throws a 504 if neither is known. */

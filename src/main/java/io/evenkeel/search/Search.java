@@ -35,6 +35,7 @@ final class Search {
   private static final int MAX_SPARE_HITS = 2000;
   private static final int MAP_RETRIES = 2;
   private static final Duration RETRY_PAUSE = Duration.ofMillis(30);
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration CONFIRM_TIMEOUT = Duration.ofSeconds(4);
 
   /**
@@ -108,6 +109,25 @@ final class Search {
     return fanOut(job, asOf).thenCompose(answer -> answered(asOf, answer));
   }
 
+  /**
+   * Waits for a map with a change to the index, so that the caller can see that it planned too
+   * soon.
+   */
+  private CompletableFuture<ClusterMap> catchUp(long version) {
+    CompletableFuture<ClusterMap> map = parts.maps().atLeast(version);
+    parts
+        .loop()
+        .schedule(
+            CATCH_UP_TIMEOUT,
+            () ->
+                map.completeExceptionally(
+                    new ApiException(
+                        503,
+                        "cluster_block_exception",
+                        "the index has changed, and this router has yet to hear how")));
+    return map;
+  }
+
   private CompletableFuture<Answer> fanOut(Job job, ClusterMap asOf) {
     if (onlyServers == null) {
       return parts.fanOut().search(job, asOf, 0, Integer.MAX_VALUE);
@@ -123,6 +143,9 @@ final class Search {
     Answer.Problem problem = answer.problem();
     if (problem != null) {
       throw problem.toException();
+    } else if (answer.redefinedBy() > parts.maps().current().version()) {
+      return catchUp(answer.redefinedBy())
+          .thenComposeAsync(_ -> answered(asOf, answer), parts.loop());
     }
     if (answer.missing().isEmpty() || mapRetries++ >= MAP_RETRIES) {
       return confirm(asOf, answer);

@@ -4,8 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.fanout.FanOut;
 import io.evenkeel.fanout.Tuning;
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.replication.DocumentClient;
@@ -16,6 +18,7 @@ import io.evenkeel.runtime.Loop;
 import io.evenkeel.statistics.Statistics;
 import io.evenkeel.statistics.StatisticsClient;
 import io.evenkeel.tree.Tree;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -34,6 +37,8 @@ public final class SearchService {
   @SuppressWarnings("StaticAssignmentOfThrowable") // Nobody reads its stack trace.
   private static final CompletionException SHED =
       new CompletionException(ApiException.overloaded("too many searches are waiting"));
+
+  private static final Duration AWAY_CHECK_PERIOD = Duration.ofMillis(100);
 
   private final Parts parts;
   private final StatisticsClient statistics;
@@ -68,9 +73,32 @@ public final class SearchService {
         .whenCompleteAsync((_, _) -> admission.leave(), caller);
   }
 
-  /** Brings the weights up to date after a refresh, if the index has changed enough to matter. */
+  /**
+   * Brings the weights up to date after a refresh, if the index has changed enough to matter. It
+   * stops waiting once a server is away, because counting then waits out its timeouts.
+   */
   public CompletableFuture<Void> refreshStatistics() {
-    return statistics.refresh();
+    CompletableFuture<Void> refreshed = statistics.refresh().copy();
+    endOnceAServerIsAway(refreshed);
+    return refreshed;
+  }
+
+  private void endOnceAServerIsAway(CompletableFuture<Void> refreshed) {
+    parts.loop.schedule(
+        AWAY_CHECK_PERIOD,
+        () -> {
+          if (refreshed.isDone() || isAServerAway(parts.maps.current())) {
+            refreshed.complete(null);
+          } else {
+            endOnceAServerIsAway(refreshed);
+          }
+        });
+  }
+
+  private static boolean isAServerAway(ClusterMap map) {
+    return map.servers().stream().anyMatch(ServerInfo::fillsNow)
+        || map.groups().stream()
+            .anyMatch(group -> !group.members().stream().allMatch(id -> map.serves(id, group)));
   }
 
   private CompletableFuture<Search> plan(

@@ -72,6 +72,15 @@ class RelaysTest {
     assertThat(rig.router.messagesSent()).as("9 ranges").isEqualTo(9 * Ranges.RELAYS);
   }
 
+  @Test
+  void anAnswerSaysIfItsServersKnowOfALaterChangeToTheIndex() {
+    var rig = new FanOutRig(1, 12, RELAYED);
+    rig.maps.apply(new Command.Drain(0));
+    assertThat(rig.search(QUICKLY).redefinedBy()).isZero();
+    rig.maps.apply(new Command.CreateIndex("jobs", "{}", 0, 1));
+    assertThat(rig.search(QUICKLY).redefinedBy()).isEqualTo(rig.maps.current().version());
+  }
+
   /** Twelve ids, in ranges of four. */
   private static ClusterMap twelve(IntUnaryOperator zoneOf, List<Integer> gone) {
     var maps = new LocalCoordinator(ClusterMap.EMPTY, () -> 0);

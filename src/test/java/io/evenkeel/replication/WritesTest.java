@@ -4,6 +4,7 @@ import static io.evenkeel.replication.Rig.status;
 import static io.evenkeel.replication.Rig.written;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.map.Command;
 import io.evenkeel.replication.ClientMessage.WriteReply;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Message;
@@ -187,6 +188,31 @@ class WritesTest {
     rig.server(slow).index().resume();
     rig.run(0.5);
     assertThat(rig.canAnswer(slow, 0)).isTrue();
+  }
+
+  @Test
+  void aWriteThatNeedsTheNewestMappingIsRefusedByALeaderThatKnowsALaterOne() {
+    rig.coordinator.apply(new Command.UpdateIndex(rig.indexId(), 1, "{ }"));
+    rig.run(0.1);
+
+    assertThat(rig.write(rig.op("a", "one").needingNewestMapping()))
+        .isInstanceOfSatisfying(
+            WriteResult.Failed.class, failed -> assertThat(failed.isIndexChange()).isTrue());
+    assertThat(rig.get("a")).isEqualTo("absent");
+    written(rig.write(rig.op("a", "one")));
+  }
+
+  @Test
+  void aListingOfANewIndexIsNotReportedAbsentToAReaderOfTheOld() {
+    long old = rig.indexId();
+    rig.coordinator.apply(new Command.DeleteIndex(old));
+    rig.createIndex();
+    rig.put("a", "one");
+
+    var read = rig.router.read(old, List.of("a"), Duration.ofSeconds(5));
+    rig.run(0.1);
+
+    assertThat(read).isCompletedWithValue(List.of(ReadResult.UNCONFIRMED));
   }
 
   @Test

@@ -180,6 +180,17 @@ final class Job {
     outcome = new Outcome.Failed(error);
   }
 
+  /** Whether it has ended in a way that a later mapping, or a later index, might not bear out. */
+  boolean mayBeRefusedWrongly() {
+    return outcome instanceof Outcome.Failed(ApiException error)
+        && (error.type().equals("strict_dynamic_mapping_exception")
+            || error.type().equals("index_not_found_exception"));
+  }
+
+  void reopen() {
+    outcome = null;
+  }
+
   /** As in OpenSearch, an external delete does, so that its tombstone bars older versions. */
   boolean createsIndex() {
     return source != null || upserts || condition instanceof Condition.External;
@@ -201,8 +212,9 @@ final class Job {
     return newFields;
   }
 
-  WriteOp op() {
-    return Objects.requireNonNull(checked);
+  WriteOp op(boolean needsNewestMapping) {
+    WriteOp op = Objects.requireNonNull(checked);
+    return needsNewestMapping && op.source() != null ? op.needingNewestMapping() : op;
   }
 
   Outcome outcome() {

@@ -65,21 +65,36 @@ final class Writer {
                 job -> job.action().index(), LinkedHashMap::new, Collectors.toList()));
   }
 
+  /**
+   * This router's map may lack a change to the index that was acknowledged before the request came.
+   * The first pass stops on any sign of that, with the map caught up. A change after that overlaps
+   * the request, so the second pass need not give way to it.
+   */
   private void applyToIndex(String name, List<Job> jobs) {
     try {
-      OpenIndex index =
-          jobs.stream().anyMatch(Job::createsIndex)
-              ? indexes.namedOrCreated(name)
-              : indexes.named(name).join();
-      for (List<Job> round : rounds(jobs)) {
-        for (List<Job> open = round; !open.isEmpty(); open = stillOpen(open)) {
-          attempt(indexes.reopen(index), open);
-        }
+      if (!pass(name, jobs, true)) {
+        pass(name, stillOpen(jobs), false);
       }
     } catch (RuntimeException e) {
       ApiException error = Errors.explain(e);
       stillOpen(jobs).forEach(job -> job.fail(error));
     }
+  }
+
+  /** Returns false if the first pass has met a change to the index. */
+  private boolean pass(String name, List<Job> jobs, boolean first) {
+    OpenIndex index =
+        jobs.stream().anyMatch(Job::createsIndex)
+            ? indexes.namedOrCreated(name)
+            : indexes.named(name).join();
+    for (List<Job> round : rounds(jobs)) {
+      for (List<Job> open = round; !open.isEmpty(); open = stillOpen(open)) {
+        if (!attempt(indexes.reopen(index), open, first)) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /**
@@ -105,18 +120,45 @@ final class Writer {
     return rounds;
   }
 
-  private void attempt(OpenIndex index, List<Job> jobs) {
+  private boolean attempt(OpenIndex index, List<Job> jobs, boolean first) {
     readForUpdates(index, jobs.stream().filter(Job::isUpdate).toList());
     (jobs.size() >= PARALLEL_FROM_JOBS ? jobs.parallelStream() : jobs.stream())
         .forEach(job -> job.step(() -> job.check(index)));
     jobs.forEach(job -> job.step(() -> mapNewFields(index, job)));
+    if (first && !confirmRefusals(index, jobs)) {
+      return false;
+    }
     List<Job> ready = stillOpen(jobs);
-    if (!ready.isEmpty()) {
-      List<WriteResult> results = documents.write(ready.stream().map(Job::op).toList()).join();
-      for (int i = 0; i < ready.size(); i++) {
+    if (ready.isEmpty()) {
+      return true;
+    }
+    List<WriteResult> results =
+        documents.write(ready.stream().map(job -> job.op(first)).toList()).join();
+    boolean unchanged = true;
+    for (int i = 0; i < ready.size(); i++) {
+      if (first && results.get(i) instanceof WriteResult.Failed failed && failed.isIndexChange()) {
+        unchanged = false;
+      } else {
         ready.get(i).finish(results.get(i));
       }
     }
+    return unchanged;
+  }
+
+  /** No server sees a listing that the mapping refused, so the coordinators are asked. */
+  private boolean confirmRefusals(OpenIndex index, List<Job> jobs) {
+    List<Job> refused = jobs.stream().filter(Job::mayBeRefusedWrongly).toList();
+    if (refused.isEmpty()) {
+      return true;
+    }
+    boolean caughtUp = indexes.catchUp();
+    if (!indexes.isCurrent(index)) {
+      refused.forEach(Job::reopen);
+      return false;
+    } else if (!caughtUp) {
+      refused.forEach(job -> job.fail(notApplied()));
+    }
+    return true;
   }
 
   private void readForUpdates(OpenIndex index, List<Job> updates) {
@@ -144,16 +186,16 @@ final class Writer {
       try {
         index = indexes.proposeMappings(index, fields);
       } catch (ApiException e) {
-        throw e.status() == 504 ? notApplied(e) : e;
+        throw e.status() == 504 ? notApplied() : e;
       }
       job.check(index);
     }
   }
 
-  private static ApiException notApplied(ApiException mappingFailure) {
+  private static ApiException notApplied() {
     return new ApiException(
         503,
-        mappingFailure.type(),
+        "cluster_manager_not_discovered_exception",
         "the listing was not written: it has new fields, and the coordinators did not answer");
   }
 

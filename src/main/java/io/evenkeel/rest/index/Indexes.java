@@ -53,9 +53,14 @@ public final class Indexes {
     return latest().thenApply(index -> open(name, index));
   }
 
-  /** Blocks until this router knows of every change made so far, if the coordinators answer. */
-  void catchUp() {
-    coordination.latest().join();
+  /** Blocks until this router knows of every change made so far, and says whether it does. */
+  public boolean catchUp() {
+    return coordination.catchUp().join();
+  }
+
+  /** Whether this router knows of no later mapping, and no deletion. */
+  public boolean isCurrent(OpenIndex index) {
+    return index.info().equals(coordination.map().index());
   }
 
   /** The index of that name, created with no mapping if the cluster has none. Blocks. */

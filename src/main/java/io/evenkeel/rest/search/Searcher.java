@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,14 +42,32 @@ public record Searcher(
     Set<Integer> only = Preference.servers(params.get("preference", ""), coordination.map());
     params.choice("search_type", "query_then_fetch", "dfs_query_then_fetch"); // Both get DFS.
     params.flag("request_cache", false); // No cache changes an answer.
+    Function<OpenIndex, CompletableFuture<Answer>> run =
+        index ->
+            search(index, clock.millis(), only, parse, caller)
+                .thenApply(result -> answer(index, result, partialAllowed));
+    Supplier<CompletableFuture<Answer>> again = () -> withIndex(params, parse, run);
+    return withIndex(params, parse, index -> againIfChanged(index, run.apply(index), again));
+  }
+
+  private CompletableFuture<Answer> withIndex(
+      Params params,
+      Function<SearchParser, SearchRequest> parse,
+      Function<OpenIndex, CompletableFuture<Answer>> run) {
     return indexes
         .select(IndexExpression.of(params))
-        .thenCompose(
-            index ->
-                index.isEmpty()
-                    ? completedFuture(withoutIndex(parse))
-                    : search(index.get(), clock.millis(), only, parse, caller)
-                        .thenApply(result -> answer(index.get(), result, partialAllowed)));
+        .thenCompose(index -> index.map(run).orElseGet(() -> completedFuture(withoutIndex(parse))));
+  }
+
+  /**
+   * This router's map may have lacked a change to the index that was acknowledged before the search
+   * began. The servers' replies have made it catch up, so one more search is enough.
+   */
+  private CompletableFuture<Answer> againIfChanged(
+      OpenIndex used, CompletableFuture<Answer> first, Supplier<CompletableFuture<Answer>> again) {
+    return first
+        .handle((_, _) -> indexes.isCurrent(used) ? first : again.get())
+        .thenCompose(Function.identity());
   }
 
   CompletableFuture<SearchResult> search(

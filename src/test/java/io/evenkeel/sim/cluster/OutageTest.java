@@ -85,6 +85,25 @@ class OutageTest {
   }
 
   @Test
+  void earlierFreezesThatAreOverDoNotSlowTheNextEviction() {
+    assertThat(overSeeds(SEEDS, OutageTest::freezeAfterAZoneFroze))
+        .allMatch(millis -> millis < 3_000);
+  }
+
+  private static long freezeAfterAZoneFroze(long seed) {
+    var run = new Outages(seed, 6, 1, 24).settle();
+    List<ServerProcess> zone = run.servers(server -> server.zone() == 0);
+    zone.forEach(each -> each.node.pause());
+    run.runMillis(4_000);
+    zone.forEach(each -> each.node.resume());
+    run.runMillis(500);
+    run.cluster.awaitRest(THROUGHOUT);
+    run.runMillis(1_000);
+    run.cluster.servers.get(1).node.pause();
+    return run.writeStallMillis();
+  }
+
+  @Test
   void slowFirstConnectionsEvictNobody() {
     assertThat(overSeeds(SEEDS, OutageTest::slowStart)).containsOnly(0L);
   }
