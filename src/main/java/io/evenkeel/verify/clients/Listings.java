@@ -92,7 +92,11 @@ public record Listings(String index, String run, int anchors) {
   /** Only plain blocks are searched by shade. */
   private static String query(String block, int shade) {
     return switch (BlockKind.of(block)) {
-      case PLAIN, POSTED -> allOf(shaded(block, shade));
+      // Every revision passes the filter, which servers cache and must keep up to date.
+      case PLAIN, POSTED ->
+          """
+          {"bool": {"must": %s, "filter": {"range": {"number": {"gte": 1}}}}}"""
+              .formatted(allOf(shaded(block, shade)));
       case DYNAMIC, STRICT, LAX -> "{\"term\": {\"%s.%s\": 1}}".formatted(objectOf(block), block);
       case SOLE -> "{\"match_all\": {}}";
     };

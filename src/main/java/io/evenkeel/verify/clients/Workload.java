@@ -26,6 +26,7 @@ public final class Workload implements AutoCloseable {
   /** More frequent refreshes would hide an index that lags by over 2 s. */
   private static final Duration SWEEP_PAUSE = Duration.ofSeconds(2);
 
+  private static final int REPEATS = 10;
   private static final int GUEST_SLOWDOWN = 20;
   private static final int LARGEST_EXPORT_PAGE = 1_500;
   private static final List<Integer> PAGE_SIZES = List.of(0, 10, 10, 150);
@@ -114,7 +115,8 @@ public final class Workload implements AutoCloseable {
     if (random.nextInt(3) == 0) {
       session.get(router, block);
     } else {
-      session.search(router, block, random.nextInt(Change.ANY_SHADE, Change.SHADES));
+      int shade = random.nextInt(Change.ANY_SHADE, Change.SHADES);
+      repeatAtTimes(random, () -> session.search(router, block, shade));
     }
   }
 
@@ -122,7 +124,16 @@ public final class Workload implements AutoCloseable {
     int slice = random.nextInt(3) == 0 ? random.nextInt(Question.SLICES) : Question.ALL;
     int size = PAGE_SIZES.get(random.nextInt(PAGE_SIZES.size()));
     var question = new Question(session.listings().anchors(), slice, size, random.nextBoolean());
-    session.census(router, question, random.nextInt(10) == 0);
+    boolean strict = random.nextInt(10) == 0;
+    repeatAtTimes(random, () -> session.census(router, question, strict));
+  }
+
+  /** Servers remember the answer to a search that keeps coming, and must forget it in time. */
+  private void repeatAtTimes(SplittableRandom random, Runnable search) {
+    int times = random.nextInt(REPEATS) == 0 ? REPEATS : 1;
+    for (int i = 0; i < times && !closed; i++) {
+      search.run();
+    }
   }
 
   private void keepWriting(Duration pause, Consumer<SplittableRandom> step) {
