@@ -32,15 +32,25 @@ final class Excess {
   /** A word far below the floor has time to level by itself before it carries a promise. */
   private static final float LEAST_MEAN = 0.75f * Means.FLOOR;
 
+  /** Handovers place many listings by the rule, which cures a lesser excess at no extra cost. */
+  private static final float HOT_IN_HANDOVERS = 0.20f;
+
   private final Loads loads;
   private final int[] servers;
   private final float hot;
   private final float uneven;
+  private final float fullShare;
 
-  /** In a bulk load, only what threatens the promise counts: placement will cure the rest. */
-  Excess(Loads loads, int[] candidates, boolean bulkLoad) {
+  /**
+   * Judges by the usual limits, or by wider ones.
+   *
+   * @param bulkLoad then only what threatens the promise counts: placement will cure the rest
+   */
+  Excess(Loads loads, int[] candidates, boolean bulkLoad, Handovers handovers) {
+    this.fullShare = handovers.fullShare();
     this.loads = loads;
-    this.hot = bulkLoad ? Means.MOST_HOT : loads.hot();
+    float usual = Math.max(loads.hot(), handovers.underWay() ? HOT_IN_HANDOVERS : 0);
+    this.hot = bulkLoad ? Means.MOST_HOT : usual;
     this.uneven = bulkLoad ? Means.MOST_HOT : UNEVEN;
     this.servers = Arrays.stream(candidates).filter(server -> loads.view(server).known).toArray();
   }
@@ -55,8 +65,9 @@ final class Excess {
     View source = loads.view(server);
     float worst = 0;
     float crowding = crowding(source);
+    float swelling = swelling(source);
     for (int slot : slots) {
-      worst = Math.max(worst, heat(source, slot, crowding));
+      worst = Math.max(worst, heat(source, slot, crowding, swelling));
     }
     return worst;
   }
@@ -68,11 +79,9 @@ final class Excess {
     return source.known && gap > Math.max(UNEVEN_LISTINGS, uneven * loads.mean(TOTAL));
   }
 
-  /**
-   * Whether the server would be crowded if the means had not fallen to that share of their size.
-   */
-  boolean isCrowded(int server, float fullShare) {
-    return loads.view(server).atLeast(TOTAL) * fullShare > (1 + CROWDED) * loads.mean(TOTAL);
+  /** Whether the server's total is far enough over the mean to add to every word's load. */
+  boolean isCrowded(int server) {
+    return crowding(loads.view(server)) > 0;
   }
 
   /** Chooses where a listing should go and counts the move, or returns its present server. */
@@ -104,9 +113,9 @@ final class Excess {
     return cost;
   }
 
-  private float heat(View source, int slot, float crowding) {
+  private float heat(View source, int slot, float crowding, float swelling) {
     int count = source.atLeast(slot);
-    float load = loads.load(count, slot) - crowding;
+    float load = (loads.load(count, slot) - (swelling - 1)) / swelling - crowding;
     boolean relievable =
         load > hot
             && loads.mean(slot) >= LEAST_MEAN
@@ -115,7 +124,16 @@ final class Excess {
   }
 
   private float crowding(View source) {
-    return Math.max(0, loads.load(source.atLeast(TOTAL), TOTAL) - CROWDED);
+    return Math.max(0, fullness(source) / swelling(source) - 1 - CROWDED);
+  }
+
+  /** The factor on all of a server's ratios that its coming handovers will take off. */
+  private float swelling(View source) {
+    return Math.clamp(fullness(source), 1, 1 / fullShare);
+  }
+
+  private float fullness(View source) {
+    return 1 + loads.load(source.atLeast(TOTAL), TOTAL);
   }
 
   private int leastCount(int slot) {

@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans one group's batches of moves, at its leader. The paces are a group's most. Moves that no
- * promise waits for take only the part of them that the members have cores for.
+ * Plans one group's batches of moves, at its leader. The paces are a group's most: see {@link
+ * Turns}.
  */
 public final class GroupMover {
   /** Moves a second for levelling and filling. */
@@ -64,7 +64,7 @@ public final class GroupMover {
 
   private final Loads loads;
   private long plannedAtNanos;
-  private float part = 1;
+  private boolean yielding;
   private Handovers handovers = Handovers.NONE;
   private boolean bulkLoad;
   private float sizeBefore;
@@ -83,9 +83,9 @@ public final class GroupMover {
     this.sizeBeforeNanos = nowNanos;
   }
 
-  /** Sets the part of their pace that moves which can wait get, and what else is going on. */
-  void heed(float newPart, Handovers newHandovers) {
-    part = newPart;
+  /** Sets whether to level only what cannot wait, and what else is going on. */
+  void heed(boolean newYielding, Handovers newHandovers) {
+    yielding = newYielding;
     handovers = newHandovers;
   }
 
@@ -115,7 +115,7 @@ public final class GroupMover {
       Supplier<@Nullable M> scan,
       long nowNanos) {
     double seconds = secondsSinceLastPlan(nowNanos);
-    double limit = seconds * part * (lost ? URGENT_PACE : HANDOVER_PACE);
+    double limit = seconds * (lost ? URGENT_PACE : HANDOVER_PACE);
     var batch = new ArrayList<Planned<M>>();
     for (int read = 0; read < seconds * READ_PACE && batch.size() < limit; read++) {
       M listing = scan.get();
@@ -198,7 +198,6 @@ public final class GroupMover {
     private final double seconds;
     private final Excess excess;
     private int reliefLeft;
-    private boolean pressing;
     int[] sources = {};
     float worst;
 
@@ -206,7 +205,7 @@ public final class GroupMover {
       this.candidates = candidates;
       this.seconds = seconds;
       synchronized (loads) {
-        excess = new Excess(loads, candidates, bulkLoad);
+        excess = new Excess(loads, candidates, bulkLoad, handovers);
         reliefLeft = Math.max(LEAST_RELIEF, (int) loads.meanTotal() / RELIEF_ONE_IN);
         findSources();
       }
@@ -214,14 +213,12 @@ public final class GroupMover {
 
     private void findSources() {
       worst = 0;
-      pressing = false;
       IntStream.Builder found = IntStream.builder();
       for (int server : candidates) {
         float load = reliefLeft > 0 ? excess.worstOn(server) : 0;
         worst = Math.max(worst, load);
         if (loads.growth() < BULK_GROWTH && (load > 0 || isFuller(server))) {
           found.add(server);
-          pressing |= load > 0 || excess.isCrowded(server, handovers.fullShare());
         }
       }
       sources = found.build().toArray();
@@ -232,12 +229,12 @@ public final class GroupMover {
      */
     private boolean isFuller(int server) {
       return excess.isFuller(server)
-          && (!handovers.underWay() || excess.isCrowded(server, handovers.fullShare()));
+          && (!(yielding || handovers.underWay()) || excess.isCrowded(server));
     }
 
     /** How large the batch may grow for the sake of a word with that load. */
     private double limit(float heat) {
-      return seconds * (heat > Excess.URGENT ? URGENT_PACE : GENTLE_PACE * (pressing ? 1 : part));
+      return seconds * (heat > Excess.URGENT ? URGENT_PACE : GENTLE_PACE);
     }
 
     /** Reads on until the batch or the budget is used up, and says whether the pass ended. */

@@ -7,7 +7,6 @@ import io.evenkeel.placement.GroupMover.Planned;
 import io.evenkeel.replication.Move;
 import io.evenkeel.replication.Mover;
 import io.evenkeel.replication.Placer;
-import io.evenkeel.runtime.Headroom;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
@@ -31,13 +30,10 @@ final class LedGroup {
   private final GroupMover planner;
   private CompletableFuture<Integer> batch = CompletableFuture.completedFuture(0);
 
-  private float part = Headroom.LEAST;
+  private final Turns turns = new Turns();
+  private final Cursor evacuation = new Cursor();
+  private final Cursor levelling = new Cursor();
   private boolean evacuating;
-
-  /** Where the next read starts. A scan is open only while a batch is planned. */
-  private long nextHash;
-
-  private RecordReader.@Nullable Scan scan;
 
   LedGroup(int id, Tools tools, Loads loads) {
     this.id = id;
@@ -51,28 +47,27 @@ final class LedGroup {
     if (!batch.isDone() || candidates.length == 0) {
       return;
     }
-    // Headroom shows the cost of moves only once they run, so they start slowly.
-    part = Math.min(tools.mover().headroom(id), 2 * part);
-    planner.heed(part, handovers);
+    boolean free = turns.begin(tools.mover().headroom(id));
+    planner.heed(!free, handovers);
     try {
       List<Move> moves =
-          plan(map, index, candidates).stream()
+          plan(map, index, candidates, free).stream()
               .map(move -> new Move(move.listing().listing().id(), move.target()))
               .toList();
-      if (moves.isEmpty()) {
-        part = Headroom.LEAST;
-      } else {
+      if (free) {
+        turns.end(!moves.isEmpty());
+      }
+      if (!moves.isEmpty()) {
         batch = tools.mover().move(id, moves);
       }
     } finally {
-      if (scan != null) {
-        scan.close();
-        scan = null;
-      }
+      evacuation.close();
+      levelling.close();
     }
   }
 
-  private List<Planned<StoredListing>> plan(ClusterMap map, IndexInfo index, int[] candidates) {
+  private List<Planned<StoredListing>> plan(
+      ClusterMap map, IndexInfo index, int[] candidates, boolean free) {
     Group group = map.group(id);
     Schema schema = Schema.parse(index.definition());
     long settled = tools.mover().settledGeneration(id);
@@ -81,14 +76,15 @@ final class LedGroup {
     boolean lost = leaving.stream().anyMatch(server -> !map.serves(server, group));
     // An evacuation can take minutes, so an urgent word gets every other turn.
     evacuating =
-        GroupMover.evacuates(leaving, lost, candidates.length >= group.members().size())
+        free
+            && GroupMover.evacuates(leaving, lost, candidates.length >= group.members().size())
             && !(evacuating && tools.levels() && planner.isUrgent(candidates));
     if (evacuating) {
       return planner.evacuate(
           leaving,
           lost,
           listing -> tools.placer().place(id, listing.idHash(), candidates, listing.words()),
-          () -> next(index, schema, settled),
+          () -> evacuation.next(index, schema, settled),
           now);
     }
     if (!tools.levels()) {
@@ -97,20 +93,33 @@ final class LedGroup {
     return planner.level(
         candidates,
         () -> recent.newestFirst(index.id(), schema, settled),
-        () -> next(index, schema, settled),
+        () -> levelling.next(index, schema, settled),
         now);
   }
 
-  private @Nullable StoredListing next(IndexInfo index, Schema schema, long settled) {
-    if (scan == null) {
-      scan = tools.records().scanFrom(id, index.id(), nextHash);
+  /** A place in the group's listings. Its scan is open only while a batch is planned. */
+  private final class Cursor {
+    private long nextHash;
+    private RecordReader.@Nullable Scan scan;
+
+    @Nullable StoredListing next(IndexInfo index, Schema schema, long settled) {
+      if (scan == null) {
+        scan = tools.records().scanFrom(id, index.id(), nextHash);
+      }
+      Listing listing = scan.next();
+      if (listing == null) {
+        nextHash = 0;
+        return null;
+      }
+      nextHash = listing.hash() + 1;
+      return new StoredListing(listing, settled, () -> StoredListing.wordsOf(listing, schema));
     }
-    Listing listing = scan.next();
-    if (listing == null) {
-      nextHash = 0;
-      return null;
+
+    void close() {
+      if (scan != null) {
+        scan.close();
+        scan = null;
+      }
     }
-    nextHash = listing.hash() + 1;
-    return new StoredListing(listing, settled, () -> StoredListing.wordsOf(listing, schema));
   }
 }

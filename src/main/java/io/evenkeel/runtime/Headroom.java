@@ -13,8 +13,8 @@ public final class Headroom {
   /** The part never falls below this, so all work ends. */
   public static final float LEAST = 1 / 8f;
 
-  /** An idle core takes a tenth of this to start a thread, and a busy one a few times as long. */
-  private static final long LATE_NANOS = Duration.ofMillis(1).toNanos();
+  /** A search waits for a core about six times, which at this length is a quarter of its 100 ms. */
+  private static final long LATE_NANOS = Duration.ofMillis(4).toNanos();
 
   private static final float FALL = 0.9f;
   private static final float RISE = 1.02f;

@@ -139,14 +139,16 @@ class GroupMoverTest {
   }
 
   @Test
-  void fillingAndEvacuatingTakeOnlyTheirPartOfABusyMachine() {
+  void fillingWaitsForItsTurn() {
     stock(0, 1_000, 1);
-    stock(7, 1_000, 1);
     var mover = new GroupMover(withTotals(10_000, 10_000, 0), 0);
-    mover.heed(0.125f, Handovers.NONE);
 
-    assertThat(level(mover)).hasSize(4);
-    assertThat(mover.evacuate(List.of(7), true, _ -> 2, this::next, tick())).hasSize(25);
+    mover.heed(true, Handovers.NONE);
+    assertThat(level(mover)).isEmpty();
+    assertThat(reads).isZero();
+
+    mover.heed(false, Handovers.NONE);
+    assertThat(level(mover)).hasSize(30);
   }
 
   @Test
@@ -156,8 +158,8 @@ class GroupMoverTest {
     var hot =
         new GroupMover(
             loads(Rule.DEFAULT, means(12_000, 5_000), counts(12_000, 9_000), few, few), 0);
-    var crowded = new GroupMover(withTotals(11_200, 9_000, 9_000), now);
-    List.of(hot, crowded).forEach(mover -> mover.heed(0.125f, Handovers.NONE));
+    var crowded = new GroupMover(withTotals(12_000, 9_000, 9_000), now);
+    List.of(hot, crowded).forEach(mover -> mover.heed(true, Handovers.NONE));
 
     assertThat(hot.isUrgent(SERVERS)).isTrue();
     assertThat(crowded.isUrgent(SERVERS)).isFalse();
@@ -170,13 +172,26 @@ class GroupMoverTest {
     stock(0, 1_000, 1);
     var waiting = new GroupMover(withTotals(12_000, 12_000, 2_000), 0);
     var growing = new GroupMover(withTotals(14_000, 12_000, 2_000), 0);
-    List.of(waiting, growing).forEach(mover -> mover.heed(1, new Handovers(true, 0.8f)));
+    List.of(waiting, growing).forEach(mover -> mover.heed(false, new Handovers(true, 0.8f)));
 
     assertThat(level(waiting)).isEmpty();
     assertThat(level(growing)).isNotEmpty();
 
-    waiting.heed(1, Handovers.NONE);
+    waiting.heed(false, Handovers.NONE);
     assertThat(level(waiting)).isNotEmpty();
+  }
+
+  @Test
+  void aWordIsNotHotJustBecauseEmptyServersHaveLoweredItsMean() {
+    stock(0, 100, 1);
+    int[] empty = counts(0, 0);
+    Means means = means(10_000, 1_000);
+    var usual = new GroupMover(loads(Rule.DEFAULT, means, counts(12_500, 1_420), empty, empty), 0);
+    var hot = new GroupMover(loads(Rule.DEFAULT, means, counts(12_500, 1_600), empty, empty), 0);
+    List.of(usual, hot).forEach(mover -> mover.heed(false, new Handovers(true, 0.8f)));
+
+    assertThat(level(usual)).isEmpty();
+    assertThat(hot.isUrgent(SERVERS)).isTrue();
   }
 
   /** The mean is 10,000, and every listing has the one word. */
