@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * Thread-safe.
  */
 final class Pioneer {
-  private static final int BLOCK_SIZE = 12;
+  private static final int BLOCK_SIZE = 6;
   private static final int RECENT_BLOCKS = 6;
 
   /** Short of the index's limit, which other runs approach too. */

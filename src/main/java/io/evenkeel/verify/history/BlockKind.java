@@ -2,6 +2,8 @@ package io.evenkeel.verify.history;
 
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** How a block is written and searched. Its name tells which. */
 public enum BlockKind {
@@ -17,11 +19,12 @@ public enum BlockKind {
   /** All that the index holds, while the index is deleted and created again and again. */
   SOLE;
 
+  private static final Map<String, BlockKind> BY_NAME =
+      Arrays.stream(values()).collect(Collectors.toMap(BlockKind::toString, kind -> kind));
+
   public static BlockKind of(String block) {
-    return Arrays.stream(values())
-        .filter(kind -> block.endsWith("_" + kind))
-        .findFirst()
-        .orElse(PLAIN);
+    int mark = block.lastIndexOf('_');
+    return mark < 0 ? PLAIN : BY_NAME.getOrDefault(block.substring(mark + 1), PLAIN);
   }
 
   /** A name for a block of this kind. It is still one word. */
