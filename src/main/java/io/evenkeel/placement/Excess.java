@@ -35,9 +35,12 @@ final class Excess {
   /** Handovers place many listings by the rule, which cures a lesser excess at no extra cost. */
   private static final float HOT_IN_HANDOVERS = 0.20f;
 
+  /** Unless one server has nearly all that it may have at the floor. */
+  private static final float FULL_AT_FLOOR = 1.2f * Means.FLOOR;
+
   private final Loads loads;
   private final int[] servers;
-  private final float hot;
+  private final float leastHot;
   private final float uneven;
   private final float fullShare;
 
@@ -49,8 +52,8 @@ final class Excess {
   Excess(Loads loads, int[] candidates, boolean bulkLoad, Handovers handovers) {
     this.fullShare = handovers.fullShare();
     this.loads = loads;
-    float usual = Math.max(loads.hot(), handovers.underWay() ? HOT_IN_HANDOVERS : 0);
-    this.hot = bulkLoad ? Means.MOST_HOT : usual;
+    float usual = handovers.underWay() ? HOT_IN_HANDOVERS : 0;
+    this.leastHot = bulkLoad ? Means.MOST_HOT : usual;
     this.uneven = bulkLoad ? Means.MOST_HOT : UNEVEN;
     this.servers = Arrays.stream(candidates).filter(server -> loads.view(server).known).toArray();
   }
@@ -117,8 +120,8 @@ final class Excess {
     int count = source.atLeast(slot);
     float load = (loads.load(count, slot) - (swelling - 1)) / swelling - crowding;
     boolean relievable =
-        load > hot
-            && loads.mean(slot) >= LEAST_MEAN
+        load > Math.max(leastHot, loads.hot(slot))
+            && (loads.mean(slot) >= LEAST_MEAN || count > FULL_AT_FLOOR)
             && loads.load(leastCount(slot) + 1, slot) < loads.load(count, slot) - UNEVEN;
     return relievable ? load : 0;
   }

@@ -67,6 +67,7 @@ public final class GroupMover {
   private boolean yielding;
   private Handovers handovers = Handovers.NONE;
   private boolean bulkLoad;
+  private boolean pressed;
   private float sizeBefore;
   private long sizeBeforeNanos;
 
@@ -138,6 +139,7 @@ public final class GroupMover {
   public <M extends Movable> List<Planned<M>> level(
       int[] candidates, Supplier<List<M>> recent, Supplier<@Nullable M> scan, long nowNanos) {
     watchGrowth(nowNanos);
+    pressed = loads.isPressed(nowNanos);
     var round = new Round<M>(candidates, secondsSinceLastPlan(nowNanos));
     if (round.sources.length == 0) {
       rest = FIRST_REST;
@@ -145,10 +147,10 @@ public final class GroupMover {
       return List.of();
     }
     float worst = round.worst;
-    if (worst > 0) {
+    if (worst > 0 && !Boolean.getBoolean("norecent")) {
       recent.get().forEach(listing -> round.consider(listing, /* onlyIfHot= */ true));
     }
-    if (!isResting(worst, nowNanos)) {
+    if (pressed || !isResting(worst, nowNanos)) {
       boolean passEnded = round.search(scan);
       passMoved |= !round.batch.isEmpty();
       if (passEnded) {
@@ -205,7 +207,7 @@ public final class GroupMover {
       this.candidates = candidates;
       this.seconds = seconds;
       synchronized (loads) {
-        excess = new Excess(loads, candidates, bulkLoad, handovers);
+        excess = new Excess(loads, candidates, bulkLoad && !pressed, handovers);
         reliefLeft = Math.max(LEAST_RELIEF, (int) loads.meanTotal() / RELIEF_ONE_IN);
         findSources();
       }
@@ -217,7 +219,7 @@ public final class GroupMover {
       for (int server : candidates) {
         float load = reliefLeft > 0 ? excess.worstOn(server) : 0;
         worst = Math.max(worst, load);
-        if (loads.growth() < BULK_GROWTH && (load > 0 || isFuller(server))) {
+        if ((pressed || loads.growth() < BULK_GROWTH) && (load > 0 || isFuller(server))) {
           found.add(server);
         }
       }

@@ -1,6 +1,9 @@
 package io.evenkeel.placement;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.OptionalLong;
 
 /**
  * One leader's picture of its neighbours' loads, and the rule that chooses among them: take the
@@ -20,6 +23,8 @@ public final class Loads {
   /** The groups that a server is in. Each may be correcting the same excess with a move. */
   private static final int MOVE_WEIGHT = 12;
 
+  private static final long PRESSED_NANOS = Duration.ofSeconds(3).toNanos();
+
   private final Rule rule;
   private final IntObjectHashMap<View> views = new IntObjectHashMap<>();
   private final Bursts bursts = new Bursts();
@@ -29,6 +34,8 @@ public final class Loads {
   // The means are a census old, which in a bulk load is far too low: every common word would look
   // overloaded and hide the rare ones. They are scaled by how the neighbours have grown since.
   private float growth = 1;
+
+  private OptionalLong pressedAtNanos = OptionalLong.empty();
 
   public Loads(Rule rule) {
     this.rule = rule;
@@ -41,7 +48,7 @@ public final class Loads {
   /** Notes that the census whose means come next is being taken now. */
   public synchronized void censusTaken() {
     for (var view : views.values()) {
-      view.value.totalAtCensus = view.value.total();
+      view.value.atCensus = view.value.reported;
     }
   }
 
@@ -56,7 +63,7 @@ public final class Loads {
     }
     means = next;
     for (var view : views.values()) {
-      view.value.totalAtMeans = view.value.totalAtCensus;
+      view.value.atMeans = view.value.atCensus;
     }
     measureGrowth();
   }
@@ -80,20 +87,47 @@ public final class Loads {
   /** Chooses the server for a listing, and counts the choice. */
   public synchronized int place(int[] candidates, int[] slots) {
     int best = choose(candidates, slots);
-    int others = rule.herdingWeight() / candidates.length;
-    for (int candidate : candidates) {
-      int inBurst = candidate == best ? rule.herdingWeight() - others : -others;
-      int alone = Math.clamp(inBurst, 0, 1);
-      View view = view(candidate);
-      for (int slot : slots) {
-        view.add(slot, bursts.isBursting(slot) ? inBurst : alone);
-      }
-    }
-    bursts.note(slots);
+    chosen(best, candidates, slots);
     return best;
   }
 
-  private int choose(int[] candidates, int[] slots) {
+  void chosen(int best, int[] candidates, int[] slots) {
+    boolean copy = isNearCopy(slots);
+    int weight = copy ? W : rule.herdingWeight();
+    int others = weight / candidates.length;
+    for (int candidate : candidates) {
+      int inBurst = candidate == best ? weight - others : -others;
+      int alone = Math.clamp(inBurst, 0, 1);
+      View view = view(candidate);
+      for (int slot : slots) {
+        view.add(slot, copy || bursts.isBursting(slot) ? inBurst : alone);
+      }
+    }
+    bursts.note(slots);
+  }
+
+  static final int W = Integer.getInteger("w", 12), D = Integer.getInteger("d", 0);
+  private final java.util.SplittableRandom random = new java.util.SplittableRandom(System.identityHashCode(this));
+
+  private boolean isNearCopy(int[] slots) {
+    return W > 0 && rule.herdingWeight() > 0 && bursts.isNearCopy(slots, means.mean);
+  }
+
+  int choose(int[] candidates, int[] slots) {
+    if (isNearCopy(slots)) {
+      int best = 0;
+      float least = Float.POSITIVE_INFINITY;
+      for (int candidate : candidates) {
+        View view = view(candidate);
+        if (view.dither < 0) { view.dither = random.nextInt(D + 1); }
+        float worst = Float.NEGATIVE_INFINITY;
+        for (int slot : slots) {
+          worst = Math.max(worst, load(view.estimate[slot] + view.dither, slot));
+        }
+        if (worst < least) { least = worst; best = candidate; }
+      }
+      return best;
+    }
     float[] worst = new float[candidates.length];
     int best = 0;
     for (int i = 0; i < candidates.length; i++) {
@@ -144,7 +178,7 @@ public final class Loads {
   /** Counts a planned move, weighted because every leader that sees the excess is acting on it. */
   void moved(View source, View target, int[] slots) {
     for (int slot : slots) {
-      boolean shared = bursts.isBursting(slot) || load(source.atLeast(slot), slot) > means.hot;
+      boolean shared = bursts.isBursting(slot) || load(source.atLeast(slot), slot) > hot(slot);
       int weight = shared ? MOVE_WEIGHT : 1;
       source.add(slot, -weight);
       target.add(slot, weight);
@@ -165,8 +199,27 @@ public final class Loads {
     return view(server).maySuspectAny(means, words);
   }
 
-  float hot() {
-    return means.hot;
+  float hot(int slot) {
+    return means.hot[slot];
+  }
+
+  Means means() {
+    return means;
+  }
+
+  /** The servers whose counts are known. */
+  int[] reporters() {
+    return Arrays.stream(views.keys().toArray()).filter(each -> views.get(each).known).toArray();
+  }
+
+  /** Notes that a write has met a word's limit. */
+  void pressed(long nowNanos) {
+    pressedAtNanos = OptionalLong.of(nowNanos);
+  }
+
+  /** Whether writes may be waiting for moves. */
+  synchronized boolean isPressed(long nowNanos) {
+    return pressedAtNanos.isPresent() && nowNanos - pressedAtNanos.getAsLong() < PRESSED_NANOS;
   }
 
   float mean(int slot) {
@@ -193,7 +246,7 @@ public final class Loads {
     for (var view : views.values()) {
       if (view.value.known) {
         now += view.value.total();
-        then += view.value.totalAtMeans;
+        then += view.value.atMeans[SteeredWords.TOTAL];
       }
     }
     growth = (float) now / then;

@@ -27,6 +27,19 @@ public final class Means {
 
   private static final float MANY_WORDS = 1_500;
 
+  /** A common word is far above the drift of the rare ones, in deviations of chance, well before. */
+  private static final float HOT_DEVIATIONS = 3.5f;
+
+  /**
+   * Limits stay short of 0.3, for what a forecast misses. A common word's is the lowest, because
+   * many of its moves can be counted and not yet be in the indexes.
+   */
+  private static final float LEAST_LIMIT = 0.21f;
+
+  private static final float USUAL_LIMIT = 0.25f;
+  private static final float LIMIT_ABOVE_HOT = 0.02f;
+  private static final float LIMIT_DEVIATIONS = 5;
+
   public static final Means NONE = new Means(SteeredWords.NONE, new float[1], Set.of());
 
   private final SteeredWords words;
@@ -43,7 +56,15 @@ public final class Means {
    * The load from which a word is moved. The rule steers only a listing's worst word, so all words
    * drift up to the load of the rarest, and moves below that only trade one excess for another.
    */
-  final float hot;
+  final float[] hot;
+
+  /** The least mean of a tracked word, and the mean from which each word would be tracked. */
+  final int rarest;
+
+  final int[] trackedFrom;
+
+  /** The load that the {@link Gate} lets no write pass. */
+  private final float[] mostLoad;
 
   /** Worst loads this close are a tie: one listing of the rarest tracked word. */
   final float tie;
@@ -58,19 +79,32 @@ public final class Means {
     this.words = words;
     this.mean = mean;
     rounded = IntStream.range(0, mean.length).map(slot -> Math.round(mean[slot])).toArray();
-    int rarest = rarestTracked(rounded);
-    hot = Math.clamp(USUAL_EXCESS / rarest, LEAST_HOT, mostHot(rounded));
+    rarest = rarestTracked(rounded);
+    float rarestHot = Math.clamp(USUAL_EXCESS / rarest, LEAST_HOT, mostHot(rounded));
+    float rarestMost = Math.max(USUAL_LIMIT, rarestHot + LIMIT_ABOVE_HOT);
+    hot = new float[mean.length];
+    mostLoad = new float[mean.length];
+    trackedFrom = new int[mean.length];
     tie = 1f / rarest;
     level = new float[mean.length];
     step = new float[mean.length];
     coolUpTo = new int[mean.length];
     for (int slot = 0; slot < mean.length; slot++) {
       float scale = Math.max(mean[slot], FLOOR);
-      int trackedFrom = !pinned.isEmpty() && pinned.contains(words.hashes()[slot]) ? FLOOR : rarest;
-      level[slot] = mean[slot] + SLACK * Math.clamp(trackedFrom - mean[slot], 0, scale);
+      trackedFrom[slot] = !pinned.isEmpty() && pinned.contains(words.hashes()[slot]) ? FLOOR : rarest;
+      float chance = 1 / (float) Math.sqrt(scale);
+      hot[slot] = Math.clamp(HOT_DEVIATIONS * chance, LEAST_HOT, rarestHot);
+      mostLoad[slot] = Math.clamp(LIMIT_DEVIATIONS * chance, LEAST_LIMIT, rarestMost);
+      level[slot] = mean[slot] + SLACK * Math.clamp(trackedFrom[slot] - mean[slot], 0, scale);
       step[slot] = 1 / scale;
-      coolUpTo[slot] = (int) (level[slot] + hot * scale);
+      coolUpTo[slot] = (int) (level[slot] + hot[slot] * scale);
     }
+  }
+
+  /** The highest count that writes may bring about. It is hot, so moves make room. */
+  float limit(int slot, float meanNow, float floor) {
+    float scale = Math.max(meanNow, Math.max(floor, trackedFrom[slot]));
+    return Math.max(scale * (1 + mostLoad[slot]), (int) (scale * (1 + hot[slot])) + 1);
   }
 
   private static float mostHot(int[] means) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Naive {
   static final boolean ENABLED = Boolean.getBoolean("evenkeel.placement.naive");
-  static final Rule RULE = new Rule(0, false);
+  static final Rule RULE = new Rule(0, false, false);
 
   private @Nullable SteeredWords firstFullList;
 

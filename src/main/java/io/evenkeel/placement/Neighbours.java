@@ -2,6 +2,7 @@ package io.evenkeel.placement;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
+import io.evenkeel.placement.Questions.Hurry;
 import io.evenkeel.placement.Questions.Report;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Loop;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Reports this server's counts to the leaders of its groups, and gives their reports to its own
@@ -32,28 +34,37 @@ final class Neighbours {
   private final Loop loop;
   private final Network network;
   private final Loads loads;
+  private final Gate gate;
+  private final AtomicBoolean hurrying = new AtomicBoolean();
   private final ShareCounter counter;
   private final Map<Integer, Heard> heard = new HashMap<>();
   private List<Address> leaders = List.of();
+  private List<Address> members = List.of();
   private long sentAtNanos;
   private long changesSent;
   private boolean queued;
 
-  Neighbours(int self, Loop loop, Network network, Loads loads, ShareCounter counter) {
+  Neighbours(int self, Loop loop, Network network, Loads loads, Gate gate, ShareCounter counter) {
     this.self = self;
     this.loop = loop;
     this.network = network;
     this.loads = loads;
+    this.gate = gate;
     this.counter = counter;
     this.sentAtNanos = loop.nowNanos();
   }
 
   void start() {
     network.listen(Report.class, loop, (_, report) -> receive(report));
+    network.listen(Hurry.class, loop, (_, _) -> hurried());
     loop.every(PERIOD, this::tick);
   }
 
   void mapChanged(ClusterMap map, List<Group> ownGroups) {
+    List<List<Integer>> led =
+        ownGroups.stream().filter(group -> group.leader() == self).map(Group::members).toList();
+    gate.lead(led);
+    members = led.stream().flatMap(List::stream).distinct().map(id -> map.server(id).address()).toList();
     List<Address> next =
         ownGroups.stream().map(group -> map.server(group.leader()).address()).distinct().toList();
     if (!next.equals(leaders)) {
@@ -72,6 +83,24 @@ final class Neighbours {
     long enough = counter.counts().count(SteeredWords.EVERY_LISTING) / EARLY_AT_ONE_IN;
     if (counter.changes() - changesSent >= Math.max(enough, EARLY_AT_LEAST)
         && loop.nowNanos() - sentAtNanos >= BUSY_PERIOD_NANOS) {
+      queueReport();
+    }
+  }
+
+  /** Asks the members of the groups that this server leads to report. Thread-safe. */
+  void hurry() {
+    if (hurrying.compareAndSet(false, true)) {
+      loop.schedule(
+          Duration.ofNanos(BUSY_PERIOD_NANOS / 2),
+          () -> {
+            hurrying.set(false);
+            members.forEach(member -> network.send(member, new Hurry()));
+          });
+    }
+  }
+
+  private void hurried() {
+    if (counter.changes() != changesSent && loop.nowNanos() - sentAtNanos >= BUSY_PERIOD_NANOS / 2) {
       queueReport();
     }
   }
@@ -102,7 +131,7 @@ final class Neighbours {
     queued = false;
     if (counter.exact().isDone()) {
       SteeredWords words = loads.words();
-      var report = new Report(self, words.id(), counter.counts().counts(words.hashes()));
+      var report = new Report(self, words.id(), counter.counts().counts(words.hashes()), counter.positions());
       leaders.forEach(leader -> network.send(leader, report));
       sentAtNanos = loop.nowNanos();
       changesSent = counter.changes();
@@ -117,7 +146,7 @@ final class Neighbours {
   private void use(Report report) {
     SteeredWords words = loads.words();
     if (report.listId() == words.id() && report.counts().length == words.size()) {
-      loads.report(report.server(), report.counts());
+      gate.report(report.server(), report.counts(), report.positions(), loop.nowNanos());
     }
   }
 }

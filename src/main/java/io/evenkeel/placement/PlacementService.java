@@ -4,6 +4,7 @@ import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.CoordinatorClient;
 import io.evenkeel.map.Group;
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.OwnGroups;
 import io.evenkeel.replication.Mover;
@@ -11,11 +12,15 @@ import io.evenkeel.replication.Placer;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
 import io.evenkeel.runtime.ThreadLoop;
+import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
+import io.evenkeel.store.Listing;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.tree.Tree;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,17 +40,22 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
 
   private static final Rule RULE = Naive.ENABLED ? Naive.RULE : Rule.DEFAULT;
 
+  /** More writes to one group in one request are a bulk, whose client can be slowed. */
+  private static final int FEW_WRITES = 16;
+
   private final Host host;
   private final boolean steers;
   private final Loop counting;
   private final Loop planning;
   private final List<ThreadLoop> threads = new ArrayList<>();
   private final Loads loads = new Loads(RULE);
+  private final Gate gate = new Gate(loads);
   private final Naive naive = new Naive();
   private final ShareCounter counter;
   private final Neighbours neighbours;
   private final OwnGroups ownGroups;
   private volatile @Nullable MoveDriver driver;
+  private volatile boolean neighboursHealthy;
 
   private PlacementService(ClusterConfig cluster, Host host, Loop counting, Loop planning) {
     this.host = host;
@@ -54,7 +64,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     this.counting = counting;
     this.planning = planning;
     counter = new ShareCounter(host.server(), counting, host.maps(), host.records(), loads::words);
-    neighbours = new Neighbours(host.server(), counting, host.network(), loads, counter);
+    neighbours = new Neighbours(host.server(), counting, host.network(), loads, gate, counter);
   }
 
   /** Starts on two threads of its own: one counts words, and one plans moves. */
@@ -89,6 +99,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     new CensusTaker(counting, host, loads, floor).start();
     if (steers) {
       neighbours.start();
+      counting.every(Duration.ofSeconds(1), () -> gate.settled(floor.settled(counting.nowNanos())));
     }
     host.maps().subscribe(counting, this::mapChanged);
   }
@@ -115,6 +126,51 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
       return loads.place(
           candidates, list.slotsOf(Naive.ENABLED ? naive.fixedWords(list, words) : words));
     }
+  }
+
+  @Override
+  public int admit(Write write) {
+    IndexInfo index = host.maps().current().index();
+    Listing before = write.before();
+    boolean known =
+        index != null
+            && index.id() == write.op().indexId()
+            && (before == null || before.mappingVersion() <= index.mappingVersion());
+    if (!steers || !RULE.waits() || index == null || !known || changesNoWord(write)) {
+      return Placer.super.admit(write);
+    }
+    int listings = (write.op().source() == null ? 0 : 1) - (before == null || before.deleted() ? 0 : 1);
+    var change =
+        Gate.Write.of(
+            write,
+            before == null ? Gate.UNPLACED : before.owner().server(),
+            listings,
+            before == null ? new long[0] : StoredListing.wordsOf(before, Schema.parse(index.definition())),
+            write.op().words());
+    int server = gate.admit(change, write.candidates(), patience(write), counting.nowNanos());
+    if (server == WAIT) {
+      neighbours.hurry();
+    }
+    return server;
+  }
+
+  private static boolean changesNoWord(Write write) {
+    Listing before = write.before();
+    return before != null
+        && before.mappingVersion() == write.op().mappingVersion()
+        && Arrays.equals(before.source(), write.op().source());
+  }
+
+  /** During a failure, moves may be unable to make room, and a small request has waited enough. */
+  private Gate.Patience patience(Write write) {
+    if (write.partSize() > FEW_WRITES) {
+      return Gate.Patience.BULK;
+    }
+    return neighboursHealthy ? Gate.Patience.SOME : Gate.Patience.NONE;
+  }
+
+  private static boolean isHealthy(ClusterMap map, Group group) {
+    return group.members().stream().allMatch(id -> map.serves(id, group) && !map.server(id).filling());
   }
 
   @Override
@@ -145,6 +201,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private void mapChanged(ClusterMap map) {
     counter.mapChanged(map);
     List<Group> own = ownGroups.in(map);
+    neighboursHealthy = own.stream().allMatch(group -> isHealthy(map, group));
     neighbours.mapChanged(map, steers ? own : List.of());
     MoveDriver moves = driver;
     if (moves != null) {

@@ -10,8 +10,15 @@ import java.util.Map;
 final class Questions {
   private Questions() {}
 
-  /** A server's counts, by slot of the list with that id, for the leaders of its groups. */
-  record Report(int server, long listId, int[] counts) implements Message {
+  /** Asks for a report soon, because writes are waiting for it. */
+  record Hurry() implements Message {}
+
+  /**
+   * A server's counts, by slot of the list with that id, for the leaders of its groups.
+   *
+   * @param positions for each group, the last entry of its log that changed the counts
+   */
+  record Report(int server, long listId, int[] counts, Map<Integer, Long> positions) implements Message {
     @Override
     public boolean bulky() {
       return true;

@@ -52,6 +52,7 @@ final class ShareCounter {
   // Invariant: a group's counts are its scan's listings plus the changes after that scan's
   // position. Sums do not depend on order, so changes are applied while the scan is being read.
   private final Map<Integer, Long> scannedAt = new HashMap<>();
+  private final Map<Integer, Long> positions = new HashMap<>();
   private final SequencedSet<Integer> toRecount = new LinkedHashSet<>();
   private RecordReader.@Nullable Scan scan;
   private final Set<Integer> leftBehind = new HashSet<>();
@@ -75,6 +76,11 @@ final class ShareCounter {
     return counts;
   }
 
+  /** For each group, the last entry that was given to {@link #apply}. */
+  Map<Integer, Long> positions() {
+    return Map.copyOf(positions);
+  }
+
   /** How many times the counts have changed. */
   long changes() {
     return changes;
@@ -91,6 +97,7 @@ final class ShareCounter {
   }
 
   void apply(int group, long position, List<Change> committed) {
+    positions.put(group, position);
     followIndex();
     IndexInfo current = index;
     if (position <= scannedAt.computeIfAbsent(group, _ -> -1L) || current == null) {

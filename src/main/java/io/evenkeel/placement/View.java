@@ -24,11 +24,12 @@ final class View {
   /** False while the counts are only assumed to be the means. */
   boolean known;
 
-  /** The total when the last census passed, and when the census behind the means passed. */
-  int totalAtCensus;
+  /** The report when the last census passed, and when the census behind the means passed. */
+  int[] atCensus;
 
-  int totalAtMeans;
+  int[] atMeans;
 
+  int dither = -1;
   private int[] suspects = {};
   private @Nullable Means suspectsBy;
 
@@ -38,6 +39,8 @@ final class View {
   /** A server of which nothing is known, taken to be at the mean. */
   View(Means means) {
     reported = means.rounded.clone();
+    atCensus = means.rounded;
+    atMeans = means.rounded;
     estimate = reported.clone();
     sinceReport = new int[reported.length];
   }
@@ -45,16 +48,17 @@ final class View {
   /** The same view for another list, given each new slot's old one, or -1. */
   View relisted(Means means, int[] oldSlots) {
     var next = new View(means);
+    next.atCensus = means.rounded.clone();
     for (int slot = 0; slot < oldSlots.length; slot++) {
       int old = oldSlots[slot];
       if (old >= 0) {
         next.reported[slot] = reported[old];
+        next.atCensus[slot] = atCensus[old];
         next.estimate[slot] = estimate[old];
         next.sinceReport[slot] = sinceReport[old];
       }
     }
     next.known = known;
-    next.totalAtCensus = totalAtCensus;
     return next;
   }
 
@@ -64,10 +68,11 @@ final class View {
     }
     Arrays.fill(sinceReport, 0);
     reported = counts;
+    dither = -1;
     suspectsBy = null;
     if (!known) {
-      totalAtCensus = total();
-      totalAtMeans = total();
+      atCensus = counts;
+      atMeans = counts;
       known = true;
     }
   }

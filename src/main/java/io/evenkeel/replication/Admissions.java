@@ -71,6 +71,9 @@ final class Admissions {
         return obstacle;
       }
       receipt = Sequencer.log(member, leader, candidates, part);
+      if (receipt == null) {
+        return Obstacle.OVERLOADED;
+      }
     } else if (!leader.writable()) {
       return Obstacle.TOO_FEW_REPLICAS;
     }

@@ -14,6 +14,9 @@ import java.util.concurrent.CompletableFuture;
 final class Bulk {
   private static final long PART_BYTES = 256 << 10;
 
+  /** A leader may take only the start of a part, and is then sent no more than it may take next. */
+  private static final int LEAST_WRITES = 64;
+
   private final WriteSender sender;
   private final List<WriteOp> ops;
   private final WriteResult[] results;
@@ -43,14 +46,15 @@ final class Bulk {
       List<WriteOp> ops,
       Map<Integer, List<Integer>> slotsByGroup,
       CompletableFuture<List<WriteResult>> done) {
-    slotsByGroup.forEach(new Bulk(sender, ops, done)::sendNext);
+    var bulk = new Bulk(sender, ops, done);
+    slotsByGroup.forEach((group, slots) -> bulk.sendNext(group, slots, slots.size()));
   }
 
-  private void sendNext(int group, List<Integer> slots) {
+  private void sendNext(int group, List<Integer> slots, int most) {
     var taken = new ArrayList<WriteOp>();
     long indexId = ops.get(slots.getFirst()).indexId();
     long bytes = 0;
-    for (int slot : slots) {
+    for (int slot : slots.subList(0, Math.min(most, slots.size()))) {
       WriteOp op = ops.get(slot);
       if (op.indexId() != indexId || (!taken.isEmpty() && bytes + bytes(op) > PART_BYTES)) {
         break;
@@ -73,7 +77,7 @@ final class Bulk {
           failed.status() == 504 ? WriteErrors.refused(group, Obstacle.NOT_LEADER) : failed;
       record(rest, Collections.nCopies(rest.size(), refused));
     } else {
-      sendNext(group, rest);
+      sendNext(group, rest, Math.max(LEAST_WRITES, 4 * some.size()));
     }
   }
 

@@ -16,7 +16,7 @@ sealed interface ClientMessage extends Message {
     return true;
   }
 
-  /** The writes of one request to one group. They are logged together or not at all. */
+  /** The writes of one request to one group. Its receipt may cover only the first of them. */
   record Part(RequestId request, int group, long indexId, List<WriteOp> ops) {}
 
   /**

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Decides the writes of one part, in order, against everything logged before, and logs them. */
 final class Sequencer {
@@ -20,9 +21,11 @@ final class Sequencer {
   private final int[] candidates;
   private final Map<String, Listing> written = new HashMap<>();
   private final List<Edit> edits = new ArrayList<>();
+  private final int partSize;
   private Marks marks;
 
-  private Sequencer(Member member, Leader leader, int[] candidates) {
+  private Sequencer(Member member, Leader leader, int[] candidates, int partSize) {
+    this.partSize = partSize;
     this.member = member;
     this.leader = leader;
     this.candidates = candidates;
@@ -32,15 +35,29 @@ final class Sequencer {
   /**
    * Logs the part and returns its receipt. Conflicts are logged too: the version in their way may
    * not be committed yet, and a repeat of the part must not succeed after its client saw a 409.
+   *
+   * <p>If the placer makes a write wait, only those before it are logged, and the router sends the
+   * rest as a new part. If it is the first, nothing is logged and there is no receipt.
    */
-  static Receipt log(Member member, Leader leader, int[] candidates, Part part) {
-    var sequencer = new Sequencer(member, leader, candidates);
-    var receipt = new Receipt(part.request(), part.ops().stream().map(sequencer::decide).toList());
+  static @Nullable Receipt log(Member member, Leader leader, int[] candidates, Part part) {
+    var sequencer = new Sequencer(member, leader, candidates, part.ops().size());
+    var items = new ArrayList<Receipt.Item>();
+    for (WriteOp op : part.ops()) {
+      Receipt.Item item = sequencer.decide(op);
+      if (item == null) {
+        break;
+      }
+      items.add(item);
+    }
+    if (items.isEmpty() && !part.ops().isEmpty()) {
+      return null;
+    }
+    var receipt = new Receipt(part.request(), List.copyOf(items));
     leader.append(sequencer.marks, sequencer.edits, receipt);
     return receipt;
   }
 
-  private Receipt.Item decide(WriteOp op) {
+  private Receipt.@Nullable Item decide(WriteOp op) {
     long hash = Hashes.of(op.id());
     Listing before = written.get(op.id());
     if (before == null) {
@@ -48,6 +65,10 @@ final class Sequencer {
     }
     if (!Versions.allow(op, before)) {
       return Versions.conflict(before);
+    }
+    Owner owner = owner(op, hash, before);
+    if (owner == null) {
+      return null;
     }
     var after =
         new Listing(
@@ -60,7 +81,7 @@ final class Sequencer {
             marks.nextSeqNo(),
             member.group().epoch(),
             op.mappingVersion(),
-            before != null ? before.owner() : place(op, hash));
+            owner);
     marks = marks.withNextSeqNo(after.seqNo() + 1);
     written.put(op.id(), after);
     edits.add(new Edit.Write(after, before == null));
@@ -68,9 +89,19 @@ final class Sequencer {
         Versions.fate(op, before), after.version(), after.seqNo(), after.term());
   }
 
-  private Owner place(WriteOp op, long hash) {
-    Placer placer = op.source() == null ? Placer.BY_HASH : member.host.parts.placer();
-    int server = placer.place(member.id, hash, candidates, op.words());
+  /** Returns null if the write has to wait. */
+  private @Nullable Owner owner(WriteOp op, long hash, @Nullable Listing before) {
+    boolean wordless = op.source() == null && (before == null || before.deleted());
+    Placer placer = wordless ? Placer.BY_HASH : member.host.parts.placer();
+    long position = member.log().last().position() + 1;
+    int server =
+        placer.admit(new Placer.Write(member.id, position, candidates, hash, before, op, partSize));
+    if (server == Placer.WAIT) {
+      return null;
+    }
+    if (before != null) {
+      return before.owner();
+    }
     if (Arrays.binarySearch(candidates, server) < 0) {
       throw new IllegalStateException("server " + server + " was not a candidate");
     }

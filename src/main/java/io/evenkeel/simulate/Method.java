@@ -23,7 +23,8 @@ enum Method {
   /** The given rule, less what this method leaves out. */
   Rule applyTo(Rule rule) {
     return switch (this) {
-      case EVENKEEL, FIXED_LIST -> rule;
+      case EVENKEEL -> rule;
+      case FIXED_LIST -> rule.withoutWaits();
       case ROUTERS_CHOOSE -> rule.withHerdingWeight(0).withoutLevelling();
       case HASHING, NO_MOVES, WHOLE_SHARES -> rule.withoutLevelling();
     };

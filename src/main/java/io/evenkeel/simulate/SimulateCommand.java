@@ -48,6 +48,15 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "What a leader's own choice weighs.")
   private int herdingWeight = Rule.DEFAULT.herdingWeight();
 
+  @Option(names = "--no-waits", description = "Never makes a write wait for balance.")
+  private boolean noWaits;
+
+  @Option(
+      names = "--report-every",
+      paramLabel = "SECONDS",
+      description = "The time between reports and censuses, which overload lengthens.")
+  private int reportEvery = 1;
+
   @Option(names = "--alone", description = "Leaves out hashing and the naive methods.")
   private boolean alone;
 
@@ -61,6 +70,9 @@ public final class SimulateCommand implements Callable<Integer> {
     if (servers < 6 || servers > MAX_SERVERS || listings < 1 || herdingWeight < 0) {
       throw new CommandException(
           "A simulation needs 6 to 50,000 servers, some listings, and a weight of 0 or more.");
+    }
+    if (reportEvery < 1) {
+      throw new CommandException("--report-every must be 1 or more.");
     }
     if (charts != null) {
       Files.createDirectories(charts);
@@ -85,7 +97,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
   /** The cluster is loaded by hashing or by two choices, with no moves, once for all scenarios. */
   private Outcome play(Scenario scenario, Method method) {
-    Rule rule = new Rule(herdingWeight, true);
+    Rule rule = new Rule(herdingWeight, true, !noWaits);
     World start =
         loaded.computeIfAbsent(
             method == Method.HASHING ? method : Method.EVENKEEL,
@@ -96,6 +108,7 @@ public final class SimulateCommand implements Callable<Integer> {
               return world;
             });
     var run = new Simulation(start.copy(), method, rule);
+    run.reportEvery(reportEvery);
     return scenario.play(run, new Scenario.Size(servers, listings), seed);
   }
 }

@@ -51,6 +51,7 @@ final class Simulation {
   private Means means = Means.NONE;
   private News news = News.NONE;
   private int tick;
+  private int reportEvery = 1;
   private int tracked;
   private int risingSteeredAt = -1;
 
@@ -64,6 +65,11 @@ final class Simulation {
     for (int i = 0; i < FIRST_CENSUSES; i++) {
       census(truth);
     }
+  }
+
+  /** Lets so many ticks pass from each census and round of reports to the next. */
+  void reportEvery(int ticks) {
+    reportEvery = ticks;
   }
 
   /** The number of ticks run, which is the time in seconds. */
@@ -95,11 +101,14 @@ final class Simulation {
     }
     Tally truth = world.counts().tally(membership.up());
     observe(truth);
-    census(truth);
+    boolean reports = tick % reportEvery == 0;
+    if (reports) {
+      census(truth);
+    }
     membership.endFillings(world.counts()::listingsOn, truth.mean(Texts.EVERY), nowNanos());
     assignDuties(traffic);
-    Leader.Briefing briefing = brief(traffic, sketches);
-    news = work(briefing);
+    Leader.Briefing briefing = brief(traffic, sketches, reports);
+    news = reports ? work(briefing) : news.merge(work(briefing));
     tick++;
   }
 
@@ -115,6 +124,7 @@ final class Simulation {
       fillingTicks.add(ratios.size());
     }
     ratios.add(all.worstRatio(positions));
+    if (rule.levels() && Boolean.getBoolean("dbg")) { int w=Arrays.stream(positions).boxed().max(java.util.Comparator.comparingDouble(all::ratio)).orElse(0); System.out.printf("t%d r=%.3f rank=%d mean=%.1f max=%d slot=%d over=%d written=%d moved=%d%n", tick, all.ratio(w), Texts.rankOf(ALL_WORDS[w]), all.mean(w), all.max()[w], means.words().slotOf(ALL_WORDS[w]), Arrays.stream(positions).filter(p->all.ratio(p)>1.3).count(), total(l->l.written), total(l->l.moved)); } // DBG
   }
 
   private void census(Tally truth) {
@@ -187,13 +197,13 @@ final class Simulation {
     return perGroup;
   }
 
-  private Leader.Briefing brief(Traffic traffic, boolean sketches) {
+  private Leader.Briefing brief(Traffic traffic, boolean sketches, boolean due) {
     int[] ranks = Arrays.stream(means.words().hashes()).mapToInt(Texts::rankOf).toArray();
     int[] slotOfRank = new int[Texts.COUNTED];
     Arrays.setAll(slotOfRank, rank -> means.words().slotOf(Texts.hashOf(rank)));
-    int[][] reports = new int[method == Method.HASHING ? 0 : membership.servers()][];
+    int[][] reports = new int[method == Method.HASHING || !due ? 0 : membership.servers()][];
     Arrays.parallelSetAll(reports, server -> world.counts().of(server, ranks));
-    return new Leader.Briefing(nowNanos(), means, slotOfRank, reports, traffic, sketches);
+    return new Leader.Briefing(nowNanos(), means, slotOfRank, reports, floor.settled(nowNanos()), traffic, sketches);
   }
 
   private News work(Leader.Briefing briefing) {
@@ -224,8 +234,16 @@ final class Simulation {
             "%,d moved again, %,d analysed",
             total(leader -> leader.movedAgain),
             total(leader -> leader.analysed));
+    long waited = total(leader -> leader.waited);
+    String waits =
+        String.format(
+            Locale.ROOT,
+            "%,d of %,d writes waited, for up to %d s",
+            waited,
+            total(leader -> leader.written),
+            leaders.stream().mapToLong(leader -> leader.longestWaitSeconds).max().orElse(0));
     String notes =
-        Stream.of(note, moved == 0 ? "" : effort)
+        Stream.of(note, moved == 0 ? "" : effort, waited == 0 ? "" : waits)
             .filter(part -> !part.isEmpty())
             .collect(joining("; "));
     return new Outcome(

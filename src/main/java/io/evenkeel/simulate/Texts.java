@@ -63,6 +63,14 @@ final class Texts {
     return rank == EVERY ? Long.MIN_VALUE : rank + 1;
   }
 
+  static long[] hashesOf(int[] ranks) {
+    long[] words = new long[ranks.length];
+    for (int i = 0; i < ranks.length; i++) {
+      words[i] = hashOf(ranks[i]);
+    }
+    return words;
+  }
+
   static int rankOf(long hash) {
     return hash == Long.MIN_VALUE ? EVERY : (int) hash - 1;
   }

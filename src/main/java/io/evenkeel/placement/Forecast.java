@@ -1,0 +1,129 @@
+package io.evenkeel.placement;
+
+import static io.evenkeel.placement.SteeredWords.TOTAL;
+
+import com.carrotsearch.hppc.IntIntHashMap;
+
+/**
+ * The neighbours' counts and the means as they will be once the unreported writes are counted, if
+ * every other leader has taken writes like this one's. It runs under the lock of the {@link Loads}.
+ */
+final class Forecast {
+  /** The groups that a server is in, each of which may be changing its counts. */
+  private static final float GROUPS_PER_SERVER = 12;
+
+  static final float FREE = Float.parseFloat(System.getProperty("free","1")), CREDIT = Float.parseFloat(System.getProperty("credit","1"));
+  static final float PACE = Float.parseFloat(System.getProperty("pace","0.25"));
+  private final Means means;
+  private final Unreported unreported;
+  private final float floor;
+  private final boolean placed;
+  private final int[] servers;
+  private final View[] views;
+  private final int[][] changes;
+
+  /** For each server, how many of its groups there are for each that this leader leads. */
+  private final float[] weights;
+
+  private final float[] counts;
+  private float mean;
+
+  /**
+   * Creates a forecast for the servers that have reported.
+   *
+   * @param seats how many of the leader's groups each server is in
+   * @param floor the mean below which no word is held to a limit
+   * @param placed whether the write to be judged is a new listing, which could go elsewhere
+   */
+  Forecast(Loads loads, Unreported unreported, IntIntHashMap seats, float floor, boolean placed) {
+    this.placed = placed;
+    this.means = loads.means();
+    this.unreported = unreported;
+    this.floor = floor;
+    servers = loads.reporters();
+    views = new View[servers.length];
+    changes = new int[servers.length][];
+    weights = new float[servers.length];
+    counts = new float[servers.length];
+    for (int i = 0; i < servers.length; i++) {
+      views[i] = loads.view(servers[i]);
+      changes[i] = unreported.on(servers[i]);
+      weights[i] = GROUPS_PER_SERVER / Math.clamp(seats.get(servers[i]), 1, GROUPS_PER_SERVER);
+    }
+  }
+
+  /** Whether one of these words is past its limit on the server. */
+  boolean isOver(int server, int[] slots) {
+    int at = indexOf(server);
+    if (at < 0) {
+      return false;
+    }
+    for (int slot : slots) {
+      if (slot != TOTAL && unreported.net(slot) > PACE * Math.max(means.mean[slot], Math.max(floor, means.trackedFrom[slot]))) { return true; }
+      if (slot != TOTAL && mayReachFloor(at, slot)) {
+        predict(slot);
+        if (counts[at] > means.limit(slot, mean, floor)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Whether one of these words is past its limit on another server, and higher than on this. */
+  boolean isOverElsewhere(int server, int[] slots) {
+    int at = indexOf(server);
+    for (int slot : slots) {
+      if (slot != TOTAL && servers.length > 0) {
+        predict(slot);
+        float limit = Math.max(means.limit(slot, mean, floor), at < 0 ? 0 : counts[at] + 1);
+        for (float count : counts) {
+          if (count > limit) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean mayReachFloor(int at, int slot) {
+    float most = Math.abs(changes[at][slot]) + Math.abs(share(slot) * changes[at][TOTAL]);
+    return views[at].reported[slot] + weights[at] * most > Math.max(floor, means.trackedFrom[slot]);
+  }
+
+  private void predict(int slot) {
+    float share = share(slot);
+    boolean shared = unreported.standsOut(slot, share);
+    float reported = 0;
+    float rise = 0;
+    for (int i = 0; i < counts.length; i++) {
+      // A word that came up by chance says nothing of other leaders, beyond the number of writes.
+      int own = changes[i][slot];
+      counts[i] = own + (weights[i] - 1) * (shared ? own : share * changes[i][TOTAL]);
+      rise += counts[i] / counts.length;
+      reported += views[i].reported[slot] - views[i].atMeans[slot];
+    }
+    // Placement spreads new listings, so one more in each group is only rounding. Other writes fall
+    // where they may, and a rise of the mean is not counted on.
+    boolean even = placed && rise > 0;
+    for (int i = 0; i < counts.length; i++) {
+      float rounding = even && shared ? Math.clamp(counts[i] - rise, -weights[i], weights[i]) : 0;
+      counts[i] += views[i].reported[slot] - rounding;
+    }
+    mean = means.mean[slot] + reported / counts.length + (even ? CREDIT * rise : Math.min(0, rise));
+  }
+
+  private float share(int slot) {
+    return means.mean[slot] / Math.max(1, means.mean[TOTAL]);
+  }
+
+  private int indexOf(int server) {
+    for (int i = 0; i < servers.length; i++) {
+      if (servers[i] == server) {
+        return i;
+      }
+    }
+    return -1;
+  }
+}
