@@ -12,12 +12,10 @@ final class Forecast {
   /** The groups that a server is in, each of which may be changing its counts. */
   private static final float GROUPS_PER_SERVER = 12;
 
-  static final float FREE = Float.parseFloat(System.getProperty("free","1")), CREDIT = Float.parseFloat(System.getProperty("credit","1"));
-  static final float PACE = Float.parseFloat(System.getProperty("pace","0.25"));
   private final Means means;
   private final Unreported unreported;
   private final float floor;
-  private final boolean placed;
+  private final int refuge;
   private final int[] servers;
   private final View[] views;
   private final int[][] changes;
@@ -33,10 +31,10 @@ final class Forecast {
    *
    * @param seats how many of the leader's groups each server is in
    * @param floor the mean below which no word is held to a limit
-   * @param placed whether the write to be judged is a new listing, which could go elsewhere
+   * @param refuge for a new listing, the leader itself. With room for only a few more, no other leader gives it any of a burst, so it can take them all
    */
-  Forecast(Loads loads, Unreported unreported, IntIntHashMap seats, float floor, boolean placed) {
-    this.placed = placed;
+  Forecast(Loads loads, Unreported unreported, IntIntHashMap seats, float floor, int refuge) {
+    this.refuge = refuge;
     this.means = loads.means();
     this.unreported = unreported;
     this.floor = floor;
@@ -59,8 +57,7 @@ final class Forecast {
       return false;
     }
     for (int slot : slots) {
-      if (slot != TOTAL && unreported.net(slot) > PACE * Math.max(means.mean[slot], Math.max(floor, means.trackedFrom[slot]))) { return true; }
-      if (slot != TOTAL && mayReachFloor(at, slot)) {
+      if (slot != TOTAL) {
         predict(slot);
         if (counts[at] > means.limit(slot, mean, floor)) {
           return true;
@@ -87,11 +84,6 @@ final class Forecast {
     return false;
   }
 
-  private boolean mayReachFloor(int at, int slot) {
-    float most = Math.abs(changes[at][slot]) + Math.abs(share(slot) * changes[at][TOTAL]);
-    return views[at].reported[slot] + weights[at] * most > Math.max(floor, means.trackedFrom[slot]);
-  }
-
   private void predict(int slot) {
     float share = share(slot);
     boolean shared = unreported.standsOut(slot, share);
@@ -100,19 +92,17 @@ final class Forecast {
     for (int i = 0; i < counts.length; i++) {
       // A word that came up by chance says nothing of other leaders, beyond the number of writes.
       int own = changes[i][slot];
-      counts[i] = own + (weights[i] - 1) * (shared ? own : share * changes[i][TOTAL]);
-      rise += counts[i] / counts.length;
+      float weight = shared && servers[i] == refuge ? SELF : weights[i];
+      float change = own + (weight - 1) * (shared ? own : share * changes[i][TOTAL]);
+      counts[i] = views[i].reported[slot] + change;
+      rise += change;
       reported += views[i].reported[slot] - views[i].atMeans[slot];
     }
-    // Placement spreads new listings, so one more in each group is only rounding. Other writes fall
-    // where they may, and a rise of the mean is not counted on.
-    boolean even = placed && rise > 0;
-    for (int i = 0; i < counts.length; i++) {
-      float rounding = even && shared ? Math.clamp(counts[i] - rise, -weights[i], weights[i]) : 0;
-      counts[i] += views[i].reported[slot] - rounding;
-    }
-    mean = means.mean[slot] + reported / counts.length + (even ? CREDIT * rise : Math.min(0, rise));
+    // A burst's rise of the mean is not counted on, because the other leaders may be waiting.
+    mean = means.mean[slot] + (reported + (shared ? Math.min(0, rise) : rise)) / counts.length;
   }
+
+  static final float SELF = Float.parseFloat(System.getProperty("self","1"));
 
   private float share(int slot) {
     return means.mean[slot] / Math.max(1, means.mean[TOTAL]);

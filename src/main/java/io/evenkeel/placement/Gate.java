@@ -55,6 +55,7 @@ public final class Gate {
     BULK
   }
 
+  private final int self;
   private final Loads loads;
   private final Unreported unreported = new Unreported();
   private final Newcomers newcomers = new Newcomers();
@@ -63,7 +64,8 @@ public final class Gate {
   private SteeredWords list = SteeredWords.NONE;
   private double settled;
 
-  public Gate(Loads loads) {
+  public Gate(int self, Loads loads) {
+    this.self = self;
     this.loads = loads;
   }
 
@@ -86,6 +88,7 @@ public final class Gate {
   public void report(int server, int[] counts, Map<Integer, Long> positions, long nowNanos) {
     synchronized (loads) {
       loads.report(server, counts);
+      unreported.forgetBursts(nowNanos);
       unreported.removeIf(
           entry ->
               nowNanos - entry.nanos > UNREPORTED_NANOS
@@ -161,7 +164,7 @@ public final class Gate {
       lost = slots(write.lost(), write.listings() < 0);
       unsteered = Arrays.stream(write.gained()).filter(word -> list.slotOf(word) < 0).toArray();
       floor = (float) Floor.of(loads.mean(SteeredWords.TOTAL), settled) / FLOOR_DISCOUNT;
-      forecast = new Forecast(loads, unreported, seats, floor, write.server() == UNPLACED);
+      forecast = new Forecast(loads, unreported, seats, floor, write.server() == UNPLACED ? self : UNPLACED);
     }
 
     /** The first of these servers on which the write breaks no limit, or {@link Placer#WAIT}. */

@@ -147,7 +147,7 @@ public final class GroupMover {
       return List.of();
     }
     float worst = round.worst;
-    if (worst > 0 && !Boolean.getBoolean("norecent")) {
+    if (worst > 0) {
       recent.get().forEach(listing -> round.consider(listing, /* onlyIfHot= */ true));
     }
     if (pressed || !isResting(worst, nowNanos)) {

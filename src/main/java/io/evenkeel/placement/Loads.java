@@ -92,42 +92,19 @@ public final class Loads {
   }
 
   void chosen(int best, int[] candidates, int[] slots) {
-    boolean copy = isNearCopy(slots);
-    int weight = copy ? W : rule.herdingWeight();
-    int others = weight / candidates.length;
+    int others = rule.herdingWeight() / candidates.length;
     for (int candidate : candidates) {
-      int inBurst = candidate == best ? weight - others : -others;
+      int inBurst = candidate == best ? rule.herdingWeight() - others : -others;
       int alone = Math.clamp(inBurst, 0, 1);
       View view = view(candidate);
       for (int slot : slots) {
-        view.add(slot, copy || bursts.isBursting(slot) ? inBurst : alone);
+        view.add(slot, bursts.isBursting(slot) ? inBurst : alone);
       }
     }
     bursts.note(slots);
   }
 
-  static final int W = Integer.getInteger("w", 12), D = Integer.getInteger("d", 0);
-  private final java.util.SplittableRandom random = new java.util.SplittableRandom(System.identityHashCode(this));
-
-  private boolean isNearCopy(int[] slots) {
-    return W > 0 && rule.herdingWeight() > 0 && bursts.isNearCopy(slots, means.mean);
-  }
-
   int choose(int[] candidates, int[] slots) {
-    if (isNearCopy(slots)) {
-      int best = 0;
-      float least = Float.POSITIVE_INFINITY;
-      for (int candidate : candidates) {
-        View view = view(candidate);
-        if (view.dither < 0) { view.dither = random.nextInt(D + 1); }
-        float worst = Float.NEGATIVE_INFINITY;
-        for (int slot : slots) {
-          worst = Math.max(worst, load(view.estimate[slot] + view.dither, slot));
-        }
-        if (worst < least) { least = worst; best = candidate; }
-      }
-      return best;
-    }
     float[] worst = new float[candidates.length];
     int best = 0;
     for (int i = 0; i < candidates.length; i++) {
@@ -201,6 +178,10 @@ public final class Loads {
 
   float hot(int slot) {
     return means.hot[slot];
+  }
+
+  boolean isBursting(int slot) {
+    return bursts.isBursting(slot);
   }
 
   Means means() {

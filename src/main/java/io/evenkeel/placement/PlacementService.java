@@ -49,7 +49,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private final Loop planning;
   private final List<ThreadLoop> threads = new ArrayList<>();
   private final Loads loads = new Loads(RULE);
-  private final Gate gate = new Gate(loads);
+  private final Gate gate;
   private final Naive naive = new Naive();
   private final ShareCounter counter;
   private final Neighbours neighbours;
@@ -63,6 +63,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     this.steers = cluster.placement() == ClusterConfig.Placement.TWO_CHOICE;
     this.counting = counting;
     this.planning = planning;
+    gate = new Gate(host.server(), loads);
     counter = new ShareCounter(host.server(), counting, host.maps(), host.records(), loads::words);
     neighbours = new Neighbours(host.server(), counting, host.network(), loads, gate, counter);
   }

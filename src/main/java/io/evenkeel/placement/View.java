@@ -29,7 +29,6 @@ final class View {
 
   int[] atMeans;
 
-  int dither = -1;
   private int[] suspects = {};
   private @Nullable Means suspectsBy;
 
@@ -68,7 +67,6 @@ final class View {
     }
     Arrays.fill(sinceReport, 0);
     reported = counts;
-    dither = -1;
     suspectsBy = null;
     if (!known) {
       atCensus = counts;

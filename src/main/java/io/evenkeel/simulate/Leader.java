@@ -93,12 +93,12 @@ final class Leader {
   private final Map<Integer, Deque<Write>> queues = new HashMap<>();
   private Notes notes = new Notes();
 
-  Leader(World world, Method method, Rule rule, SplittableRandom random) {
+  Leader(int self, World world, Method method, Rule rule, SplittableRandom random) {
     this.world = world;
     this.method = method;
     this.rule = rule;
     this.loads = new Loads(rule);
-    this.gate = new Gate(loads);
+    this.gate = new Gate(self, loads);
     this.random = random;
   }
 

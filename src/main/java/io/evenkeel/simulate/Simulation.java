@@ -97,7 +97,7 @@ final class Simulation {
     membership.step(tick);
     world.counts().growTo(membership.servers());
     while (leaders.size() < membership.servers()) {
-      leaders.add(new Leader(world, method, rule, random.split()));
+      leaders.add(new Leader(leaders.size(), world, method, rule, random.split()));
     }
     Tally truth = world.counts().tally(membership.up());
     observe(truth);
