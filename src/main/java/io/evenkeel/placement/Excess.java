@@ -38,7 +38,6 @@ final class Excess {
   /** Unless one server has nearly all that it may have at the floor. */
   private static final float FULL_AT_FLOOR = 1.2f * Means.FLOOR;
 
-  static final int MW = Integer.getInteger("mw", 1);
   private final Loads loads;
   private final int[] servers;
   private final float leastHot;
@@ -112,7 +111,7 @@ final class Excess {
   private double costOfAdding(View target, int[] slots) {
     double cost = 0;
     for (int slot : slots) {
-      cost += loads.cost(target.atMost(slot) + (loads.isBursting(slot) ? MW : 1), slot);
+      cost += loads.cost(target.atMost(slot) + 1, slot);
     }
     return cost;
   }

@@ -8,9 +8,9 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Decides when a server has finished filling: no group is changing hands, and the server has nearly
- * the mean number of listings or has stopped gaining on it. No word's count is looked at, so a
- * cluster that is not level cannot hide behind this state.
+ * Decides when a server has finished filling: no group has been changing hands for a round of
+ * moves, and the server has nearly the mean number of listings or has stopped gaining on it. No
+ * word's count is looked at, so a cluster that is not level cannot hide behind this state.
  */
 public final class Fills {
   private static final double FULL_SHARE = 0.95;
@@ -20,8 +20,12 @@ public final class Fills {
 
   private static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** Writes went on while no listing could move to or from the server. Moves first get a turn. */
+  private static final long FIRST_MOVES_NANOS = Duration.ofSeconds(3).toNanos();
+
   private record Progress(double share, long sinceNanos) {}
 
+  private final Map<Integer, Long> readySinceNanos = new HashMap<>();
   private final Map<Integer, Progress> progress = new HashMap<>();
 
   /**
@@ -33,7 +37,9 @@ public final class Fills {
   public List<Integer> finished(
       Map<Integer, Integer> listings, double mean, boolean groupsChanging, long nowNanos) {
     progress.keySet().retainAll(listings.keySet());
+    readySinceNanos.keySet().retainAll(listings.keySet());
     if (groupsChanging) {
+      readySinceNanos.clear();
       progress.clear();
       return List.of();
     }
@@ -41,9 +47,11 @@ public final class Fills {
     new TreeMap<>(listings)
         .forEach(
             (server, count) -> {
+              long ready = nowNanos - readySinceNanos.computeIfAbsent(server, _ -> nowNanos);
               // Below the floor no word is tracked, and there is nothing to wait for.
-              double share = mean < Means.FLOOR ? 1 : count / mean;
-              if (share >= FULL_SHARE || hasStalled(server, share, nowNanos)) {
+              if (mean < Means.FLOOR
+                  || (count / mean >= FULL_SHARE && ready >= FIRST_MOVES_NANOS)
+                  || hasStalled(server, count / mean, nowNanos)) {
                 done.add(server);
               }
             });

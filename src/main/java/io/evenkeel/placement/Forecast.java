@@ -3,6 +3,7 @@ package io.evenkeel.placement;
 import static io.evenkeel.placement.SteeredWords.TOTAL;
 
 import com.carrotsearch.hppc.IntIntHashMap;
+import java.util.Arrays;
 
 /**
  * The neighbours' counts and the means as they will be once the unreported writes are counted, if
@@ -12,10 +13,12 @@ final class Forecast {
   /** The groups that a server is in, each of which may be changing its counts. */
   private static final float GROUPS_PER_SERVER = 12;
 
+  private static final float USUAL_FULLNESS = 1.03f;
+
   private final Means means;
   private final Unreported unreported;
   private final float floor;
-  private final int refuge;
+  private final boolean placed;
   private final int[] servers;
   private final View[] views;
   private final int[][] changes;
@@ -23,6 +26,7 @@ final class Forecast {
   /** For each server, how many of its groups there are for each that this leader leads. */
   private final float[] weights;
 
+  private final float[] discounts;
   private final float[] counts;
   private float mean;
 
@@ -31,10 +35,10 @@ final class Forecast {
    *
    * @param seats how many of the leader's groups each server is in
    * @param floor the mean below which no word is held to a limit
-   * @param refuge for a new listing, the leader itself. With room for only a few more, no other leader gives it any of a burst, so it can take them all
+   * @param placed whether the write to be judged is a new listing, which could go elsewhere
    */
-  Forecast(Loads loads, Unreported unreported, IntIntHashMap seats, float floor, int refuge) {
-    this.refuge = refuge;
+  Forecast(Loads loads, Unreported unreported, IntIntHashMap seats, float floor, boolean placed) {
+    this.placed = placed;
     this.means = loads.means();
     this.unreported = unreported;
     this.floor = floor;
@@ -43,10 +47,20 @@ final class Forecast {
     changes = new int[servers.length][];
     weights = new float[servers.length];
     counts = new float[servers.length];
+    discounts = new float[servers.length];
+    Arrays.fill(discounts, 1);
     for (int i = 0; i < servers.length; i++) {
       views[i] = loads.view(servers[i]);
       changes[i] = unreported.on(servers[i]);
       weights[i] = GROUPS_PER_SERVER / Math.clamp(seats.get(servers[i]), 1, GROUPS_PER_SERVER);
+    }
+  }
+
+  /** Leaves out what a server has of every word because others are empty. No wait cures that. */
+  void discountTotals() {
+    for (int i = 0; i < views.length; i++) {
+      discounts[i] =
+          Math.min(1, USUAL_FULLNESS * means.mean[TOTAL] / Math.max(1, views[i].total()));
     }
   }
 
@@ -57,7 +71,7 @@ final class Forecast {
       return false;
     }
     for (int slot : slots) {
-      if (slot != TOTAL) {
+      if (slot != TOTAL && mayReachFloor(at, slot)) {
         predict(slot);
         if (counts[at] > means.limit(slot, mean, floor)) {
           return true;
@@ -84,6 +98,11 @@ final class Forecast {
     return false;
   }
 
+  private boolean mayReachFloor(int at, int slot) {
+    float most = Math.abs(changes[at][slot]) + Math.abs(share(slot) * changes[at][TOTAL]);
+    return views[at].reported[slot] + weights[at] * most > Math.max(floor, means.trackedFrom[slot]);
+  }
+
   private void predict(int slot) {
     float share = share(slot);
     boolean shared = unreported.standsOut(slot, share);
@@ -92,17 +111,17 @@ final class Forecast {
     for (int i = 0; i < counts.length; i++) {
       // A word that came up by chance says nothing of other leaders, beyond the number of writes.
       int own = changes[i][slot];
-      float weight = shared && servers[i] == refuge ? SELF : weights[i];
-      float change = own + (weight - 1) * (shared ? own : share * changes[i][TOTAL]);
-      counts[i] = views[i].reported[slot] + change;
-      rise += change;
+      float others = (weights[i] - 1) * (shared ? own : share * changes[i][TOTAL]);
+      // Placement spreads a burst, so one more listing in each group is only rounding.
+      float rounding = placed && shared && own > 0 ? weights[i] - 1 : 0;
+      counts[i] = discounts[i] * (views[i].reported[slot] + own + others - rounding);
+      rise += own + others;
       reported += views[i].reported[slot] - views[i].atMeans[slot];
     }
-    // A burst's rise of the mean is not counted on, because the other leaders may be waiting.
-    mean = means.mean[slot] + (reported + (shared ? Math.min(0, rise) : rise)) / counts.length;
+    // Other writes fall where they may, and other leaders' may be waiting instead of rising too.
+    float counted = placed ? rise : Math.min(0, rise);
+    mean = means.mean[slot] + (reported + counted) / counts.length;
   }
-
-  static final float SELF = Float.parseFloat(System.getProperty("self","1"));
 
   private float share(int slot) {
     return means.mean[slot] / Math.max(1, means.mean[TOTAL]);

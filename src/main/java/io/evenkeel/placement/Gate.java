@@ -17,11 +17,6 @@ public final class Gate {
   /** The server of a listing that has none yet. */
   public static final int UNPLACED = -1;
 
-  /** How long one write may wait. A bulk's client is slowed, where another's is kept waiting. */
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
-
-  private static final Duration LONGEST_BULK_WAIT = Duration.ofSeconds(10);
-
   /** By then a write has been reported, or its server or its log entry is gone. */
   private static final long UNREPORTED_NANOS = Duration.ofSeconds(30).toNanos();
 
@@ -44,7 +39,13 @@ public final class Gate {
       long[] gained =
           before.length == 0 ? after : Arrays.stream(after).filter(w -> !lost.remove(w)).toArray();
       return new Write(
-          write.group(), write.position(), write.idHash(), server, listings, gained, lost.toArray());
+          write.group(),
+          write.position(),
+          write.idHash(),
+          server,
+          listings,
+          gained,
+          lost.toArray());
     }
   }
 
@@ -55,23 +56,24 @@ public final class Gate {
     BULK
   }
 
-  private final int self;
   private final Loads loads;
   private final Unreported unreported = new Unreported();
   private final Newcomers newcomers = new Newcomers();
-  private final Waits waits = new Waits();
+  private final Waits waits = new Waits(Duration.ofSeconds(3));
+  private final Waits bulkWaits = new Waits(Duration.ofSeconds(10));
   private final IntIntHashMap seats = new IntIntHashMap();
   private SteeredWords list = SteeredWords.NONE;
   private double settled;
+  private boolean filling;
 
-  public Gate(int self, Loads loads) {
-    this.self = self;
+  public Gate(Loads loads) {
     this.loads = loads;
   }
 
-  /** Takes the members of each group that this server leads. */
-  public void lead(List<List<Integer>> groups) {
+  /** Takes the members of each group that this server leads, and whether any server is filling. */
+  public void lead(List<List<Integer>> groups, boolean anyFilling) {
     synchronized (loads) {
+      filling = anyFilling;
       seats.clear();
       groups.forEach(members -> members.forEach(server -> seats.addTo(server, 1)));
     }
@@ -88,7 +90,6 @@ public final class Gate {
   public void report(int server, int[] counts, Map<Integer, Long> positions, long nowNanos) {
     synchronized (loads) {
       loads.report(server, counts);
-      unreported.forgetBursts(nowNanos);
       unreported.removeIf(
           entry ->
               nowNanos - entry.nanos > UNREPORTED_NANOS
@@ -110,6 +111,7 @@ public final class Gate {
         server = trial.firstFit(first, isNew ? candidates : new int[0]);
         if (server != Placer.WAIT) {
           waits.admitted(write.idHash());
+          bulkWaits.admitted(write.idHash());
         } else if (holds(write, patience, nowNanos)) {
           return Placer.WAIT;
         } else {
@@ -129,8 +131,8 @@ public final class Gate {
     loads.pressed(nowNanos);
     return switch (patience) {
       case NONE -> false;
-      case SOME -> waits.holds(write.idHash(), LONGEST_WAIT, nowNanos);
-      case BULK -> waits.holds(write.idHash(), LONGEST_BULK_WAIT, nowNanos);
+      case SOME -> waits.holds(write.idHash(), nowNanos);
+      case BULK -> bulkWaits.holds(write.idHash(), nowNanos);
     };
   }
 
@@ -164,7 +166,10 @@ public final class Gate {
       lost = slots(write.lost(), write.listings() < 0);
       unsteered = Arrays.stream(write.gained()).filter(word -> list.slotOf(word) < 0).toArray();
       floor = (float) Floor.of(loads.mean(SteeredWords.TOTAL), settled) / FLOOR_DISCOUNT;
-      forecast = new Forecast(loads, unreported, seats, floor, write.server() == UNPLACED ? self : UNPLACED);
+      forecast = new Forecast(loads, unreported, seats, floor, write.server() == UNPLACED);
+      if (filling) {
+        forecast.discountTotals();
+      }
     }
 
     /** The first of these servers on which the write breaks no limit, or {@link Placer#WAIT}. */

@@ -67,7 +67,10 @@ public final class GroupMover {
   private boolean yielding;
   private Handovers handovers = Handovers.NONE;
   private boolean bulkLoad;
+
+  /** Whether writes are waiting at the {@link Gate}, which makes every hot word urgent. */
   private boolean pressed;
+
   private float sizeBefore;
   private long sizeBeforeNanos;
 
@@ -91,8 +94,9 @@ public final class GroupMover {
   }
 
   /** Whether a word on one of these servers is too near the promise's limit to wait. */
-  boolean isUrgent(int[] candidates) {
-    return new Round<Movable>(candidates, 0).worst > Excess.URGENT;
+  boolean isUrgent(int[] candidates, long nowNanos) {
+    pressed = loads.isPressed(nowNanos);
+    return new Round<Movable>(candidates, 0).worst > (pressed ? 0 : Excess.URGENT);
   }
 
   /**
@@ -236,7 +240,7 @@ public final class GroupMover {
 
     /** How large the batch may grow for the sake of a word with that load. */
     private double limit(float heat) {
-      return seconds * (heat > Excess.URGENT ? URGENT_PACE : GENTLE_PACE);
+      return seconds * (heat > (pressed ? 0 : Excess.URGENT) ? URGENT_PACE : GENTLE_PACE);
     }
 
     /** Reads on until the batch or the budget is used up, and says whether the pass ended. */

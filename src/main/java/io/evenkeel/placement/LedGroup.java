@@ -78,7 +78,7 @@ final class LedGroup {
     evacuating =
         free
             && GroupMover.evacuates(leaving, lost, candidates.length >= group.members().size())
-            && !(evacuating && tools.levels() && planner.isUrgent(candidates));
+            && !(evacuating && tools.levels() && planner.isUrgent(candidates, now));
     if (evacuating) {
       return planner.evacuate(
           leaving,

@@ -180,10 +180,6 @@ public final class Loads {
     return means.hot[slot];
   }
 
-  boolean isBursting(int slot) {
-    return bursts.isBursting(slot);
-  }
-
   Means means() {
     return means;
   }

@@ -22,12 +22,9 @@ public final class Means {
   private static final float LEAST_HOT = 0.15f;
   static final float MOST_HOT = 0.27f;
 
-  /** With few words past the floor the rule does better, and moves can start further from 1.3x. */
-  private static final float MOST_HOT_WITH_NO_WORDS = 0.21f;
-
   private static final float MANY_WORDS = 1_500;
 
-  /** A common word is far above the drift of the rare ones, in deviations of chance, well before. */
+  /** A common word does not drift as far as the rare ones, and is hot once chance is ruled out. */
   private static final float HOT_DEVIATIONS = 3.5f;
 
   /**
@@ -80,8 +77,13 @@ public final class Means {
     this.mean = mean;
     rounded = IntStream.range(0, mean.length).map(slot -> Math.round(mean[slot])).toArray();
     rarest = rarestTracked(rounded);
-    float rarestHot = Math.clamp(USUAL_EXCESS / rarest, LEAST_HOT, mostHot(rounded));
-    float rarestMost = Math.max(USUAL_LIMIT, rarestHot + LIMIT_ABOVE_HOT);
+    // With few words past the floor the rule does better, and all can stay further from 1.3x.
+    float many =
+        Math.min(1, Arrays.stream(rounded).filter(each -> each >= FLOOR).count() / MANY_WORDS);
+    float mostHot = LEAST_HOT + many * (MOST_HOT - LEAST_HOT);
+    float rarestHot = Math.clamp(USUAL_EXCESS / rarest, LEAST_HOT, mostHot);
+    float rarestMost =
+        Math.max(LEAST_LIMIT + many * (USUAL_LIMIT - LEAST_LIMIT), rarestHot + LIMIT_ABOVE_HOT);
     hot = new float[mean.length];
     mostLoad = new float[mean.length];
     trackedFrom = new int[mean.length];
@@ -91,7 +93,8 @@ public final class Means {
     coolUpTo = new int[mean.length];
     for (int slot = 0; slot < mean.length; slot++) {
       float scale = Math.max(mean[slot], FLOOR);
-      trackedFrom[slot] = !pinned.isEmpty() && pinned.contains(words.hashes()[slot]) ? FLOOR : rarest;
+      trackedFrom[slot] =
+          !pinned.isEmpty() && pinned.contains(words.hashes()[slot]) ? FLOOR : rarest;
       float chance = 1 / (float) Math.sqrt(scale);
       hot[slot] = Math.clamp(HOT_DEVIATIONS * chance, LEAST_HOT, rarestHot);
       mostLoad[slot] = Math.clamp(LIMIT_DEVIATIONS * chance, LEAST_LIMIT, rarestMost);
@@ -105,12 +108,6 @@ public final class Means {
   float limit(int slot, float meanNow, float floor) {
     float scale = Math.max(meanNow, Math.max(floor, trackedFrom[slot]));
     return Math.max(scale * (1 + mostLoad[slot]), (int) (scale * (1 + hot[slot])) + 1);
-  }
-
-  private static float mostHot(int[] means) {
-    float many =
-        Math.min(1, Arrays.stream(means).filter(each -> each >= FLOOR).count() / MANY_WORDS);
-    return MOST_HOT - (1 - many) * (MOST_HOT - MOST_HOT_WITH_NO_WORDS);
   }
 
   private static int rarestTracked(int[] means) {

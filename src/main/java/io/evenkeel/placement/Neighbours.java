@@ -2,6 +2,7 @@ package io.evenkeel.placement;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
+import io.evenkeel.map.ServerInfo;
 import io.evenkeel.placement.Questions.Hurry;
 import io.evenkeel.placement.Questions.Report;
 import io.evenkeel.runtime.Address;
@@ -63,8 +64,9 @@ final class Neighbours {
   void mapChanged(ClusterMap map, List<Group> ownGroups) {
     List<List<Integer>> led =
         ownGroups.stream().filter(group -> group.leader() == self).map(Group::members).toList();
-    gate.lead(led);
-    members = led.stream().flatMap(List::stream).distinct().map(id -> map.server(id).address()).toList();
+    gate.lead(led, map.servers().stream().anyMatch(ServerInfo::fillsNow));
+    members =
+        led.stream().flatMap(List::stream).distinct().map(id -> map.server(id).address()).toList();
     List<Address> next =
         ownGroups.stream().map(group -> map.server(group.leader()).address()).distinct().toList();
     if (!next.equals(leaders)) {
@@ -100,7 +102,8 @@ final class Neighbours {
   }
 
   private void hurried() {
-    if (counter.changes() != changesSent && loop.nowNanos() - sentAtNanos >= BUSY_PERIOD_NANOS / 2) {
+    if (counter.changes() != changesSent
+        && loop.nowNanos() - sentAtNanos >= BUSY_PERIOD_NANOS / 2) {
       queueReport();
     }
   }
@@ -131,7 +134,9 @@ final class Neighbours {
     queued = false;
     if (counter.exact().isDone()) {
       SteeredWords words = loads.words();
-      var report = new Report(self, words.id(), counter.counts().counts(words.hashes()), counter.positions());
+      var report =
+          new Report(
+              self, words.id(), counter.counts().counts(words.hashes()), counter.positions());
       leaders.forEach(leader -> network.send(leader, report));
       sentAtNanos = loop.nowNanos();
       changesSent = counter.changes();

@@ -40,8 +40,8 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
 
   private static final Rule RULE = Naive.ENABLED ? Naive.RULE : Rule.DEFAULT;
 
-  /** More writes to one group in one request are a bulk, whose client can be slowed. */
-  private static final int FEW_WRITES = 16;
+  /** More writes in one request are a bulk, whose client can be slowed. */
+  private static final int FEW_WRITES = 32;
 
   private final Host host;
   private final boolean steers;
@@ -49,7 +49,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private final Loop planning;
   private final List<ThreadLoop> threads = new ArrayList<>();
   private final Loads loads = new Loads(RULE);
-  private final Gate gate;
+  private final Gate gate = new Gate(loads);
   private final Naive naive = new Naive();
   private final ShareCounter counter;
   private final Neighbours neighbours;
@@ -63,7 +63,6 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     this.steers = cluster.placement() == ClusterConfig.Placement.TWO_CHOICE;
     this.counting = counting;
     this.planning = planning;
-    gate = new Gate(host.server(), loads);
     counter = new ShareCounter(host.server(), counting, host.maps(), host.records(), loads::words);
     neighbours = new Neighbours(host.server(), counting, host.network(), loads, gate, counter);
   }
@@ -140,13 +139,16 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     if (!steers || !RULE.waits() || index == null || !known || changesNoWord(write)) {
       return Placer.super.admit(write);
     }
-    int listings = (write.op().source() == null ? 0 : 1) - (before == null || before.deleted() ? 0 : 1);
+    int listings =
+        (write.op().source() == null ? 0 : 1) - (before == null || before.deleted() ? 0 : 1);
     var change =
         Gate.Write.of(
             write,
             before == null ? Gate.UNPLACED : before.owner().server(),
             listings,
-            before == null ? new long[0] : StoredListing.wordsOf(before, Schema.parse(index.definition())),
+            before == null
+                ? new long[0]
+                : StoredListing.wordsOf(before, Schema.parse(index.definition())),
             write.op().words());
     int server = gate.admit(change, write.candidates(), patience(write), counting.nowNanos());
     if (server == WAIT) {
@@ -164,14 +166,15 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
 
   /** During a failure, moves may be unable to make room, and a small request has waited enough. */
   private Gate.Patience patience(Write write) {
-    if (write.partSize() > FEW_WRITES) {
+    if (write.requestSize() > FEW_WRITES) {
       return Gate.Patience.BULK;
     }
     return neighboursHealthy ? Gate.Patience.SOME : Gate.Patience.NONE;
   }
 
   private static boolean isHealthy(ClusterMap map, Group group) {
-    return group.members().stream().allMatch(id -> map.serves(id, group) && !map.server(id).filling());
+    return group.members().stream()
+        .allMatch(id -> map.serves(id, group) && !map.server(id).filling());
   }
 
   @Override

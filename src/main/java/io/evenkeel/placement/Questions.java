@@ -18,7 +18,8 @@ final class Questions {
    *
    * @param positions for each group, the last entry of its log that changed the counts
    */
-  record Report(int server, long listId, int[] counts, Map<Integer, Long> positions) implements Message {
+  record Report(int server, long listId, int[] counts, Map<Integer, Long> positions)
+      implements Message {
     @Override
     public boolean bulky() {
       return true;

@@ -35,10 +35,6 @@ final class Unreported {
   private final List<Entry> entries = new ArrayList<>();
   private final IntObjectHashMap<int[]> byServer = new IntObjectHashMap<>();
   private int[] net = new int[1];
-  static final int REMEMBERED_SECONDS = Integer.getInteger("mem", 10);
-  private int[] stoodOutAt = new int[1];
-  private int round = REMEMBERED_SECONDS;
-  private long roundNanos;
 
   void add(Entry entry) {
     entries.add(entry);
@@ -64,13 +60,6 @@ final class Unreported {
   void relist(int[] newSlots, int size) {
     byServer.clear();
     net = new int[size];
-    int[] before = stoodOutAt;
-    stoodOutAt = new int[size];
-    for (int slot = 0; slot < before.length; slot++) {
-      if (newSlots[slot] >= 0) {
-        stoodOutAt[newSlots[slot]] = before[slot];
-      }
-    }
     for (Entry entry : entries) {
       entry.gained = relisted(entry.gained, newSlots);
       entry.lost = relisted(entry.lost, newSlots);
@@ -95,18 +84,7 @@ final class Unreported {
   /** Whether the word has changed by more than chance explains, if it is in that share of all. */
   boolean standsOut(int slot, float share) {
     float surprise = Math.abs(net[slot] - share * net[TOTAL]) - 3;
-    if (surprise > 0 && surprise * surprise > 9 * share * entries.size()) {
-      stoodOutAt[slot] = round;
-    }
-    return round - stoodOutAt[slot] < REMEMBERED_SECONDS;
-  }
-
-  /** Lets time pass for {@link #standsOut}. */
-  void forgetBursts(long nowNanos) {
-    if (nowNanos - roundNanos >= 1_000_000_000L || round == REMEMBERED_SECONDS) {
-      round++;
-      roundNanos = nowNanos;
-    }
+    return surprise > 0 && surprise * surprise > 9 * share * entries.size();
   }
 
   private void count(Entry entry, int sign) {

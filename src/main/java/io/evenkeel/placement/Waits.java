@@ -17,11 +17,16 @@ final class Waits {
 
   // In order of the last attempt.
   private final LinkedHashMap<Long, Wait> byId = new LinkedHashMap<>();
+  private final Duration longest;
   private boolean waived;
   private long lastExcessNanos;
 
+  Waits(Duration longest) {
+    this.longest = longest;
+  }
+
   /** Whether a write that would break a limit has to wait. */
-  boolean holds(long idHash, Duration longest, long nowNanos) {
+  boolean holds(long idHash, long nowNanos) {
     while (!byId.isEmpty() && nowNanos - byId.firstEntry().getValue().lastNanos > ABANDONED_NANOS) {
       byId.pollFirstEntry();
     }

@@ -62,7 +62,9 @@ final class Bulk {
       taken.add(op);
       bytes += bytes(op);
     }
-    sender.send(group, indexId, taken, bytes).thenAccept(some -> answered(group, slots, some));
+    sender
+        .send(group, indexId, taken, bytes, ops.size())
+        .thenAccept(some -> answered(group, slots, some));
   }
 
   private void answered(int group, List<Integer> slots, List<WriteResult> some) {

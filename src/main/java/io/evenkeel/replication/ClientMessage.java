@@ -16,8 +16,12 @@ sealed interface ClientMessage extends Message {
     return true;
   }
 
-  /** The writes of one request to one group. Its receipt may cover only the first of them. */
-  record Part(RequestId request, int group, long indexId, List<WriteOp> ops) {}
+  /**
+   * The writes of one request to one group. Its receipt may cover only the first of them.
+   *
+   * @param requestSize how many writes the whole request has
+   */
+  record Part(RequestId request, int group, long indexId, List<WriteOp> ops, int requestSize) {}
 
   /**
    * One attempt at some parts. With none, it only asks for the server's clock and map version.

@@ -21,11 +21,11 @@ final class Sequencer {
   private final int[] candidates;
   private final Map<String, Listing> written = new HashMap<>();
   private final List<Edit> edits = new ArrayList<>();
-  private final int partSize;
+  private final int requestSize;
   private Marks marks;
 
-  private Sequencer(Member member, Leader leader, int[] candidates, int partSize) {
-    this.partSize = partSize;
+  private Sequencer(Member member, Leader leader, int[] candidates, int requestSize) {
+    this.requestSize = requestSize;
     this.member = member;
     this.leader = leader;
     this.candidates = candidates;
@@ -40,7 +40,7 @@ final class Sequencer {
    * rest as a new part. If it is the first, nothing is logged and there is no receipt.
    */
   static @Nullable Receipt log(Member member, Leader leader, int[] candidates, Part part) {
-    var sequencer = new Sequencer(member, leader, candidates, part.ops().size());
+    var sequencer = new Sequencer(member, leader, candidates, part.requestSize());
     var items = new ArrayList<Receipt.Item>();
     for (WriteOp op : part.ops()) {
       Receipt.Item item = sequencer.decide(op);
@@ -95,7 +95,8 @@ final class Sequencer {
     Placer placer = wordless ? Placer.BY_HASH : member.host.parts.placer();
     long position = member.log().last().position() + 1;
     int server =
-        placer.admit(new Placer.Write(member.id, position, candidates, hash, before, op, partSize));
+        placer.admit(
+            new Placer.Write(member.id, position, candidates, hash, before, op, requestSize));
     if (server == Placer.WAIT) {
       return null;
     }

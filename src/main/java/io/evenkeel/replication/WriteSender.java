@@ -67,8 +67,8 @@ final class WriteSender {
   }
 
   CompletableFuture<List<WriteResult>> send(
-      int group, long indexId, List<WriteOp> ops, long bytes) {
-    var part = new Part(new RequestId(router, nextNumber++), group, indexId, ops);
+      int group, long indexId, List<WriteOp> ops, long bytes, int requestSize) {
+    var part = new Part(new RequestId(router, nextNumber++), group, indexId, ops, requestSize);
     var pending = new PendingPart(part, bytes, loop.nowNanos());
     Window window = windows.computeIfAbsent(group, _ -> new Window());
     window.waiting.add(pending);

@@ -36,6 +36,7 @@ final class Leader {
       int[] slotOfRank,
       int[][] reports,
       double settled,
+      boolean anyFilling,
       Traffic traffic,
       boolean sketches) {}
 
@@ -93,12 +94,12 @@ final class Leader {
   private final Map<Integer, Deque<Write>> queues = new HashMap<>();
   private Notes notes = new Notes();
 
-  Leader(int self, World world, Method method, Rule rule, SplittableRandom random) {
+  Leader(World world, Method method, Rule rule, SplittableRandom random) {
     this.world = world;
     this.method = method;
     this.rule = rule;
     this.loads = new Loads(rule);
-    this.gate = new Gate(self, loads);
+    this.gate = new Gate(loads);
     this.random = random;
   }
 
@@ -108,12 +109,14 @@ final class Leader {
     if (briefing.reports().length > 0) {
       loads.steer(briefing.means());
       gate.settled(briefing.settled());
-      gate.lead(duties.stream().map(duty -> duty.roster().members).toList());
+      gate.lead(duties.stream().map(duty -> duty.roster().members).toList(), briefing.anyFilling());
       Map<Integer, Long> counted = duties.stream().collect(Collectors.toMap(Duty::group, _ -> 0L));
       duties.stream()
           .flatMap(duty -> duty.roster().candidates.stream())
           .distinct()
-          .forEach(server -> gate.report(server, briefing.reports()[server], counted, briefing.nowNanos()));
+          .forEach(
+              server ->
+                  gate.report(server, briefing.reports()[server], counted, briefing.nowNanos()));
       loads.censusTaken(); // The means are of the same instant as these reports.
       loads.steer(briefing.means());
     }
@@ -133,7 +136,12 @@ final class Leader {
     Deque<Write> queue = queues.computeIfAbsent(duty.group(), _ -> new ArrayDeque<>());
     for (Verb verb : Verb.values()) {
       Stream.generate(() -> new Write(verb, briefing, random))
-          .limit(switch (verb) { case ADD -> duty.adds(); case EDIT -> duty.edits(); case DELETE -> duty.deletes(); })
+          .limit(
+              switch (verb) {
+                case ADD -> duty.adds();
+                case EDIT -> duty.edits();
+                case DELETE -> duty.deletes();
+              })
           .forEach(queue::add);
     }
     var attempt = new Attempt(duty.group(), shelf, candidates, briefing);
@@ -219,7 +227,13 @@ final class Leader {
     private int admit(int at, int server, int listings, int[] gained, int[] lost) {
       var write =
           new Gate.Write(
-              group, 0, shelf.number(at), server, listings, Texts.hashesOf(gained), Texts.hashesOf(lost));
+              group,
+              0,
+              shelf.number(at),
+              server,
+              listings,
+              Texts.hashesOf(gained),
+              Texts.hashesOf(lost));
       return gate.admit(write, candidates, Gate.Patience.BULK, briefing.nowNanos());
     }
   }

@@ -97,7 +97,7 @@ final class Simulation {
     membership.step(tick);
     world.counts().growTo(membership.servers());
     while (leaders.size() < membership.servers()) {
-      leaders.add(new Leader(leaders.size(), world, method, rule, random.split()));
+      leaders.add(new Leader(world, method, rule, random.split()));
     }
     Tally truth = world.counts().tally(membership.up());
     observe(truth);
@@ -124,7 +124,6 @@ final class Simulation {
       fillingTicks.add(ratios.size());
     }
     ratios.add(all.worstRatio(positions));
-    if (rule.levels() && Boolean.getBoolean("dbg")) { int w=Arrays.stream(positions).boxed().max(java.util.Comparator.comparingDouble(all::ratio)).orElse(0); System.out.printf("t%d r=%.3f rank=%d mean=%.1f max=%d slot=%d over=%d written=%d moved=%d%n", tick, all.ratio(w), Texts.rankOf(ALL_WORDS[w]), all.mean(w), all.max()[w], means.words().slotOf(ALL_WORDS[w]), Arrays.stream(positions).filter(p->all.ratio(p)>1.3).count(), total(l->l.written), total(l->l.moved)); } // DBG
   }
 
   private void census(Tally truth) {
@@ -203,7 +202,15 @@ final class Simulation {
     Arrays.setAll(slotOfRank, rank -> means.words().slotOf(Texts.hashOf(rank)));
     int[][] reports = new int[method == Method.HASHING || !due ? 0 : membership.servers()][];
     Arrays.parallelSetAll(reports, server -> world.counts().of(server, ranks));
-    return new Leader.Briefing(nowNanos(), means, slotOfRank, reports, floor.settled(nowNanos()), traffic, sketches);
+    return new Leader.Briefing(
+        nowNanos(),
+        means,
+        slotOfRank,
+        reports,
+        floor.settled(nowNanos()),
+        membership.anyFilling(),
+        traffic,
+        sketches);
   }
 
   private News work(Leader.Briefing briefing) {

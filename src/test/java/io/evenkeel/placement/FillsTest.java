@@ -11,11 +11,13 @@ class FillsTest {
   private final Fills fills = new Fills();
 
   @Test
-  void aServerNearTheMeanIsDoneOnceNoGroupIsChanging() {
+  void aServerNearTheMeanIsDoneThreeSecondsAfterTheLastGroupHasChanged() {
     Map<Integer, Integer> listings = Map.of(7, 960, 8, 940);
 
     assertThat(fills.finished(listings, 1_000, true, 0)).isEmpty();
-    assertThat(fills.finished(listings, 1_000, false, 0)).containsExactly(7);
+    assertThat(fills.finished(listings, 1_000, false, 1_000_000_000L)).isEmpty();
+    assertThat(fills.finished(listings, 1_000, false, 3_900_000_000L)).isEmpty();
+    assertThat(fills.finished(listings, 1_000, false, 4_000_000_000L)).containsExactly(7);
   }
 
   @Test

@@ -161,8 +161,8 @@ class GroupMoverTest {
     var crowded = new GroupMover(withTotals(12_000, 9_000, 9_000), now);
     List.of(hot, crowded).forEach(mover -> mover.heed(true, Handovers.NONE));
 
-    assertThat(hot.isUrgent(SERVERS)).isTrue();
-    assertThat(crowded.isUrgent(SERVERS)).isFalse();
+    assertThat(hot.isUrgent(SERVERS, 0)).isTrue();
+    assertThat(crowded.isUrgent(SERVERS, 0)).isFalse();
     assertThat(crowded.level(SERVERS, List::of, this::next, tick())).hasSize(30);
     assertThat(hot.level(SERVERS, List::of, this::next, now)).hasSize(20);
   }
@@ -191,7 +191,7 @@ class GroupMoverTest {
     List.of(usual, hot).forEach(mover -> mover.heed(false, new Handovers(true, 0.8f)));
 
     assertThat(level(usual)).isEmpty();
-    assertThat(hot.isUrgent(SERVERS)).isTrue();
+    assertThat(hot.isUrgent(SERVERS, 0)).isTrue();
   }
 
   /** The mean is 10,000, and every listing has the one word. */

@@ -32,7 +32,7 @@ public record SimServer(
                 store,
                 index,
                 index,
-                Placer.BY_HASH,
+                new ReluctantPlacer(),
                 node,
                 new Headroom(),
                 LIMITS));

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +63,22 @@ class WritesTest {
     rig.heal();
 
     assertThat(written(rig.await(write)).version()).isEqualTo(1);
+  }
+
+  @Test
+  void aBulkThatIsLoggedInPiecesAppliesEachWriteOnceAndInOrderThroughAFailover() {
+    var ops = IntStream.rangeClosed(1, 40).mapToObj(n -> rig.op("reluctant", "v" + n)).toList();
+    var bulk = rig.router.write(ops);
+    rig.until(() -> rig.stored(rig.follower(0), "reluctant") != null);
+    assertThat(bulk).isNotDone();
+    loseRepliesWithVerdicts();
+    rig.run(0.5);
+    rig.kill(rig.leader());
+    rig.heal();
+
+    assertThat(rig.await(bulk).stream().map(result -> written(result).version()))
+        .containsExactlyElementsOf(LongStream.rangeClosed(1, 40).boxed().toList());
+    assertThat(rig.get("reluctant")).isEqualTo("v40");
   }
 
   @Test
