@@ -106,12 +106,13 @@ public final class SearchService {
       Function<TermStatistics, SearchRequest> parse,
       @Nullable Set<Integer> onlyServers) {
     Statistics newest = statistics.newest(index.id());
-    SearchRequest request = parse.apply(newest);
+    var none = new NoStatistics();
+    SearchRequest request = parse.apply(newest.version() == 0 ? none : newest);
     int pinned = Cursors.versionIn(request.plan());
     CompletableFuture<Statistics> other;
     if (pinned != 0 && pinned != newest.version()) {
       other = statistics.pinned(index.id(), pinned);
-    } else if (newest.version() == 0 && request.plan().scored()) {
+    } else if (none.wanted() && request.plan().scored()) {
       other = statistics.first(index.id());
     } else {
       return completedFuture(new Search(parts, index, request, newest.version(), onlyServers));
