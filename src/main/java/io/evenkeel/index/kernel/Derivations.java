@@ -7,13 +7,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /** The cache of postings and columns. Thread-safe. */
 final class Derivations {
+  private static final boolean PROBATION = Boolean.getBoolean("evenkeel.probation");
   private static final int MOST_WARMED = 2_000;
 
   /** A value is hot if it has one in this many of all uses. */
@@ -112,9 +112,14 @@ final class Derivations {
 
   /** The same, or null for one of {@link Source#usesWithout}. */
   <T> @Nullable T getIfRepeated(Source<T> source, Edition edition) throws IOException, Declined {
-    Derivation<T> derivation = find(source, source.usesWithout());
+    Derivation<T> derivation = find(source);
     if (derivation == null) {
-      return null;
+      boolean quick = PROBATION && source.isQuick(edition);
+      int usesWithout = quick ? 1 : source.usesWithout();
+      if (usesWithout > 0 && countSeen(source.hashCode()) <= usesWithout) {
+        return quick ? source.create(edition) : null;
+      }
+      derivation = admit(source);
     }
     T value = current(derivation, edition);
     int usesApart = derivation.countUse(++allUses);
@@ -126,23 +131,23 @@ final class Derivations {
 
   /** The source's value, for no search in particular. */
   <T> T warm(Source<T> source, Edition edition) throws IOException, Declined {
-    return current(Objects.requireNonNull(find(source, 0)), edition);
+    Derivation<T> found = find(source);
+    return current(found != null ? found : admit(source), edition);
   }
 
   @SuppressWarnings("unchecked") // A derivation is only ever found by its own source.
-  private <T> @Nullable Derivation<T> find(Source<T> source, int usesWithout) {
+  private <T> @Nullable Derivation<T> find(Source<T> source) {
     int hash = source.hashCode();
     Derivation<?> found = hot.getAcquire(place(hash, HOT_PLACES));
     if (found == null || !found.isOf(source, hash)) {
       found = cache.getIfPresent(source);
     }
-    if (found == null) {
-      if (usesWithout > 0 && countSeen(hash) <= usesWithout) {
-        return null;
-      }
-      found = cache.get(source, _ -> new Derivation<>(source, hash));
-    }
     return (Derivation<T>) found;
+  }
+
+  @SuppressWarnings("unchecked") // As in find.
+  private <T> Derivation<T> admit(Source<T> source) {
+    return (Derivation<T>) cache.get(source, _ -> new Derivation<>(source, source.hashCode()));
   }
 
   private int countSeen(int hash) {

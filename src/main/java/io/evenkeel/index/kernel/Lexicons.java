@@ -111,6 +111,10 @@ final class Lexicons implements AutoCloseable {
     }
   }
 
+  boolean has(String field) {
+    return finished.containsKey(field);
+  }
+
   /** The fields that have a lexicon. */
   Set<String> fields() {
     return Set.copyOf(finished.keySet());

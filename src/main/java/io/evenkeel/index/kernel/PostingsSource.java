@@ -85,6 +85,11 @@ sealed interface PostingsSource extends Source<Postings> {
     }
 
     @Override
+    public boolean isQuick(Edition edition) {
+      return edition.lexicons().has(field);
+    }
+
+    @Override
     public Postings create(Edition edition) throws IOException, Declined {
       Postings postings = fromLexicon(edition);
       if (postings == null) {

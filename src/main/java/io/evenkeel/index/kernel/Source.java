@@ -34,6 +34,11 @@ interface Source<T> {
     return 0;
   }
 
+  /** Whether it is so quick to create that its first use should not push others out of the cache. */
+  default boolean isQuick(Edition edition) {
+    return false;
+  }
+
   /** Whether deriving it takes long even if the value is small. */
   default boolean isCostly() {
     return false;
