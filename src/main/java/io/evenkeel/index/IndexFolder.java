@@ -46,7 +46,7 @@ final class IndexFolder implements Closeable {
   /** What an index is for, which decides what it is worth spending on it. */
   enum Duty {
     SERVING(8, 33, 9, 3),
-    STANDBY(12, 50, 11, 6);
+    STANDBY(12, 50, 9, 6);
 
     private final int segmentsPerTier;
     private final int deletedPercent;

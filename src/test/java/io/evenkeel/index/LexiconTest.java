@@ -81,8 +81,20 @@ class LexiconTest {
       awaitWriters();
       double before = lexiconReads();
       assertAgrees(cover, plan("w7"));
-      assertThat(cover.byKernel(plan("w7")).total()).isPositive();
       assertThat(lexiconReads() - before).isEqualTo(1);
+      assertThat(cover.byKernel(plan("w7")).total()).isPositive();
+    }
+  }
+
+  @Test
+  void itsTermsAreCachedFromTheirSecondUse() throws IOException {
+    try (View view = open()) {
+      Part own = part(view, 0, serving);
+      double before = lexiconReads();
+      for (int use = 1; use <= 4; use++) {
+        assertAgrees(own, plan("w7"));
+        assertThat(lexiconReads() - before).isEqualTo(Math.min(use, 2));
+      }
     }
   }
 

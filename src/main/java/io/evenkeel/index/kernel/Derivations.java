@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The cache of postings and columns. Thread-safe. */
 final class Derivations {
-  private static final boolean PROBATION = Boolean.getBoolean("evenkeel.probation");
   private static final int MOST_WARMED = 2_000;
 
   /** A value is hot if it has one in this many of all uses. */
@@ -114,7 +113,7 @@ final class Derivations {
   <T> @Nullable T getIfRepeated(Source<T> source, Edition edition) throws IOException, Declined {
     Derivation<T> derivation = find(source);
     if (derivation == null) {
-      boolean quick = PROBATION && source.isQuick(edition);
+      boolean quick = source.isQuick(edition);
       int usesWithout = quick ? 1 : source.usesWithout();
       if (usesWithout > 0 && countSeen(source.hashCode()) <= usesWithout) {
         return quick ? source.create(edition) : null;

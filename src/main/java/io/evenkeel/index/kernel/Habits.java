@@ -17,7 +17,7 @@ public final class Habits {
   }
 
   /**
-   * The costly values that the model uses most, as many as half fill the follower's cache. The
+   * The costly values that the model uses most, as many as fill 60% of the follower's cache. The
    * follower also starts on a lexicon that only the model has, as covers will need those terms.
    */
   public static Habits of(Edition model, Edition follower) {
@@ -25,7 +25,7 @@ public final class Habits {
       follower.lexicons().expect(field, follower);
     }
     double scale = (double) follower.table().capacity() / model.table().capacity();
-    long bytes = (long) (0.5 * follower.derivations().maxBytes() / scale);
+    long bytes = (long) (0.6 * follower.derivations().maxBytes() / scale);
     return new Habits(model.derivations().mostUsed(bytes));
   }
 

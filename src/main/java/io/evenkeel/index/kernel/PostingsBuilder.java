@@ -12,16 +12,17 @@ final class PostingsBuilder {
 
   private static final int LARGE = 255;
   private static final int WAITING = 512;
+  private static final int SLOTS_KEPT = 32 << 10;
   private static final ThreadLocal<Arena> ARENA = new ThreadLocal<>();
 
   private final long[] bits;
   private final long[] summary;
   private final byte[] frequencies;
-  private final int[] slots;
   private final IntIntHashMap largeFrequencies = new IntIntHashMap(0);
   private final Lengths lengths;
   private final int first;
   private final int[] waiting;
+  private int[] slots;
   private int waitingEnd;
   private int count;
   private int highestFrequency;
@@ -36,9 +37,7 @@ final class PostingsBuilder {
     if (arena == null || arena.bits().length < endWord) {
       int words = endWord + endWord / 4;
       int most = words * Long.SIZE;
-      arena =
-          new Arena(
-              new long[words], new byte[most], new int[most + Words.OVERRUN], new int[WAITING]);
+      arena = new Arena(new long[words], new byte[most], new int[SLOTS_KEPT], new int[WAITING]);
       ARENA.set(arena);
     }
     bits = arena.bits();
@@ -153,11 +152,23 @@ final class PostingsBuilder {
     return count == 0 ? earlier : earlier.plus(this);
   }
 
+  /** Few terms need more than the arena has, and every thread would keep it. */
+  private void makeRoom() {
+    int needed = Words.OVERRUN;
+    for (int run = 0; run < summary.length; run++) {
+      for (long rest = summary[run]; rest != 0; rest &= rest - 1) {
+        needed += Long.bitCount(bits[Words.lowest(run, rest)]);
+      }
+    }
+    slots = needed <= slots.length ? slots : new int[needed];
+  }
+
   private void sort() {
     if (count > 0) {
       return;
     }
     addWaiting();
+    makeRoom();
     int size = 0;
     for (int run = 0; run < summary.length; run++) {
       for (long rest = summary[run]; rest != 0; rest &= rest - 1) {

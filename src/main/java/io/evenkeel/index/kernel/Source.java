@@ -34,7 +34,9 @@ interface Source<T> {
     return 0;
   }
 
-  /** Whether it is so quick to create that its first use should not push others out of the cache. */
+  /**
+   * Whether it is so quick to create that its first use should not push others out of the cache.
+   */
   default boolean isQuick(Edition edition) {
     return false;
   }
