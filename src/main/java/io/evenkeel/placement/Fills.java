@@ -48,10 +48,12 @@ public final class Fills {
         .forEach(
             (server, count) -> {
               long ready = nowNanos - readySinceNanos.computeIfAbsent(server, _ -> nowNanos);
+              // One that was away while the others lost listings has too many.
+              double share = 1 - Math.abs(1 - count / mean);
               // Below the floor no word is tracked, and there is nothing to wait for.
               if (mean < Means.FLOOR
-                  || (count / mean >= FULL_SHARE && ready >= FIRST_MOVES_NANOS)
-                  || hasStalled(server, count / mean, nowNanos)) {
+                  || (share >= FULL_SHARE && ready >= FIRST_MOVES_NANOS)
+                  || hasStalled(server, share, nowNanos)) {
                 done.add(server);
               }
             });

@@ -32,6 +32,13 @@ public final class Floor {
     recent.add(new Sample(nowNanos, listings));
   }
 
+  /** Starts again for a new index, whose growth is not measured from the last one's size. */
+  void restart() {
+    recent.clear();
+    noted = true;
+    settled = 0;
+  }
+
   /** The mean number of listings a server 15 seconds ago. */
   public double settled(long nowNanos) {
     while (!recent.isEmpty() && nowNanos - recent.getFirst().nanos() >= SPAN_NANOS) {

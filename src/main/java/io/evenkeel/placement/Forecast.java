@@ -13,7 +13,13 @@ final class Forecast {
   /** The groups that a server is in, each of which may be changing its counts. */
   private static final float GROUPS_PER_SERVER = 12;
 
-  private static final float USUAL_FULLNESS = 1.03f;
+  private static final float USUAL_FULLNESS = 1.1f;
+
+  /**
+   * A report frees this leader's room while other leaders' writes may still be on their way. So
+   * each takes only part of its share of the room at a time.
+   */
+  private static final float CAUTION = 3;
 
   private final Means means;
   private final Unreported unreported;
@@ -111,7 +117,8 @@ final class Forecast {
     for (int i = 0; i < counts.length; i++) {
       // A word that came up by chance says nothing of other leaders, beyond the number of writes.
       int own = changes[i][slot];
-      float others = (weights[i] - 1) * (shared ? own : share * changes[i][TOTAL]);
+      float weight = shared && !placed ? CAUTION * weights[i] : weights[i];
+      float others = (weight - 1) * (shared ? own : share * changes[i][TOTAL]);
       // Placement spreads a burst, so one more listing in each group is only rounding.
       float rounding = placed && shared && own > 0 ? weights[i] - 1 : 0;
       counts[i] = discounts[i] * (views[i].reported[slot] + own + others - rounding);

@@ -50,12 +50,14 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private final List<ThreadLoop> threads = new ArrayList<>();
   private final Loads loads = new Loads(RULE);
   private final Gate gate = new Gate(loads);
+  private final Floor floor = new Floor();
   private final Naive naive = new Naive();
   private final ShareCounter counter;
   private final Neighbours neighbours;
   private final OwnGroups ownGroups;
   private volatile @Nullable MoveDriver driver;
   private volatile boolean neighboursHealthy;
+  private @Nullable IndexInfo lastIndex;
 
   private PlacementService(ClusterConfig cluster, Host host, Loop counting, Loop planning) {
     this.host = host;
@@ -85,7 +87,6 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   }
 
   private void begin() {
-    var floor = new Floor();
     new Answers(
             host.server(),
             counting,
@@ -203,6 +204,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   }
 
   private void mapChanged(ClusterMap map) {
+    followIndex(map.index());
     counter.mapChanged(map);
     List<Group> own = ownGroups.in(map);
     neighboursHealthy = own.stream().allMatch(group -> isHealthy(map, group));
@@ -210,6 +212,15 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     MoveDriver moves = driver;
     if (moves != null) {
       moves.lead(own.stream().filter(g -> g.leader() == host.server()).map(Group::id).toList());
+    }
+  }
+
+  private void followIndex(@Nullable IndexInfo next) {
+    IndexInfo last = lastIndex;
+    lastIndex = next;
+    if (last != null && (next == null || next.id() != last.id())) {
+      floor.restart();
+      gate.settled(0);
     }
   }
 

@@ -31,6 +31,15 @@ class FillsTest {
   }
 
   @Test
+  void aServerThatReturnsWithTooManyListingsIsDoneWhenItHasShedThem() {
+    for (int second = 0; second < 15; second++) {
+      assertThat(at(second, 1_200 - 10 * second)).isEmpty();
+    }
+
+    assertThat(at(15, 1_040)).containsExactly(7);
+  }
+
+  @Test
   void inANearlyEmptyClusterThereIsNothingToWaitFor() {
     assertThat(fills.finished(Map.of(7, 0), 5, false, 0)).containsExactly(7);
   }

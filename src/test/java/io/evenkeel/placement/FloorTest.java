@@ -28,4 +28,14 @@ class FloorTest {
   private static long seconds(int count) {
     return Duration.ofSeconds(count).toNanos();
   }
+
+  @Test
+  void aNewIndexGrowsFromNothingHoweverLargeTheLastWas() {
+    var reused = new Floor();
+    reused.note(5_000, 0);
+    reused.restart();
+    reused.note(600, 1);
+
+    assertThat(reused.settled(2)).isZero();
+  }
 }

@@ -43,16 +43,25 @@ class GateTest {
 
   @Test
   void editsThatPileAWordOnOneServerStopShortOfThePromise() {
-    int admitted = untilOneWaits(() -> edit(0, COMMON, Patience.BULK));
+    int count = 1_000;
+    for (int round = 0; round < 20; round++) {
+      count += 3 * untilOneWaits(() -> edit(0, COMMON, Patience.BULK));
+      report(counts(10_000, count, 40), LEVEL, LEVEL);
+    }
 
-    assertThat(1_000 + 3 * admitted).isBetween(1_150, 1_300);
+    assertThat(count / ((count + 2_000) / 3.0)).isBetween(1.15, 1.3);
   }
 
   @Test
   void deletesThatSpareOneServerStopBeforeTheMeanLeavesItAbove() {
-    int admitted = untilOneWaits(() -> delete(1 + (int) position % 2));
+    int deleted = 0;
+    for (int round = 0; round < 20; round++) {
+      deleted += untilOneWaits(() -> delete(1 + (int) position % 2));
+      int[] hollowed = counts(10_000 - 3 * deleted / 2, 1_000 - 3 * deleted / 2, 40);
+      report(LEVEL, hollowed, hollowed);
+    }
 
-    assertThat(1_000.0 / (1_000 - admitted)).isBetween(1.15, 1.3);
+    assertThat(1_000.0 / (1_000 - deleted)).isBetween(1.15, 1.3);
   }
 
   @Test
