@@ -22,6 +22,9 @@ final class Attempt {
   private static final int NOBODY = -1;
   private static final int POSTPONED_MILLIS = 50;
 
+  /** Other searches can keep ending an outage that this one always meets. */
+  private static final int LONGEST_WAIT_MILLIS = 10_000;
+
   private record Call(int serial, int server, List<Integer> units) {}
 
   private record Try(int server, int unit) {}
@@ -49,7 +52,7 @@ final class Attempt {
     this.frame = frame;
     this.source = source;
     this.whenDone = whenDone;
-    patientUntilMillis = peers.watchedMillis() + Outages.WAITED_FOR.toMillis();
+    patientUntilMillis = peers.watchedMillis() + LONGEST_WAIT_MILLIS;
   }
 
   void start() {
@@ -183,9 +186,10 @@ final class Attempt {
   private boolean isWorthAskingAgain(int unit) {
     boolean hopeful =
         refused.contains(unit)
-            ? peers.outages().isWorthWaiting(source, unit)
-            : outdated.contains(unit) && peers.map().version() <= frame.mapVersion();
-    return hopeful && peers.watchedMillis() < patientUntilMillis;
+            || (outdated.contains(unit) && peers.map().version() <= frame.mapVersion());
+    return hopeful
+        && peers.outages().isWorthWaiting(source, unit)
+        && peers.watchedMillis() < patientUntilMillis;
   }
 
   /**
@@ -232,6 +236,9 @@ final class Attempt {
         replies.add(reply);
         leftOut = reply.mostMissing();
         partial = leftOut > 0 ? call : null;
+        if (partial == null) {
+          peers.outages().answered(source, call.units, reply.refused());
+        }
       }
       (reply.outdated() ? outdated : refused).addAll(reply.refused());
       exclude(call.server, reply.refused());

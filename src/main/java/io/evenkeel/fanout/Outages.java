@@ -3,6 +3,7 @@ package io.evenkeel.fanout;
 import io.evenkeel.runtime.Clock;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -11,8 +12,6 @@ import java.util.Map;
  * would slow every search.
  */
 final class Outages {
-  static final Duration WAITED_FOR = Duration.ofMillis(1500);
-
   /** An outage that nobody has met for this long is over. */
   private static final long FORGOTTEN_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -21,10 +20,21 @@ final class Outages {
   private record Outage(long firstMetNanos, long lastMetNanos) {}
 
   private final Clock clock;
+  private final Patience patience;
   private final Map<Unit, Outage> outages = new HashMap<>();
 
-  Outages(Clock clock) {
+  Outages(Clock clock, Patience patience) {
     this.clock = clock;
+    this.patience = patience;
+  }
+
+  /** Ends any outage of those units, so that the next is waited for afresh. */
+  void answered(Source source, List<Integer> units, List<Integer> except) {
+    if (!outages.isEmpty()) {
+      units.stream()
+          .filter(unit -> !except.contains(unit))
+          .forEach(unit -> outages.remove(new Unit(source.firstChoice(), unit)));
+    }
   }
 
   /** Notes that the unit was refused, and tells whether to ask again. */
@@ -38,6 +48,6 @@ final class Outages {
                 now - old.lastMetNanos < FORGOTTEN_NANOS
                     ? new Outage(old.firstMetNanos, now)
                     : met);
-    return now - outage.firstMetNanos < WAITED_FOR.toNanos();
+    return now - outage.firstMetNanos < Duration.ofMillis(patience.limitMillis()).toNanos();
   }
 }

@@ -14,6 +14,13 @@ final class Patience {
   /** What a false alarm adds, and a second takes away. */
   private static final double STEP_MILLIS = 20;
 
+  private static final int LEAST_LIMIT_MILLIS = 1500;
+
+  /**
+   * So that the longest limit is about as long as starved servers may take to evict one another.
+   */
+  private static final int LIMIT_FACTOR = 15;
+
   private final Clock clock;
   private double raisedToMillis = LEAST_MILLIS;
   private long raisedAtNanos;
@@ -26,6 +33,11 @@ final class Patience {
   int millis() {
     double seconds = (clock.nowNanos() - raisedAtNanos) / 1e9;
     return (int) Math.max(LEAST_MILLIS, raisedToMillis - STEP_MILLIS * seconds);
+  }
+
+  /** How long to wait for a share that nobody else can answer, before naming its owner. */
+  int limitMillis() {
+    return LEAST_LIMIT_MILLIS + LIMIT_FACTOR * (millis() - (int) LEAST_MILLIS);
   }
 
   /** For a server that was thought silent, and has answered. */

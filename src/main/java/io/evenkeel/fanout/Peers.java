@@ -14,6 +14,7 @@ import io.evenkeel.runtime.Request;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -26,11 +27,8 @@ final class Peers {
   /** How long a server that owes an answer may say nothing before it is probed. */
   private static final int QUIET_MILLIS = 25;
 
-  /** How long it may ignore a probe before its work is given up, if nobody else can take it. */
-  private static final int LOST_MILLIS = 1500;
-
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(30);
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration PROBE_PERIOD = Duration.ofSeconds(1);
   private static final Duration PROBE_PAUSE = Duration.ofMillis(100);
 
   private final Loop loop;
@@ -47,8 +45,8 @@ final class Peers {
     this.loop = loop;
     this.calls = calls;
     this.maps = maps;
-    outages = new Outages(loop);
     patience = new Patience(loop);
+    outages = new Outages(loop, patience);
   }
 
   Laggards laggards() {
@@ -130,11 +128,12 @@ final class Peers {
   /** Whether it has been silent for three times as long as usual, that many times over. */
   boolean isLongSilent(int server, int times) {
     return isDoubtedFor(
-        server, (int) Math.min(LOST_MILLIS, patience.millis() * Math.pow(3, times)));
+        server, (int) Math.min(patience.limitMillis(), patience.millis() * Math.pow(3, times)));
   }
 
+  /** Whether its work is given up, if nobody else can take it. */
   boolean isLost(int server) {
-    return isDoubtedFor(server, LOST_MILLIS);
+    return doubtedSinceMillis.containsKey(server) && isDoubtedFor(server, patience.limitMillis());
   }
 
   private boolean isSilent(int server) {
@@ -159,15 +158,21 @@ final class Peers {
     if (info.state() == ServerInfo.State.GONE) {
       return;
     }
-    calls
-        .call(info.address(), new Probe(), PROBE_TIMEOUT)
+    // A late answer counts too, or a server whose every answer is late would stay lost.
+    var reply = calls.call(info.address(), new Probe(), ANSWER_TIMEOUT);
+    reply.thenRunAsync(() -> probeAnswered(server), loop);
+    CompletableFuture.anyOf(reply, loop.after(PROBE_PERIOD))
         .whenComplete(
-            (reply, _) -> {
-              if (reply != null) {
-                loop.execute(() -> probeAnswered(server));
-              } else {
-                loop.schedule(PROBE_PAUSE, () -> probe(server));
+            (answer, _) -> {
+              if (answer == null) {
+                loop.schedule(PROBE_PAUSE, () -> probeIfDoubted(server));
               }
             });
+  }
+
+  private void probeIfDoubted(int server) {
+    if (doubtedSinceMillis.containsKey(server)) {
+      probe(server);
+    }
   }
 }

@@ -147,9 +147,20 @@ class FanOutTest {
 
   @Test
   void aShareThatEveryMemberRefusesForAMomentIsWaitedFor() {
+    searchThroughALapse();
+  }
+
+  private void searchThroughALapse() {
     long backAtNanos = rig.world.nowNanos() + Duration.ofMillis(900).toNanos();
     refuseGroupZeroWhile(() -> rig.world.nowNanos() < backAtNanos);
     rig.assertComplete(rig.search(Duration.ofSeconds(1)));
+  }
+
+  @Test
+  void aShareThatIsRefusedAgainAfterItWasAnsweredIsWaitedForAgain() {
+    for (int lapse = 0; lapse < 5; lapse++) {
+      searchThroughALapse();
+    }
   }
 
   @Test

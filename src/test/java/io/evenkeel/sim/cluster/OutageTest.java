@@ -3,6 +3,7 @@ package io.evenkeel.sim.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.runtime.Address;
+import io.evenkeel.sim.SimWorld;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -66,6 +67,26 @@ class OutageTest {
     run.runMillis(10_000);
     run.servers(server -> server.zone() == 0).subList(0, 6).forEach(ServerProcess::kill);
     return run.unansweredMillisOf(25_000);
+  }
+
+  @Test
+  void leasesThatKeepLapsingOnStarvedServersLeaveNoSearchIncomplete() {
+    assertThat(overSeeds(SEEDS, OutageTest::searchesWhileStarved)).containsOnly(100L);
+  }
+
+  /** Returns how many of 100 were complete. */
+  private static long searchesWhileStarved(long seed) {
+    var run = new Outages(seed, 15, 1, 60).settle();
+    var wide = new WideSearches(run.cluster, run.tally, 64);
+    run.runMillis(2_000);
+    run.world.weather(new SimWorld.Weather(Duration.ofMillis(300), 0, Duration.ZERO, 0, 0));
+    run.cluster.servers.forEach(each -> each.starve(Duration.ofSeconds(2), 1_000, THROUGHOUT));
+    for (int i = 0; i < 100; i++) {
+      var _ = wide.search();
+      run.runMillis(200);
+    }
+    run.runMillis(15_000);
+    return run.tally.of(WideSearches.COMPLETE);
   }
 
   @Test
