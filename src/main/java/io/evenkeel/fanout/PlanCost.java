@@ -1,7 +1,9 @@
 package io.evenkeel.fanout;
 
+import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.SortKey;
 import java.util.List;
 
 /**
@@ -17,7 +19,16 @@ final class PlanCost {
   static boolean isCostly(Plan plan) {
     Node postFilter = plan.postFilter();
     long leaves = leaves(plan.query()) + (postFilter == null ? 0 : leaves(postFilter));
-    return plan.topN() > MAX_CHEAP_HITS || leaves + plan.aggs().size() > MAX_CHEAP_LEAVES;
+    return plan.topN() > MAX_CHEAP_HITS
+        || leaves + plan.aggs().size() > MAX_CHEAP_LEAVES
+        || isLeftToLucene(plan);
+  }
+
+  private static boolean isLeftToLucene(Plan plan) {
+    List<SortKey> sort = plan.sort();
+    return (!sort.isEmpty() && sort.getFirst() instanceof SortKey.Id)
+        || sort.stream().anyMatch(SortKey.Keyword.class::isInstance)
+        || plan.aggs().stream().anyMatch(agg -> agg instanceof AggPlan.Terms t && t.numeric());
   }
 
   private static long leaves(Node node) {

@@ -7,6 +7,8 @@ import io.evenkeel.index.kernel.Kernel;
 import io.evenkeel.index.lucene.Selection;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.SortKey;
+import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.query.result.Partial;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -94,6 +96,28 @@ class KernelAgreementTest {
       searchers.forEach(CompletableFuture::join);
     }
     assertThat(compared.get()).isPositive();
+  }
+
+  @Test
+  void pagesThroughASortThatEndsWithTheId() throws IOException {
+    var random = new Random(1);
+    var pay = new SortKey.Numeric("pay", true, false, Long.MIN_VALUE);
+    try (var server = new IndexedServer(folder, Sample.MAPPINGS).start()) {
+      write(server, random, 1_500);
+      try (View view = server.index().open(server.current(), IndexedServer.OWN)) {
+        Part part = view.parts().getFirst();
+        for (SortKey first : List.of(pay, new SortKey.Score(true))) {
+          List<SortKey> sort = List.of(first, new SortKey.Id(first.equals(pay)));
+          List<SortValue> after = List.of();
+          for (int page = 0; page < 12; page++) {
+            var plan = new Plan(Node.ALL, null, sort, after, 20, true, List.of());
+            Partial answer = part.byKernel(plan);
+            assertThat(answer).as(plan::toString).isEqualTo(part.byLucene(plan));
+            after = answer.hits().getLast().sort();
+          }
+        }
+      }
+    }
   }
 
   @Test

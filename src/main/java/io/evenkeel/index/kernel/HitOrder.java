@@ -5,6 +5,7 @@ import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.plan.SortValue;
 import java.io.IOException;
 import java.util.List;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.NumericUtils;
 
 /** A plan's sort keys as <em>ranks</em>: numbers of which the lower is shown first. */
@@ -17,19 +18,35 @@ final class HitOrder {
   }
 
   private final Plan plan;
+  private final Table table;
   private final SortKey first;
   private final Measure[] measures;
   private final long[] flips;
 
+  /** Which of the later keys is the id, or -1. It has no rank, and is compared as text. */
+  private int idKey = -1;
+
+  private BytesRef cursorId = new BytesRef();
+
   HitOrder(Plan plan, Edition edition) throws IOException, Declined {
     this.plan = plan;
     List<SortKey> keys = plan.sort().isEmpty() ? BY_SCORE : plan.sort();
+    table = edition.table();
     first = keys.get(0);
     measures = new Measure[keys.size()];
     flips = new long[keys.size()];
     for (int key = 0; key < measures.length; key++) {
-      measures[key] = measure(keys.get(key), edition);
+      boolean isId = key > 0 && idKey < 0 && keys.get(key) instanceof SortKey.Id;
+      idKey = isId ? key : idKey;
+      measures[key] = isId ? (_, _) -> 0 : measure(keys.get(key), edition);
       flips[key] = keys.get(key).descending() ? -1 : 0;
+    }
+    if (idKey > 0 && idKey < plan.after().size()) {
+      String text = plan.after().get(idKey).text();
+      if (text == null) {
+        throw new Declined("a cursor without an id");
+      }
+      cursorId = new BytesRef(text);
     }
   }
 
@@ -83,7 +100,10 @@ final class HitOrder {
   int compareTied(int slot, float score, int otherSlot, float otherScore) {
     int order = 0;
     for (int key = 1; order == 0 && key < measures.length; key++) {
-      order = Long.compare(rank(key, slot, score), rank(key, otherSlot, otherScore));
+      order =
+          key == idKey
+              ? byDirection(key, table.compareIdText(slot, otherSlot))
+              : Long.compare(rank(key, slot, score), rank(key, otherSlot, otherScore));
     }
     return order;
   }
@@ -95,9 +115,12 @@ final class HitOrder {
 
   boolean isAfterCursor(int slot, float score) {
     for (int key = 0; key < plan.after().size(); key++) {
-      long rank = rank(key, slot, score);
-      if (rank != cursorRank(key)) {
-        return rank > cursorRank(key);
+      int order =
+          key == idKey
+              ? byDirection(key, table.compareIdText(slot, cursorId.bytes, 0, cursorId.length))
+              : Long.compare(rank(key, slot, score), cursorRank(key));
+      if (order != 0) {
+        return order > 0;
       }
     }
     return plan.after().isEmpty();
@@ -109,9 +132,14 @@ final class HitOrder {
     }
     var values = new SortValue[measures.length];
     for (int key = 0; key < values.length; key++) {
-      values[key] = SortValue.of(measures[key].of(slot, score));
+      values[key] =
+          key == idKey ? SortValue.of(table.id(slot)) : SortValue.of(measures[key].of(slot, score));
     }
     return List.of(values);
+  }
+
+  private int byDirection(int key, int order) {
+    return flips[key] == 0 ? order : -order;
   }
 
   private long rank(int key, int slot, float score) {

@@ -100,7 +100,20 @@ final class Table {
     return rows[slot * ROW + SERIAL];
   }
 
-  private String id(int slot) {
+  /** Compares two listings' ids as text. */
+  int compareIdText(int slot, int other) {
+    long span = rows[other * ROW + ID];
+    return compareIdText(slot, ids, (int) (span >>> 32), (int) span & (MAX_ID_BYTES - 1));
+  }
+
+  int compareIdText(int slot, byte[] utf8, int offset, int length) {
+    long span = rows[slot * ROW + ID];
+    int start = (int) (span >>> 32);
+    int end = start + ((int) span & (MAX_ID_BYTES - 1));
+    return Arrays.compareUnsigned(ids, start, end, utf8, offset, offset + length);
+  }
+
+  String id(int slot) {
     long span = rows[slot * ROW + ID];
     return new String(ids, (int) (span >>> 32), (int) span & (MAX_ID_BYTES - 1), UTF_8);
   }
