@@ -13,8 +13,10 @@ public final class Headroom {
   /** The part never falls below this, so all work ends. */
   public static final float LEAST = 1 / 8f;
 
-  /** A search waits for a core about six times, which at this length is a quarter of its 100 ms. */
-  private static final long LATE_NANOS = Duration.ofMillis(4).toNanos();
+  /**
+   * An idle core starts a thread in a twentieth of this. A search waits for one about six times.
+   */
+  private static final long LATE_NANOS = Duration.ofMillis(2).toNanos();
 
   private static final float FALL = 0.9f;
   private static final float RISE = 1.02f;
