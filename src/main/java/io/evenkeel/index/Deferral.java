@@ -3,9 +3,9 @@ package io.evenkeel.index;
 import java.time.Duration;
 
 /**
- * Decides when refreshing can wait for the next search, which makes for fewer and larger segments.
- * Both indexes can during a load that nobody searches, and the standby index can while nobody is
- * being covered. Searches call {@link #searched}, and the indexer's thread the rest.
+ * Decides when refreshing can wait for the next search. That is during a load that nobody searches,
+ * where it makes for fewer and larger segments. Searches call {@link #searched}, and the indexer's
+ * thread the rest.
  */
 final class Deferral {
   private static final int HEAVY_CHANGES = 400;
@@ -16,16 +16,7 @@ final class Deferral {
   /** Term statistics are read from the last refresh, so that should not grow too old. */
   private static final long LONGEST_NANOS = Duration.ofMinutes(2).toNanos();
 
-  private static final long UNCOVERED_NANOS = Duration.ofSeconds(10).toNanos();
-
-  /** The first cover waits for these writes to be flushed, and for no more. */
-  private static final int MOST_STANDBY_WRITES = 200;
-
-  private static final long LONGEST_STANDBY_NANOS = Duration.ofSeconds(6).toNanos();
-
   private volatile long searchedNanos;
-  private volatile long coveredNanos;
-  private long standbyRefreshedNanos;
   private long heavySinceNanos;
   private long lastHeavyNanos;
   private long refreshedNanos;
@@ -33,16 +24,11 @@ final class Deferral {
 
   Deferral(long nowNanos) {
     searchedNanos = nowNanos - UNSEARCHED_NANOS;
-    coveredNanos = nowNanos - UNCOVERED_NANOS;
-    standbyRefreshedNanos = nowNanos - LONGEST_STANDBY_NANOS;
     lastHeavyNanos = nowNanos - HEAVY_WITHIN_NANOS;
   }
 
-  void searched(boolean cover, long nowNanos) {
+  void searched(long nowNanos) {
     searchedNanos = nowNanos;
-    if (cover) {
-      coveredNanos = nowNanos;
-    }
   }
 
   void indexed(int count, long nowNanos) {
@@ -54,26 +40,12 @@ final class Deferral {
     }
   }
 
-  void published(Deferred deferred, long nowNanos) {
-    refreshedNanos = deferred == Deferred.BOTH ? refreshedNanos : nowNanos;
-    standbyRefreshedNanos = deferred == Deferred.NEITHER ? nowNanos : standbyRefreshedNanos;
+  void refreshed(long nowNanos) {
+    refreshedNanos = nowNanos;
   }
 
-  /** What can wait, when the standby index has had that many writes since its last refresh. */
-  Deferred allowed(int standbyWrites, long nowNanos) {
-    if (isUnsearchedLoad(nowNanos) && nowNanos - refreshedNanos < LONGEST_NANOS) {
-      return Deferred.BOTH;
-    }
-    boolean canWait =
-        standbyWrites > 0
-            && standbyWrites < MOST_STANDBY_WRITES
-            && !isCovering(nowNanos)
-            && nowNanos - standbyRefreshedNanos < LONGEST_STANDBY_NANOS;
-    return canWait ? Deferred.STANDBY : Deferred.NEITHER;
-  }
-
-  boolean isCovering(long nowNanos) {
-    return nowNanos - coveredNanos < UNCOVERED_NANOS;
+  boolean allowed(long nowNanos) {
+    return isUnsearchedLoad(nowNanos) && nowNanos - refreshedNanos < LONGEST_NANOS;
   }
 
   boolean isUnsearchedLoad(long nowNanos) {

@@ -178,16 +178,14 @@ final class Follower implements AutoCloseable {
         });
   }
 
-  /** Everything indexed so far. Of a deferred index, the snapshot only promises it. */
-  Snapshot snapshot(Deferred deferred) throws IOException {
+  /** Everything indexed so far. A deferred snapshot only promises it. */
+  Snapshot snapshot(boolean deferred) throws IOException {
     Map<Integer, Mark> ready = new HashMap<>(marks);
     if (reconciling != null) {
       ready.remove(reconciling.group());
     }
-    Segments serving =
-        deferred.holdsUp(false) ? indexes.serving().segments() : indexes.serving().refresh();
-    Segments standby =
-        deferred.holdsUp(true) ? indexes.standby().segments() : indexes.standby().refresh();
+    Segments serving = deferred ? indexes.serving().segments() : indexes.serving().refresh();
+    Segments standby = deferred ? indexes.standby().segments() : indexes.standby().refresh();
     return new Snapshot(indexes.indexId(), serving, standby, ready, deferred);
   }
 

@@ -69,7 +69,6 @@ final class IndexFolder implements Closeable {
   private Segments segments = Segments.none();
   private Reassignments reassignments = new Reassignments(segments);
   private long nextSerial;
-  private int unrefreshedWrites;
 
   private IndexFolder(
       Path path, Directory directory, IndexWriter writer, Merging merging, Duty duty, Clock clock) {
@@ -164,19 +163,16 @@ final class IndexFolder implements Closeable {
   void add(String id, List<IndexableField> fields) throws IOException {
     reassignments.rewritten(id);
     fields.add(new NumericDocValuesField(ListingFields.SERIAL, nextSerial++));
-    unrefreshedWrites++;
     documents.add(fields);
   }
 
   void remove(String id) throws IOException {
     reassignments.rewritten(id);
-    unrefreshedWrites++;
     documents.remove(ListingFields.idTerm(id));
   }
 
   /** Gives the listing's document its new owner. If this returns false, it must be written anew. */
   boolean reassign(int group, Listing listing) throws IOException {
-    unrefreshedWrites++;
     return reassignments.add(group, listing);
   }
 
@@ -203,7 +199,6 @@ final class IndexFolder implements Closeable {
    */
   Segments refresh() throws IOException {
     documents.flush();
-    unrefreshedWrites = 0;
     Segments old = reassignments.applied();
     DirectoryReader newer =
         old.reader() instanceof DirectoryReader reader
@@ -222,10 +217,6 @@ final class IndexFolder implements Closeable {
     }
     reassignments = new Reassignments(segments);
     return segments;
-  }
-
-  int unrefreshedWrites() {
-    return unrefreshedWrites;
   }
 
   /** What the last refresh saw. */

@@ -63,7 +63,7 @@ final class Indexer implements AutoCloseable {
   private long verifyAtNanos;
   private long retryAtNanos;
   private int failures;
-  private Deferred deferring = Deferred.NEITHER;
+  private boolean deferring;
 
   Indexer(Parts parts, Pace pace, Consumer<Snapshot> publisher, Runnable onCaughtUp) {
     this.parts = parts;
@@ -99,9 +99,9 @@ final class Indexer implements AutoCloseable {
     }
   }
 
-  /** Says that a search is starting, which ends any deferral of the indexes that it reads. */
-  void searched(boolean cover) {
-    deferral.searched(cover, clock.nowNanos());
+  /** Says that a search is starting, which ends any deferral. */
+  void searched() {
+    deferral.searched(clock.nowNanos());
   }
 
   /** Asks for the indexes' checksums to be verified. */
@@ -238,9 +238,8 @@ final class Indexer implements AutoCloseable {
 
   private long publishIfDue(Follower current) throws IOException {
     long now = clock.nowNanos();
-    Deferred defer = deferral.allowed(current.indexes().standby().unrefreshedWrites(), now);
-    boolean awaited = defer != deferring && deferring.holdsUp(deferral.isCovering(now));
-    long wait = awaited ? 0 : pace.untilDueNanos(now, backlog.peek() == null);
+    boolean defer = deferral.allowed(now);
+    long wait = deferring && !defer ? 0 : pace.untilDueNanos(now, backlog.peek() == null);
     if (wait > 0) {
       return wait;
     }
@@ -252,9 +251,10 @@ final class Indexer implements AutoCloseable {
     pace.published(now, clock.nowNanos());
     publisher.accept(snapshot);
     deferring = defer;
-    deferral.published(defer, now);
-    if (defer == Deferred.BOTH) {
+    if (defer) {
       pace.unpublished(now);
+    } else {
+      deferral.refreshed(now);
     }
     return 0;
   }

@@ -61,7 +61,7 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
    * is in sync is not checked here. Opening the same shares again is cheap.
    */
   public View open(ClusterMap asOf, List<Share> wanted) {
-    Snapshot acquired = acquireFor(Snapshot.indexIdOf(asOf), coversAny(wanted));
+    Snapshot acquired = acquireFor(Snapshot.indexIdOf(asOf));
     try {
       return new View(acquired, acquired.scope(asOf, wanted, self, backlog), indexer::suspect);
     } catch (RuntimeException e) {
@@ -107,7 +107,7 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
 
   @Override
   public void hurry() {
-    indexer.searched(false);
+    indexer.searched();
     publishSoon();
   }
 
@@ -119,7 +119,7 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
 
   @Override
   public boolean defersRefresh() {
-    return snapshot.deferred() == Deferred.BOTH;
+    return snapshot.deferred();
   }
 
   @Override
@@ -135,24 +135,15 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
     replace(Snapshot.nothing(Long.MAX_VALUE));
   }
 
-  private boolean coversAny(List<Share> shares) {
-    for (Share share : shares) {
-      if (share.owner() != self) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /**
    * The current snapshot, after waiting for one that can answer if that is only a moment away: the
    * index has just been created, or a refresh was deferred.
    */
-  private Snapshot acquireFor(long indexId, boolean cover) {
-    indexer.searched(cover);
+  private Snapshot acquireFor(long indexId) {
+    indexer.searched();
     Snapshot acquired = acquire();
     long started = System.nanoTime();
-    while ((acquired.deferred().holdsUp(cover) || acquired.indexId() < indexId)
+    while ((acquired.deferred() || acquired.indexId() < indexId)
         && System.nanoTime() - started < LONGEST_WAIT.toNanos()) {
       acquired.release();
       indexer.wake();

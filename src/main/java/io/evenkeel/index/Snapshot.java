@@ -24,7 +24,7 @@ final class Snapshot {
   private record ScopeKey(long mapVersion, List<Share> shares, long backlogRevision) {}
 
   private final long indexId;
-  private final Deferred deferred;
+  private final boolean deferred;
   private final Segments serving;
   private final Segments standby;
   private final Map<Integer, Mark> marks;
@@ -36,7 +36,7 @@ final class Snapshot {
       Segments serving,
       Segments standby,
       Map<Integer, Mark> marks,
-      Deferred deferred) {
+      boolean deferred) {
     this.deferred = deferred;
     this.indexId = indexId;
     this.serving = serving;
@@ -48,7 +48,7 @@ final class Snapshot {
 
   /** A snapshot that answers no group. */
   static Snapshot nothing(long indexId) {
-    return new Snapshot(indexId, Segments.none(), Segments.none(), Map.of(), Deferred.NEITHER);
+    return new Snapshot(indexId, Segments.none(), Segments.none(), Map.of(), false);
   }
 
   static long indexIdOf(ClusterMap map) {
@@ -60,7 +60,8 @@ final class Snapshot {
     return indexId;
   }
 
-  Deferred deferred() {
+  /** Whether its segments are behind its marks, so that a search has to wait for the next one. */
+  boolean deferred() {
     return deferred;
   }
 
@@ -94,12 +95,9 @@ final class Snapshot {
   private View.Scope newScope(ClusterMap asOf, List<Share> shares, int self, Backlog backlog) {
     List<Integer> refused =
         shares.stream()
-            .filter(
-                share ->
-                    deferred.holdsUp(share.owner() != self)
-                        || !answers(asOf, share.group(), backlog))
             .map(Share::group)
             .distinct()
+            .filter(g -> !answers(asOf, g, backlog))
             .toList();
     Map<Integer, Selection.Owners> own = new HashMap<>();
     Map<Integer, Selection.Owners> covered = new HashMap<>();
@@ -126,7 +124,7 @@ final class Snapshot {
 
   private boolean answers(ClusterMap asOf, int group, Backlog backlog) {
     Mark mark = mark(group, backlog);
-    if (mark == null || indexIdOf(asOf) != indexId || group >= asOf.groups().size()) {
+    if (deferred || mark == null || indexIdOf(asOf) != indexId || group >= asOf.groups().size()) {
       return false;
     }
     long generation = asOf.group(group).generation();

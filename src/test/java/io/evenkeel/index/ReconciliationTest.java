@@ -40,7 +40,7 @@ class ReconciliationTest {
           follower.apply(backlog.peek(), store.current());
           backlog.done();
         }
-        assertAgrees(follower.snapshot(Deferred.NEITHER), store);
+        assertAgrees(follower.snapshot(false), store);
       }
     }
   }

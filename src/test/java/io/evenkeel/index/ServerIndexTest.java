@@ -70,23 +70,6 @@ class ServerIndexTest {
     assertThat(server.index().readServing(IndexReader::numDocs)).isEqualTo(written);
   }
 
-  @Test
-  void aCoverSeesAllThatWasCalledSearchableWhileOnlyTheServingIndexWasRefreshed() {
-    server.start().refresh();
-    write("gone", "nurse", 1);
-    for (int round = 0; round < 5; round++) {
-      server.skip(Duration.ofSeconds(11));
-      server.write("gone", round % 2 == 0 ? null : source("nurse"), 1);
-      server.refresh();
-      write("id" + round, "nurse", 1);
-      server.refresh();
-
-      assertThat(ids(IndexedServer.sharesOf(List.of(1)), "nurse"))
-          .contains("id" + round)
-          .hasSize(round + 1 + round % 2);
-    }
-  }
-
   private int loadUntilDeferred() {
     server.start().refresh();
     int written = 0;
