@@ -233,9 +233,10 @@ public final class Replication implements ShareGuard, Mover {
     groups.tick();
     admissions.tick();
     refreshes.check();
-    long dueNanos = loop.nowNanos() + Timing.TICK.toNanos();
+    var wait = java.time.Duration.ofNanos(50_000_000 - java.time.Instant.now().getNano() % 50_000_000);
+    long dueNanos = loop.nowNanos() + wait.toNanos();
     loop.schedule(
-        Timing.TICK,
+        wait,
         () -> {
           parts.headroom.timerRan(loop.nowNanos() - dueNanos);
           tick();
