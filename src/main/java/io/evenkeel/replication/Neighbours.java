@@ -40,7 +40,6 @@ final class Neighbours {
   private Health health = Health.WELL;
   private long tickedNanos;
   private long beatNanos;
-  private long round;
 
   Neighbours(Replica self, Clock clock, Network network, Headroom headroom) {
     this.headroom = headroom;
@@ -80,8 +79,7 @@ final class Neighbours {
       LOG.warn("This server's heartbeats were held up for {} ms", gap / Timing.MILLI);
       peers.values().forEach(peer -> peer.excuse(gap, now));
     }
-    if (System.currentTimeMillis() / 250 != round) {
-      round = System.currentTimeMillis() / 250;
+    if (now - beatNanos >= Timing.HEARTBEAT - Timing.TICK.toNanos() / 2) {
       List<Neighbour> current = wanted.stream().map(peers::get).toList();
       patience.review(current);
       if (gap <= OWN_STALL && patience.seemsDeaf(current)) {

@@ -233,10 +233,9 @@ public final class Replication implements ShareGuard, Mover {
     groups.tick();
     admissions.tick();
     refreshes.check();
-    var wait = java.time.Duration.ofNanos(50_000_000 - java.time.Instant.now().getNano() % 50_000_000);
-    long dueNanos = loop.nowNanos() + wait.toNanos();
+    long dueNanos = loop.nowNanos() + Timing.TICK.toNanos();
     loop.schedule(
-        wait,
+        Timing.TICK,
         () -> {
           parts.headroom.timerRan(loop.nowNanos() - dueNanos);
           tick();
