@@ -20,6 +20,8 @@ public final class Gate {
   /** By then a write has been reported, or its server or its log entry is gone. */
   private static final long UNREPORTED_NANOS = Duration.ofSeconds(30).toNanos();
 
+  private static final float FAST_GROWTH = 1.25f;
+
   /** The {@link Floor} also rises for a while after ordinary writes, so it is not relied on. */
   private static final float FLOOR_DISCOUNT = 1.5f;
 
@@ -106,7 +108,7 @@ public final class Gate {
       boolean isNew = write.server() == UNPLACED;
       int first = isNew ? loads.choose(candidates, gained) : write.server();
       int server = first;
-      if (settled >= Means.FLOOR) {
+      if (settled >= Means.FLOOR && !(isNew && isLoadingFast())) {
         var trial = new Trial(write, gained, nowNanos);
         server = trial.firstFit(first, isNew ? candidates : new int[0]);
         if (server != Placer.WAIT) {
@@ -125,6 +127,11 @@ public final class Gate {
       }
       return server;
     }
+  }
+
+  /** The floor is then rising, and waits would only bring it down onto words that are not level. */
+  private boolean isLoadingFast() {
+    return loads.mean(SteeredWords.TOTAL) > FAST_GROWTH * settled;
   }
 
   private boolean holds(Write write, Patience patience, long nowNanos) {

@@ -134,6 +134,14 @@ class GateTest {
   }
 
   @Test
+  void aFastLoadsNewListingsDoNotWait() {
+    gate.settled(7_000);
+
+    assertThat(untilOneWaits(() -> admit(Gate.UNPLACED, 1, UNSTEERED, NONE, Patience.BULK)))
+        .isEqualTo(900);
+  }
+
+  @Test
   void nothingWaitsWhileNoWordIsTracked() {
     gate.settled(0);
 
