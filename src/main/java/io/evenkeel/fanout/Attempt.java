@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -22,13 +23,11 @@ final class Attempt {
   private static final int NOBODY = -1;
   private static final int POSTPONED_MILLIS = 50;
 
-  /** Other searches can keep ending an outage that this one always meets. */
-  private static final int LONGEST_WAIT_MILLIS = 10_000;
-
   private record Call(int serial, int server, List<Integer> units) {}
 
   private record Try(int server, int unit) {}
 
+  private final long startMillis;
   private final Peers peers;
   private final Frame frame;
   private final Source source;
@@ -43,7 +42,7 @@ final class Attempt {
   private @Nullable Call partial;
   private int leftOut;
   private long askAgainAtMillis;
-  private long patientUntilMillis;
+  private boolean isHedge;
   private int callsMade;
   private int unanswered;
 
@@ -52,7 +51,7 @@ final class Attempt {
     this.frame = frame;
     this.source = source;
     this.whenDone = whenDone;
-    patientUntilMillis = peers.watchedMillis() + LONGEST_WAIT_MILLIS;
+    startMillis = peers.watchedMillis();
   }
 
   void start() {
@@ -80,7 +79,7 @@ final class Attempt {
    */
   Attempt hedge() {
     var hedge = new Attempt(peers, frame, source, whenDone);
-    hedge.patientUntilMillis = 0;
+    hedge.isHedge = true;
     open.forEach(call -> hedge.exclude(call.server, call.units));
     if (partial != null) {
       hedge.exclude(partial.server, partial.units);
@@ -112,6 +111,11 @@ final class Attempt {
    */
   boolean deservesSecondOpinion() {
     return partial != null && peers.outages().isWorthWaiting(source, partial.units.getFirst());
+  }
+
+  /** The relay that answered and left owners out, if one did. */
+  OptionalInt partialFrom() {
+    return partial == null ? OptionalInt.empty() : OptionalInt.of(partial.server);
   }
 
   /** Notes that another attempt did better, so that a relay that left owners out loses its duty. */
@@ -189,7 +193,8 @@ final class Attempt {
             || (outdated.contains(unit) && peers.map().version() <= frame.mapVersion());
     return hopeful
         && peers.outages().isWorthWaiting(source, unit)
-        && peers.watchedMillis() < patientUntilMillis;
+        && !isHedge
+        && peers.watchedMillis() - startMillis < peers.limitMillis();
   }
 
   /**

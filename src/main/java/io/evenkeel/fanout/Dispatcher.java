@@ -30,7 +30,9 @@ final class Dispatcher {
       ClusterMap asOf, Scope scope, boolean costly, List<Job> jobs, Gather.Progress progress) {
     List<Source> sources = cutter.of(asOf, scope);
     sources.forEach(source -> budget.earn(source.owners().size()));
-    var gather = new Gather(peers, Frame.of(asOf.version(), costly, jobs), jobs, sources, progress);
+    var gather =
+        new Gather(
+            peers, Frame.of(peers.self(), asOf.version(), costly, jobs), jobs, sources, progress);
     lastSources = sources;
     out.add(gather);
     gather.start();

@@ -25,6 +25,7 @@ record MapWait(Loop loop, MapSource maps) {
     if (maps.current().version() >= frame.mapVersion()) {
       return answerOrRefuse(frame, units, work);
     }
+    maps.heard(frame.sender(), frame.mapVersion());
     var waited = new CompletableFuture<Boolean>();
     maps.atLeast(frame.mapVersion()).thenRun(() -> waited.complete(true));
     loop.schedule(PATIENCE, () -> waited.complete(false));

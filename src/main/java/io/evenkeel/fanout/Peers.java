@@ -57,6 +57,10 @@ final class Peers {
     return outages;
   }
 
+  Address self() {
+    return calls.self();
+  }
+
   ClusterMap map() {
     return maps.current();
   }
@@ -129,6 +133,10 @@ final class Peers {
   boolean isLongSilent(int server, int times) {
     return isDoubtedFor(
         server, (int) Math.min(patience.limitMillis(), patience.millis() * Math.pow(3, times)));
+  }
+
+  int limitMillis() {
+    return patience.limitMillis();
   }
 
   /** Whether its work is given up, if nobody else can take it. */

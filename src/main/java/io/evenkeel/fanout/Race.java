@@ -71,8 +71,10 @@ final class Race {
     }
   }
 
+  /** A second hedge can go back to the first relay, which then counts once. */
   private boolean hasTwoOpinions() {
-    return attempts.stream().filter(each -> each.isDone() && each.unanswered() == 0).count() >= 2;
+    return attempts.stream().flatMapToInt(each -> each.partialFrom().stream()).distinct().count()
+        >= 2;
   }
 
   private void win(Attempt winner) {
