@@ -64,6 +64,12 @@ class StatisticsClientTest {
             ApiException.class, failure -> assertThat(failure.status()).isEqualTo(503));
   }
 
+  @Test
+  void theSameCountsOfAnotherIndexAreAnotherVersion() {
+    assertThat(Published.of(INDEX + 1, PUBLISHED.counts()).version())
+        .isNotEqualTo(PUBLISHED.version());
+  }
+
   private void assertAwaits(CompletableFuture<Statistics> wanted) {
     assertThat(world.runUntil(wanted::isDone, Duration.ofSeconds(8))).isFalse();
     root.resume();
