@@ -9,6 +9,7 @@ import io.evenkeel.client.Request;
 import io.evenkeel.client.Response;
 import io.evenkeel.testing.TestCluster;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -179,15 +180,21 @@ class DocumentsIT {
     load(6_000, "{\"n\":1}");
 
     assertThat(exportedIds()).hasSize(6_000).doesNotHaveDuplicates();
-    assertThat(
-            IntStream.range(0, 4)
-                .mapToLong(
-                    i ->
-                        get("/jobs/_count?preference=_only_nodes:server-" + i)
-                            .get("count")
-                            .asLong())
-                .sum())
-        .isEqualTo(6_000);
+    // Listings move after such a load. Two equal readings in a row are of one placement.
+    long[] before;
+    long[] counts = countOnEachServer();
+    do {
+      before = counts;
+      counts = countOnEachServer();
+    } while (!Arrays.equals(before, counts));
+    assertThat(Arrays.stream(counts).sum()).isEqualTo(6_000);
+  }
+
+  private long[] countOnEachServer() {
+    return IntStream.range(0, 4)
+        .mapToLong(
+            i -> get("/jobs/_count?preference=_only_nodes:server-" + i).get("count").asLong())
+        .toArray();
   }
 
   @Test
