@@ -1,0 +1,52 @@
+# Keeping a server under 1 GB
+
+**Problem.** [The first round](jvm-options.md#fitting-a-full-server-in-1-gb) reached 720 to 835 MB at 900
+searches a second. At full rate a server was resident at 998 to 1,206 MiB.
+
+All figures are from three servers of 200,000 listings on four to seven cores of an overloaded machine. Options
+were compared on different servers of one cluster at the same time, once.
+
+## What held it
+
+| MiB, at 3,000 searches a second | |
+|---|---|
+| Heap, committed | 570 to 700 |
+| Of that, live | 350 to 390: the kernel's caches about 190, its tables 40, threads' working arrays 40 |
+| RocksDB and the JVM's `malloc` | 130 |
+| Class data, the collector's tables and compiled code | 85 |
+| Mapped index files; libraries | 50 to 65; 45 |
+
+We expected a leak or an unweighed cache. A heap dump showed none. The excess was the collector's slack. G1
+grows the heap when pauses take 8% of the time, and on busy cores they do so whatever the heap's size. It
+shrinks it only after marking, and counts the young generation as used.
+
+## Options
+
+Under 450 writes and 1,400 searches a second, each with `GCTimeRatio=4`:
+
+| Kept free after marking; young generation | Resident: mean, most | Collector's CPU in 150 s |
+|---|---|---|
+| 10 to 20%; no limit. From an earlier, busier run | 936, 1,007 | |
+| 5 to 20%; 96 MiB | 927, 961 | 6.3 s |
+| **10 to 20%; 64 MiB** | 824, 869 | 7.4 s |
+| 5 to 15%; no limit | 773, 825 | 21.8 s, as it marks without a pause |
+
+A lower `-Xmx` was not tried. It is the only hard bound, but a load or a rebuild needs the room, and a full heap ends
+the server. In a bulk load the chosen options cost 8 and 10 s of the collector's CPU against 6, of about 128 s in all. The
+resident peaks were 862 and 1,018 MiB against 1,218.
+
+Three changes in the code go with them.
+
+- **The thread that was busy last gets the next task.** The JDK's pool took eight search threads in turn, and eight more
+  for costly plans, each with about 5 MB of working arrays. Now spare ones end after 5 s.
+- **A term from a lexicon is cached from its second use** (db9e1b1 has the switch). Most such terms were
+  promoted to the old generation and never used again. On the simple mix the collector took 12, 17 and 20 µs a search
+  without this, and 5 to 11 with it. The search threads took no longer.
+- **The standby cache has 9% of the heap, not 11%.** As much is warmed as before. Its effect on a lasting cover was not
+  measured apart.
+
+## A pause found on the way
+
+The remark pause took 15 to 69 ms, every few seconds, on every server. Without concurrent class unloading it
+takes 1 to 3 ms, and compiled code takes 10 MB more. That option has a trap, which a later log showed: growing class data then
+starts a *full* collection, so `MetaspaceSize` is set beyond what a server uses.
