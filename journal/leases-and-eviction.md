@@ -113,14 +113,62 @@ for 300 searches a second, far more than they can do, and froze three of one zon
 The old code was calm only because it hardly evicted anyone. The new one let a server whose *network*
 thread was held up, while its loop ran on, evict all its healthy peers. So time in which nearly every
 neighbour is late now counts as a stall of its own, for up to 15 s. In the last run, the searches that
-failed or were incomplete had all been sent before the freeze, so the overload caused them. Why there were
-more than in the second row is not known. Every run had a p99 of 10 s, and no answer was wrong.
+failed or were incomplete had all been sent before the freeze, so [the overload caused them](#incomplete-answers-on-starved-servers). Every run had a p99 of 10 s, and no answer was wrong.
 
 Twelve seeds had also been too few for the sudden load: among 40, one gave 78 changes. The slowest servers
 were still silent after the rest had answered, so that patience now lasts 6 s. That broke the set of two
 again, whose patience could now jump after its last lease was granted, so there it is capped by the lease.
 On 100 seeds the sudden load changes no set in 98, and 27 at most. No other scenario leaves a group
 unanswered or evicts wrongly, and the longest write stall is 2.6 s.
+
+## Incomplete answers on starved servers
+
+The rise from 0 or 1 to about 105 above was put down to `6d3b757`. But the two rows are 21 commits apart, with four changes to the fan-out and one to
+shedding among them. We repeated the trial with every refusal logged, and in the simulator, where 15 servers stall
+at random and links are slow. Each simulated figure is the incomplete answers among 1,200, over six seeds.
+
+| Stalls of up to | About every | Link delay up to | `4f86e22` | Just before `6d3b757` | `6d3b757` | `dae5e25` |
+|---|---|---|---|---|---|---|
+| 1.5 s | 1 s | 0.3 s | 12 | 6 | 3 | 0 |
+| 2 s | 1 s | 0.3 s | 233 | 122 | 151 | 0 |
+| 2.5 s | 2.5 s | 0.1 s | 36 | 22 | 55 | 0 |
+| 4 s | 8 s | 1 ms | 62 | 16 | 44 | 38 |
+
+So the fault was there before that commit, which at most added to it. On starved servers a heartbeat's round trip
+passes the lease, and now and then all three members of a group refuse. The router was meant to wait that out, and did not:
+
+1. An outage ended only after 5 s with no refusal, however often the share had been answered between. So after the first 1.5 s every lapse was named at once.
+2. A probe's answer was thrown away after 1 s, so a server that always answered late stayed lost.
+3. The 1.5 s did not grow with the router's own evidence of slowness.
+
+All three are fixed in `5eaf818`. One refused frame fails every search in it, which is why the real counts jump: in one log, 16 unanswered shares made 198
+answers incomplete. The difference between 1 and 105 can be one frame.
+
+Longer leases for patient servers would remove the lapses themselves. We did not build that: a restarted
+grantor's promises would have to be assumed to last 8.5 s, which every failover after a restart would wait for.
+
+The real trials did not show a gain in the total. They shared their cores with compilers, and the only one that `bench` finished answered 6 of the 300 searches a second.
+
+| Build | Evictions proposed | Incomplete at the router | The first of them, after |
+|---|---|---|---|
+| `06a8c8f` | 0; 38 | 217; 1,025 | 34 s; 6 s |
+| The same without the rules of `6d3b757` | 10 | 572 | 7 s |
+| `5eaf818` | 50 | 973 | 53 s |
+
+In the last row `bench` had long given up on them. Frames had queued for over 5 s, and the map version that they named had
+expired, three times running. That is still open. The build before it also had a run with 92 proposals, and whether it evicts more than `06a8c8f` is lost in this noise.
+
+## Write stalls in back-to-back faults
+
+`verify` saw writes stall for 3.9 s, and we suspected patience. In a run of 43 faults at `06a8c8f`, ten requests took over 3 s:
+
+| Requests | Longest | Cause | Now |
+|---|---|---|---|
+| 7 | 8.2 s | They asked for a refresh, which waits for term statistics. Those wait up to 6 s for a silent or starting server. The cause is from reading the code. | A refresh does not wait for them while a server is away. |
+| 3, in one fault | 3.9 s | Probably patience, left from the fault before. `OutageTest` reproduces that. | After 3 s with no delay, only 1 s of it is left. |
+
+That second costs nothing, since writes wait for the lease anyway. The price is that a lone stall of 2.5 to 4 s gets its server evicted more often: with one every 30 s on each of 15
+servers, sets changed 872 times where they had 611.
 
 ## One-way partitions
 

@@ -83,6 +83,38 @@ weighed.
 In `StutteringTest`, covers fell from 752 to 119. On the 96 servers the gain was small, and mixed with a
 change in the order of starting: at 300 searches a second, 274 were answered against 238, and none failed.
 
+## A range with one relay
+
+In an hour of `verify` (seed 4002, `346cc23`), the router with relays named a killed server as missing for 40 s. The logs were
+lost, but the seed fixes the victims, so we replayed its random choices with no cluster. With six servers, faults 62 to 65 are
+the one-way cut, isolation, freeze and kill that were noted. The server that was cut, isolated and then killed had id 7, if the first six joined in order. Ids 4 and 5 had been declared lost
+and 6 drained. Ranges are four ids wide, so it was its own range's only relay, and nobody was left to ask for its covers.
+
+That alone lasts only until the server is marked down, for a reason that nobody intended. The router then fell back on
+the range's gone ids, whose addresses belong to the same processes under new ids, and those answered. But a gone id is never probed, so
+one slow answer left it lost for good. The earlier faults had used them up. We built that layout by hand, killed id 7, and
+searched once a second through both kinds of router:
+
+| Build | Before the kill | Seconds in which the relay router named it | The direct router |
+|---|---|---|---|
+| `06a8c8f` | Nothing | 1 of 15 | 0 |
+| `06a8c8f` | The server frozen for 13 s, and another for 0.3 s meanwhile | 24 of 25 | 0 |
+| With `8249588` | Either | 0 | 0 |
+
+Counts failed as searches did, so the note that it struck "searches of changing listings" misled us towards the reading of hits.
+The same hole was open to any range that is one rack. Ranges now borrow relays until they span four machines and three zones.
+Letting the router ask an orphaned range directly was not built: it opens 48 connections on every router at the worst moment.
+
+The fault simulator had no fan-out, and judged no availability. It now has both, and found three more ways for one failure to cost an answer:
+
+| Found | Fix |
+|---|---|
+| A relay that reached the router but no server named its whole range, and was believed. 9 of 134 seeds with relays were slow or incomplete. | A second relay is asked (`8249588`). |
+| A second hedge went back to that relay, which so agreed with itself. | Opinions are counted by relay (`d371788`). |
+| After a coordinator outage, two servers watched only each other for the map, and refused the router's version. | A frame names its sender, who has it (`d371788`). |
+
+A relay could instead refuse its duty when it has no leases. That takes 2.5 s to show, and misses a cut towards servers of its own zone.
+
 ## Still open
 
 - Ranges follow server ids, which follow the order of joining. Slow machines join last, so in the log it

@@ -20,6 +20,8 @@ in a cluster of 12. Worse, a hedged request is still sent, so the slow server's 
 The guards against a storm are that it must be five times behind the median server, and that at most a
 quarter are set aside. If covers slow the neighbours, the median rises and nobody more is.
 
+Servers that are all starved together are [another problem](leases-and-eviction.md#incomplete-answers-on-starved-servers).
+
 ## What went wrong on the way
 
 - The first version judged each frame. Hedges finished those frames after 25 ms, so the server was never

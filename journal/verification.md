@@ -71,7 +71,7 @@ of the extended lease, and on that overloaded machine writes stalled for 26 s.
 | A write with a confirmed refresh was missing from a search 0.2 s later, as a member joined its group | Seed 2079, `kill-two-servers`: 1 answer | A joiner shows all that it has released before it answers (`bd56c2a`). |
 | A server ran out of heap while opening a damaged index, and exited | Seed 3024, `damage-index` | Checksums are checked before Lucene parses a file (`f0bcd33`). |
 | An export page showed revision 898, 0.4 s after a search had shown 899 | Seed 4001 at `346cc23`, `one-way-cut` | A scan needed only the writes of 2 s ago. It now polls the other members as a get does; `LeasesTest` reproduces it. |
-| The router with relays named a killed server as missing for 40 s, in searches of changing listings | Seed 4002 at `346cc23`, after a one-way cut, an isolation and a freeze | Open, and not traced. |
+| The router with relays named a killed server as missing for 40 s, in searches of changing listings | Seed 4002 at `346cc23`, after a one-way cut, an isolation and a freeze | It was [its range's only relay](relays.md#a-range-with-one-relay). Fixed in `8249588`. |
 
 The short page, the refresh and the damaged index came from 21 short runs side by side on slow 2-core machines, while 55 minutes of single runs
 had shown nothing. Each struck once in about 700 faults, so an hour without a violation proves little. Their
