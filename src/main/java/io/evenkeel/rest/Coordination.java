@@ -10,6 +10,7 @@ import io.evenkeel.map.Outcome;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.SharedCall;
 import io.evenkeel.tree.MapBarrier;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
@@ -43,6 +44,7 @@ public final class Coordination {
   private final MapSource maps;
   private final Tree tree;
   private final RemoteCoordinators coordinators;
+  private final SharedCall<Boolean> catchingUp = new SharedCall<>(this::askForLatest);
   private final AtomicInteger failedChecks = new AtomicInteger();
   private final AtomicReference<Poll> lastPoll =
       new AtomicReference<>(new Poll(System.nanoTime(), List.of()));
@@ -145,6 +147,10 @@ public final class Coordination {
 
   /** Completes with whether this router has been shown to know of every change made so far. */
   public CompletableFuture<Boolean> catchUp() {
+    return catchingUp.get();
+  }
+
+  private CompletableFuture<Boolean> askForLatest() {
     if (!isCoordinated()) {
       return CompletableFuture.completedFuture(false);
     }

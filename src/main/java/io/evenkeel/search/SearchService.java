@@ -44,6 +44,10 @@ public final class SearchService {
   private final StatisticsClient statistics;
   private final Admission admission;
 
+  // Confined to the loop.
+  private long awayAsOfVersion = -1;
+  private boolean away;
+
   public SearchService(
       Loop loop, Calls calls, MapSource maps, Tree tree, DocumentClient documents) {
     var fanOut = new FanOut(loop, calls, maps, Tuning.fromSystemProperties());
@@ -95,7 +99,16 @@ public final class SearchService {
         });
   }
 
-  private static boolean isAServerAway(ClusterMap map) {
+  /** Many refreshes may be waiting, so the groups are read once for each version. */
+  private boolean isAServerAway(ClusterMap map) {
+    if (map.version() != awayAsOfVersion) {
+      awayAsOfVersion = map.version();
+      away = hasAServerAway(map);
+    }
+    return away;
+  }
+
+  private static boolean hasAServerAway(ClusterMap map) {
     return map.servers().stream().anyMatch(ServerInfo::fillsNow)
         || map.groups().stream()
             .anyMatch(group -> !group.members().stream().allMatch(id -> map.serves(id, group)));

@@ -60,6 +60,27 @@ class TwoRoutersIT {
 
   @Test
   @Order(3)
+  void aMappingRefusesAListingOnlyIfItIsKnownToBeCurrent() {
+    cluster.deleteIndex();
+    cluster.send("PUT", "/jobs/_doc/1", "{\"n\":1}").orThrow();
+    String misfit = "{\"n\":\"many\"}";
+    assertThat(cluster.send("PUT", "/jobs/_doc/2", misfit).status()).isEqualTo(400);
+    assertThat(cluster.send("PUT", "/jobs/_doc/2", misfit).status()).isEqualTo(400);
+
+    cluster.local().nodes().stream()
+        .filter(node -> node.name().startsWith("coordinator"))
+        .forEach(node -> node.kill());
+
+    assertThat(cluster.send("PUT", "/jobs/_doc/2", misfit).status()).isEqualTo(503);
+    assertThat(cluster.send("PUT", "/jobs/_doc/2", "{\"n\":2}").status()).isEqualTo(201);
+    cluster.local().startAll();
+    for (int router = 0; router < 2; router++) {
+      cluster.send("GET", "/_cluster/health?wait_for_status=green&timeout=50s", "").orThrow();
+    }
+  }
+
+  @Test
+  @Order(4)
   void aRouterLeftAloneSaysWhatItCannotKnow() throws IOException, InterruptedException {
     cluster.deleteIndex();
     cluster.send("PUT", "/jobs/_doc/1?refresh", "{}").orThrow();

@@ -30,6 +30,7 @@ final class Job {
   private final @Nullable SourceFilter shownByDefault;
   private @Nullable SourceFilter shown;
   private boolean upserts;
+  private boolean refusedByMapping;
   private int retriesLeft;
   private WriteOp.Kind kind;
   private Condition condition;
@@ -151,7 +152,13 @@ final class Job {
       checked = WriteOp.delete(index.id(), action.id(), condition);
       return;
     }
-    Schema.Checked result = index.schema().check(source);
+    Schema.Checked result;
+    try {
+      result = index.schema().check(source);
+    } catch (ApiException refusal) {
+      refusedByMapping = true;
+      throw refusal;
+    }
     newFields = result.newFields();
     checked =
         new WriteOp(
@@ -183,12 +190,12 @@ final class Job {
   /** Whether it has ended in a way that a later mapping, or a later index, might not bear out. */
   boolean mayBeRefusedWrongly() {
     return outcome instanceof Outcome.Failed(ApiException error)
-        && (error.type().equals("strict_dynamic_mapping_exception")
-            || error.type().equals("index_not_found_exception"));
+        && (refusedByMapping || error.type().equals("index_not_found_exception"));
   }
 
   void reopen() {
     outcome = null;
+    refusedByMapping = false;
   }
 
   /** As in OpenSearch, an external delete does, so that its tombstone bars older versions. */

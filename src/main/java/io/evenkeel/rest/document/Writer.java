@@ -196,7 +196,7 @@ final class Writer {
     return new ApiException(
         503,
         "cluster_manager_not_discovered_exception",
-        "the listing was not written: it has new fields, and the coordinators did not answer");
+        "the listing was not written: it does not fit the mapping that this router has, and the coordinators did not answer");
   }
 
   private static List<Job> stillOpen(List<Job> jobs) {
