@@ -40,9 +40,6 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
 
   private static final Rule RULE = Naive.ENABLED ? Naive.RULE : Rule.DEFAULT;
 
-  /** More writes in one request are a bulk, whose client can be slowed. */
-  private static final int FEW_WRITES = 32;
-
   private final Host host;
   private final boolean steers;
   private final Loop counting;
@@ -167,7 +164,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
 
   /** During a failure, moves may be unable to make room, and a small request has waited enough. */
   private Gate.Patience patience(Write write) {
-    if (write.requestSize() > FEW_WRITES) {
+    if (write.bulk()) {
       return Gate.Patience.BULK;
     }
     return neighboursHealthy ? Gate.Patience.SOME : Gate.Patience.NONE;

@@ -17,6 +17,8 @@ final class Bulk {
   /** A leader may take only the start of a part, and is then sent no more than it may take next. */
   private static final int LEAST_WRITES = 64;
 
+  private static final int FEW_WRITES = 32;
+
   private final WriteSender sender;
   private final List<WriteOp> ops;
   private final WriteResult[] results;
@@ -63,7 +65,7 @@ final class Bulk {
       bytes += bytes(op);
     }
     sender
-        .send(group, indexId, taken, bytes, ops.size())
+        .send(group, indexId, taken, bytes, ops.size() > FEW_WRITES)
         .thenAccept(some -> answered(group, slots, some));
   }
 

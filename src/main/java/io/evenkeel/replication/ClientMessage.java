@@ -19,9 +19,9 @@ sealed interface ClientMessage extends Message {
   /**
    * The writes of one request to one group. Its receipt may cover only the first of them.
    *
-   * @param requestSize how many writes the whole request has
+   * @param bulk whether the whole request has many writes
    */
-  record Part(RequestId request, int group, long indexId, List<WriteOp> ops, int requestSize) {}
+  record Part(RequestId request, int group, long indexId, List<WriteOp> ops, boolean bulk) {}
 
   /**
    * One attempt at some parts. With none, it only asks for the server's clock and map version.

@@ -21,7 +21,7 @@ public interface Placer {
    *
    * @param position where in the group's log it would be
    * @param before the stored listing or tombstone, whose server it keeps
-   * @param requestSize how many writes its client sent at once
+   * @param bulk whether its client sent many writes at once, and can be slowed
    */
   record Write(
       int group,
@@ -30,7 +30,7 @@ public interface Placer {
       long idHash,
       @Nullable Listing before,
       WriteOp op,
-      int requestSize) {}
+      boolean bulk) {}
 
   /**
    * Returns one of the candidates.

@@ -16,16 +16,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides the writes of one part, in order, against everything logged before, and logs them. */
 final class Sequencer {
+  /** The placer analyses the listings that are replaced, and must not hold up the heartbeats. */
+  private static final int MOST_REPLACED_BYTES = 512 << 10;
+
   private final Member member;
   private final Leader leader;
   private final int[] candidates;
   private final Map<String, Listing> written = new HashMap<>();
   private final List<Edit> edits = new ArrayList<>();
-  private final int requestSize;
+  private final boolean bulk;
+  private long replacedBytes;
   private Marks marks;
 
-  private Sequencer(Member member, Leader leader, int[] candidates, int requestSize) {
-    this.requestSize = requestSize;
+  private Sequencer(Member member, Leader leader, int[] candidates, boolean bulk) {
+    this.bulk = bulk;
     this.member = member;
     this.leader = leader;
     this.candidates = candidates;
@@ -40,7 +44,7 @@ final class Sequencer {
    * rest as a new part. If it is the first, nothing is logged and there is no receipt.
    */
   static @Nullable Receipt log(Member member, Leader leader, int[] candidates, Part part) {
-    var sequencer = new Sequencer(member, leader, candidates, part.requestSize());
+    var sequencer = new Sequencer(member, leader, candidates, part.bulk());
     var items = new ArrayList<Receipt.Item>();
     for (WriteOp op : part.ops()) {
       Receipt.Item item = sequencer.decide(op);
@@ -48,6 +52,9 @@ final class Sequencer {
         break;
       }
       items.add(item);
+      if (sequencer.replacedBytes >= MOST_REPLACED_BYTES) {
+        break;
+      }
     }
     if (items.isEmpty() && !part.ops().isEmpty()) {
       return null;
@@ -66,6 +73,8 @@ final class Sequencer {
     if (!Versions.allow(op, before)) {
       return Versions.conflict(before);
     }
+    byte[] replaced = before == null ? null : before.source();
+    replacedBytes += replaced == null ? 0 : replaced.length;
     Owner owner = owner(op, hash, before);
     if (owner == null) {
       return null;
@@ -95,8 +104,7 @@ final class Sequencer {
     Placer placer = wordless ? Placer.BY_HASH : member.host.parts.placer();
     long position = member.log().last().position() + 1;
     int server =
-        placer.admit(
-            new Placer.Write(member.id, position, candidates, hash, before, op, requestSize));
+        placer.admit(new Placer.Write(member.id, position, candidates, hash, before, op, bulk));
     if (server == Placer.WAIT) {
       return null;
     }

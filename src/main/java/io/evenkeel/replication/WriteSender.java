@@ -37,6 +37,11 @@ final class WriteSender {
   private static final long ATTEMPT_BYTES = 256 << 10;
   private static final long ASK_AGAIN = 200 * Timing.MILLI;
 
+  /**
+   * Small requests have a window of their own, so that bulks that have to wait do not hold them.
+   */
+  private record Lane(int group, boolean bulk) {}
+
   private static final class Window {
     final ArrayDeque<PendingPart> waiting = new ArrayDeque<>();
     long bytes;
@@ -47,7 +52,7 @@ final class WriteSender {
   private final MapSource maps;
   private final ServerClocks clocks;
   private final long router;
-  private final Map<Integer, Window> windows = new HashMap<>();
+  private final Map<Lane, Window> windows = new HashMap<>();
   private final Map<RequestId, PendingPart> active = new LinkedHashMap<>();
   private final Set<PendingPart> unsent = new LinkedHashSet<>();
   private final Map<Integer, Long> askedNanos = new HashMap<>();
@@ -67,10 +72,10 @@ final class WriteSender {
   }
 
   CompletableFuture<List<WriteResult>> send(
-      int group, long indexId, List<WriteOp> ops, long bytes, int requestSize) {
-    var part = new Part(new RequestId(router, nextNumber++), group, indexId, ops, requestSize);
+      int group, long indexId, List<WriteOp> ops, long bytes, boolean bulk) {
+    var part = new Part(new RequestId(router, nextNumber++), group, indexId, ops, bulk);
     var pending = new PendingPart(part, bytes, loop.nowNanos());
-    Window window = windows.computeIfAbsent(group, _ -> new Window());
+    Window window = windows.computeIfAbsent(new Lane(group, bulk), _ -> new Window());
     window.waiting.add(pending);
     fill(window);
     if (!sweeping) {
@@ -97,7 +102,8 @@ final class WriteSender {
   private void finish(PendingPart pending) {
     active.remove(pending.part.request());
     unsent.remove(pending);
-    Window window = requireNonNull(windows.get(pending.part.group()));
+    Window window =
+        requireNonNull(windows.get(new Lane(pending.part.group(), pending.part.bulk())));
     window.bytes -= pending.bytes;
     fill(window);
   }

@@ -1,6 +1,9 @@
 package io.evenkeel.replication;
 
-/** Places by hash. Every third attempt at a write whose id starts with "reluctant" has to wait. */
+/**
+ * Places by hash. An id that starts with "reluctant" waits at every third attempt, and one that
+ * starts with "held" at all.
+ */
 final class ReluctantPlacer implements Placer {
   private int attempts;
 
@@ -11,7 +14,8 @@ final class ReluctantPlacer implements Placer {
 
   @Override
   public int admit(Write write) {
-    boolean waits = write.op().id().startsWith("reluctant") && attempts++ % 3 == 0;
+    String id = write.op().id();
+    boolean waits = id.startsWith("held") || (id.startsWith("reluctant") && attempts++ % 3 == 0);
     return waits ? WAIT : Placer.super.admit(write);
   }
 }

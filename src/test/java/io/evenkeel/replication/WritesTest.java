@@ -82,6 +82,38 @@ class WritesTest {
   }
 
   @Test
+  void bulksThatHaveToWaitHoldUpNoSmallRequest() {
+    var ops = IntStream.range(0, 100).mapToObj(n -> rig.op("held" + n, "x".repeat(3_000))).toList();
+    var bulks = IntStream.range(0, 4).mapToObj(_ -> rig.router.write(ops)).toList();
+
+    assertThat(rig.time(() -> rig.put("a", "one"))).isLessThan(Duration.ofSeconds(1));
+    assertThat(bulks).noneMatch(bulk -> bulk.isDone());
+  }
+
+  @Test
+  void deletesOfLargeListingsAreLoggedAFewAtATime() {
+    List<String> ids = IntStream.range(0, 8).mapToObj(n -> "large" + n).toList();
+    ids.forEach(id -> rig.put(id, "x".repeat(300_000)));
+    var pieces = new ArrayList<Integer>();
+    rig.world.filter(
+        (_, _, message) -> {
+          if (message instanceof WriteReply reply) {
+            for (var verdict : reply.verdicts()) {
+              if (verdict instanceof ClientMessage.Verdict.Done done) {
+                pieces.add(done.receipt().items().size());
+              }
+            }
+          }
+          return false;
+        });
+
+    var deletes = ids.stream().map(id -> WriteOp.delete(rig.indexId(), id, Condition.NONE));
+    rig.await(rig.router.write(deletes.toList())).forEach(Rig::written);
+
+    assertThat(pieces).containsExactly(2, 2, 2, 2);
+  }
+
+  @Test
   void repeatedMessagesApplyNothingTwice() {
     rig.world.weather(
         new SimWorld.Weather(Duration.ofMillis(2), 0.1, Duration.ofMillis(300), 0.05, 0.5));
