@@ -9,6 +9,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Who places a listing](who-places.md)
 - [How counts, means and the word list stay current](word-counts.md)
 - [When to move a listing](when-to-move.md)
+- [Making writes wait for balance](waiting-for-balance.md)
 - [The promise in a first load, and while a server fills](bulk-load-and-filling.md)
 
 ## Writes and failures

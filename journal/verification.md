@@ -26,7 +26,7 @@ as one long get. So both reuse the one check.
 
 At first balance was judged only after faults and writes had stopped, and a green cluster at 2.11x passed. Judged at
 every green look, it failed in every run. Filling servers now keep the cluster yellow, and a fast load delays
-tracking. What is left is a second or so after uneven deletes, which no move can forestall.
+tracking. What was left was a second or so after uneven deletes, which now [wait for moves](waiting-for-balance.md).
 
 | Option | Verdict |
 |---|---|
