@@ -30,7 +30,7 @@ final class LedGroup {
   private final GroupMover planner;
   private CompletableFuture<Integer> batch = CompletableFuture.completedFuture(0);
 
-  private final Turns turns = new Turns();
+  private final Turns turns;
   private final Cursor evacuation = new Cursor();
   private final Cursor levelling = new Cursor();
   private boolean evacuating;
@@ -38,6 +38,7 @@ final class LedGroup {
   LedGroup(int id, Tools tools, Loads loads) {
     this.id = id;
     this.tools = tools;
+    this.turns = new Turns(id);
     this.planner = new GroupMover(loads, tools.loop().nowNanos());
   }
 
@@ -47,7 +48,7 @@ final class LedGroup {
     if (!batch.isDone() || candidates.length == 0) {
       return;
     }
-    boolean free = turns.begin(tools.mover().headroom(id));
+    boolean free = turns.begin(tools.mover().headroom(id), hasLostOwner(map));
     planner.heed(!free, handovers);
     try {
       List<Move> moves =
@@ -55,7 +56,7 @@ final class LedGroup {
               .map(move -> new Move(move.listing().listing().id(), move.target()))
               .toList();
       if (free) {
-        turns.end(!moves.isEmpty());
+        turns.end(!moves.isEmpty(), !map.group(id).leavingOwners().isEmpty());
       }
       if (!moves.isEmpty()) {
         batch = tools.mover().move(id, moves);
@@ -66,6 +67,11 @@ final class LedGroup {
     }
   }
 
+  private boolean hasLostOwner(ClusterMap map) {
+    Group group = map.group(id);
+    return group.leavingOwners().stream().anyMatch(server -> !map.serves(server, group));
+  }
+
   private List<Planned<StoredListing>> plan(
       ClusterMap map, IndexInfo index, int[] candidates, boolean free) {
     Group group = map.group(id);
@@ -73,7 +79,7 @@ final class LedGroup {
     long settled = tools.mover().settledGeneration(id);
     long now = tools.loop().nowNanos();
     List<Integer> leaving = group.leavingOwners();
-    boolean lost = leaving.stream().anyMatch(server -> !map.serves(server, group));
+    boolean lost = hasLostOwner(map);
     // An evacuation can take minutes, so an urgent word gets every other turn.
     evacuating =
         free

@@ -8,23 +8,42 @@ import io.evenkeel.runtime.Headroom;
  * sync, a refresh and a report.
  */
 final class Turns {
-  private float part = Headroom.LEAST;
-  private float earned = 1;
+  /** Until a lost server's listings have moved, every search needs a cover for them. */
+  private static final float LOST_TURNS_TO_FULL_PACE = 60;
 
-  /** Starts a turn, and says whether moves that can wait may use it. */
-  boolean begin(float headroom) {
+  private int lostTurns;
+  private float part = Headroom.LEAST;
+  private float earned;
+
+  /** Groups start out of step, so that a busy machine's groups do not all take the same turn. */
+  Turns(int group) {
+    earned = 1 - group * Headroom.LEAST % 1;
+  }
+
+  /**
+   * Starts a turn, and says whether moves that can wait may use it.
+   *
+   * @param lost whether a lost server has listings to move, which yield less with every turn
+   */
+  boolean begin(float headroom, boolean lost) {
+    lostTurns = lost ? lostTurns + 1 : 0;
+    float allowed = Math.clamp(lostTurns / LOST_TURNS_TO_FULL_PACE, headroom, 1);
     // Headroom shows the cost of moves only once they run, so they start slowly.
-    part = Math.min(headroom, 2 * part);
+    part = Math.min(allowed, 2 * part);
     earned = Math.min(earned, 1) + part;
     return earned >= 1;
   }
 
-  /** Ends a turn that they could use. */
-  void end(boolean anyMoved) {
-    if (anyMoved) {
-      earned = Math.min(earned - 1, part);
-    } else {
+  /**
+   * Ends a turn that they could use. An unused one is kept only for an evacuation: cause for
+   * levelling comes to every group at once, as when the last handover ends.
+   */
+  void end(boolean anyMoved, boolean anyLeaving) {
+    if (!anyMoved && anyLeaving) {
       part = Headroom.LEAST;
+    } else {
+      earned = Math.min(earned - 1, part);
+      part = anyMoved ? part : 1;
     }
   }
 }

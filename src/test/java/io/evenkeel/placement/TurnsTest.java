@@ -8,7 +8,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TurnsTest {
-  private final Turns turns = new Turns();
+  private final Turns turns = new Turns(0);
+  private boolean lost;
 
   @Test
   void movesStartAtOnceAndReachTheirFullPaceInAFewTurns() {
@@ -22,13 +23,33 @@ class TurnsTest {
   }
 
   @Test
-  void anIdleGroupSavesNothingUp() {
+  void anEvacuationThatWaitsSavesUpOneTurn() {
     for (int turn = 0; turn < 100; turn++) {
-      assertThat(turns.begin(1)).isTrue();
-      turns.end(false);
+      assertThat(turns.begin(1, false)).isTrue();
+      turns.end(false, true);
     }
 
     assertThat(used(10, Headroom.LEAST)).containsExactly(0, 7);
+  }
+
+  @Test
+  void aLostServersListingsYieldOnlyAtFirst() {
+    lost = true;
+
+    assertThat(used(10, Headroom.LEAST)).hasSize(2);
+    assertThat(used(50, Headroom.LEAST)).hasSizeBetween(25, 35);
+    assertThat(used(100, Headroom.LEAST)).hasSize(100);
+  }
+
+  @Test
+  void idleGroupsOfABusyMachineDoNotAllGetTheSameTurn() {
+    List<Turns> groups = IntStream.range(0, 80).mapToObj(Turns::new).toList();
+    for (int turn = 0; turn < 40; turn++) {
+      var free = groups.stream().filter(group -> group.begin(Headroom.LEAST, false)).toList();
+      free.forEach(group -> group.end(false, false));
+
+      assertThat(free).hasSizeLessThanOrEqualTo(20);
+    }
   }
 
   private List<Integer> used(int count, float headroom) {
@@ -36,9 +57,9 @@ class TurnsTest {
   }
 
   private boolean use(float headroom) {
-    boolean free = turns.begin(headroom);
+    boolean free = turns.begin(headroom, lost);
     if (free) {
-      turns.end(true);
+      turns.end(true, true);
     }
     return free;
   }
