@@ -32,11 +32,18 @@ final class Evictions {
     List<Replica> kept = without(faults::containsKey);
 
     if (kept.size() * 2 > group.inSync().size()
-        || !faults(peers, Timing.MINORITY_SILENCE).isEmpty()) {
+        || !faults(peers, minoritySilenceNanos(peers)).isEmpty()) {
       String why = "evicting " + String.join(" and ", faults.values());
       member.proposer.change(group, leaderOf(group, kept), kept, false, why);
     }
     return true;
+  }
+
+  /** The others may be a majority that is alive, and must get there first however patient it is. */
+  private long minoritySilenceNanos(List<Replica> peers) {
+    long headStart =
+        peers.stream().mapToLong(host.neighbours::greaterPatienceNanos).min().orElse(0);
+    return Timing.MINORITY_SILENCE + (member.group().inSync().size() > 2 ? headStart : 0);
   }
 
   private List<Replica> without(Predicate<Replica> removed) {

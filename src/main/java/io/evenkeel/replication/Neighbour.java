@@ -68,6 +68,11 @@ final class Neighbour {
     return lastGranted != null;
   }
 
+  /** Its patience when it was last heard, which it adds to the lease that it asks for. */
+  long patienceNanos() {
+    return theirRequest == null || hungUp ? 0 : theirRequest.pairNanos() - Timing.PAIR_LEASE;
+  }
+
   /** Notes that this server has just come out of a stall of that length. */
   void excuse(long stallNanos, long nowNanos) {
     excusedNanos += stallNanos;

@@ -229,6 +229,12 @@ final class Neighbours {
     return now - peer.answeredNanos - Math.max(peer.excusedNanos, patient);
   }
 
+  /** By how much the peer is more patient than this server, if at all. */
+  long greaterPatienceNanos(Replica replica) {
+    Neighbour peer = peers.get(replica);
+    return peer == null ? 0 : Math.max(0, peer.patienceNanos() - patience.extraNanos());
+  }
+
   Health health(Replica replica) {
     Neighbour peer = peers.get(replica);
     return replica.equals(self) ? health : peer == null ? Health.WELL : peer.health;

@@ -32,7 +32,10 @@ final class Patience {
    */
   private static final long FREE = Timing.LEASE - Timing.SILENCE;
 
-  /** After this long with no delay, only the free patience is left. */
+  /**
+   * After this long with no delay, plus as long as delays had kept coming, only the free patience
+   * is left.
+   */
   private static final long CALM = 3 * Timing.SECOND;
 
   /** After this long, the silence of nearly everyone is taken at face value. */
@@ -46,12 +49,15 @@ final class Patience {
   private final Clock clock;
   private final Map<String, Delay> delays = new HashMap<>();
   private long manyLateNanos;
+  private long firstDelayNanos;
   private long lastDelayNanos;
   private long extraNanos;
 
   Patience(Clock clock) {
     this.clock = clock;
     manyLateNanos = clock.nowNanos() - MOST;
+    firstDelayNanos = clock.nowNanos() - CALM;
+    lastDelayNanos = firstDelayNanos;
   }
 
   /** What to add to the silence that gets a peer evicted. */
@@ -73,6 +79,7 @@ final class Patience {
   private void note(String machine, long nanos) {
     if (nanos > NOTICED && nanos < Timing.STALL) {
       var delay = new Delay(nanos, clock.nowNanos());
+      firstDelayNanos = isCalm() ? delay.seenNanos : firstDelayNanos;
       lastDelayNanos = delay.seenNanos;
       delays.merge(machine, delay, (old, _) -> old.nanos > 2 * nanos ? old : delay);
       update();
@@ -114,6 +121,11 @@ final class Patience {
     return peers.stream().map(peer -> label.apply(peer.server)).distinct().count();
   }
 
+  private boolean isCalm() {
+    return clock.nowNanos() - lastDelayNanos
+        >= CALM + Math.min(MEMORY, lastDelayNanos - firstDelayNanos);
+  }
+
   private void update() {
     Delay own = delays.get(SELF);
     long secondLongest =
@@ -126,7 +138,7 @@ final class Patience {
     long usual = Math.max(secondLongest, own == null ? 0 : own.nanos);
     // The slowest of many are still silent when the rest have answered.
     boolean manyWereLate = clock.nowNanos() - manyLateNanos < MOST;
-    long most = clock.nowNanos() - lastDelayNanos < CALM ? MOST : FREE;
+    long most = isCalm() ? FREE : MOST;
     extraNanos = manyWereLate ? MOST : Math.clamp(3 * (usual - NOTICED), 0, most);
   }
 }

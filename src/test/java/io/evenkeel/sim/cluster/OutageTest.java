@@ -125,6 +125,29 @@ class OutageTest {
   }
 
   @Test
+  void aServerThatIsCutOffDoesNotEvictTwoPeersThatAreMorePatient() {
+    assertThat(overSeeds(SEEDS, OutageTest::cutOffAmongThePatient)).containsOnly(2L);
+  }
+
+  /** Returns the size of the smallest in-sync set. */
+  private static long cutOffAmongThePatient(long seed) {
+    var run = new Outages(seed, 3, 1, 4).settle();
+    List<ServerProcess> stalling = run.cluster.servers.subList(1, 3);
+    stalling.forEach(each -> each.node.pause());
+    run.runMillis(900);
+    stalling.forEach(each -> each.node.resume());
+    run.cluster.servers.getFirst().start(); // So that it remembers no delay.
+    run.runMillis(8_000);
+    Address cutOff = run.cluster.servers.getFirst().address;
+    run.cluster.servers.forEach(other -> run.world.cut(cutOff, other.address));
+    run.runMillis(5_000);
+    return run.cluster.map().groups().stream()
+        .mapToLong(group -> group.inSync().size())
+        .min()
+        .orElseThrow();
+  }
+
+  @Test
   void slowFirstConnectionsEvictNobody() {
     assertThat(overSeeds(SEEDS, OutageTest::slowStart)).containsOnly(0L);
   }
