@@ -85,8 +85,7 @@ final class MemberPlan {
   }
 
   private int copies(Group group) {
-    return map.machinesOf(
-        group.inSyncServers().stream().filter(server -> map.serves(server, group)).toList());
+    return map.machinesOf(map.serving(group));
   }
 
   /** A member that returns before its replacement has a copy is cheaper to keep than to empty. */

@@ -20,7 +20,7 @@ final class Traffic {
         changingGroups++;
         // A group with no running copy is not being copied, and must hold up no other.
         if (map.serves(group.leader(), group)) {
-          catchingUp(group).forEach(member -> countCopy(group, member));
+          map.catchingUp(group).forEach(member -> countCopy(group, member));
         }
         leavers(group).forEach(leaver -> handovers[leaver]++);
       }
@@ -32,12 +32,8 @@ final class Traffic {
     boolean still =
         group.members().size() == group.inSync().size()
             && group.members().size() == group.owners().size()
-            && group.members().stream().allMatch(member -> map.serves(member, group));
-    return !still && Stream.concat(catchingUp(group), leavers(group)).findAny().isPresent();
-  }
-
-  private Stream<Integer> catchingUp(Group group) {
-    return group.members().stream().filter(id -> map.server(id).live() && !map.serves(id, group));
+            && map.allMembersServe(group);
+    return !still && (!map.catchingUp(group).isEmpty() || leavers(group).findAny().isPresent());
   }
 
   private Stream<Integer> leavers(Group group) {

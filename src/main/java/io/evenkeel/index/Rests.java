@@ -53,7 +53,7 @@ final class Rests {
   }
 
   private double leastPart(Group group, ClusterMap map, long nowNanos) {
-    long copies = group.inSyncServers().stream().filter(id -> map.serves(id, group)).count();
+    int copies = map.serving(group).size();
     if (copies < 2 || map.serves(self, group)) {
       return 1; // Writes are refused, or searches already look for the group here.
     }

@@ -99,6 +99,20 @@ public record ClusterMap(
     return info.live() && group.inSync().contains(info.replica());
   }
 
+  /** The servers that {@linkplain #serves serve} the group, be they members or leaving. */
+  public List<Integer> serving(Group group) {
+    return group.inSyncServers().stream().filter(id -> serves(id, group)).toList();
+  }
+
+  /** The members that are running, but do not serve the group yet. */
+  public List<Integer> catchingUp(Group group) {
+    return group.members().stream().filter(id -> server(id).live() && !serves(id, group)).toList();
+  }
+
+  public boolean allMembersServe(Group group) {
+    return group.members().stream().allMatch(id -> serves(id, group));
+  }
+
   /**
    * How many machines the servers are on. Members never share one, but a member may share one with
    * the server that it replaces, so an in-sync set can have fewer machines than replicas.

@@ -50,10 +50,10 @@ public record Health(
     if (!map.laidOut()) {
       return new Health(Status.RED, List.of(notLaidOut(map, initialServers)), 0, 0, 0, 0);
     }
-    List<Group> unreadable = groups(map, group -> serving(map, group).isEmpty());
-    List<Group> unwritable = groups(map, group -> map.machinesOf(serving(map, group)) < 2);
+    List<Group> unreadable = groups(map, group -> map.serving(group).isEmpty());
+    List<Group> unwritable = groups(map, group -> map.machinesOf(map.serving(group)) < 2);
     List<Group> whole =
-        groups(map, g -> g.members().size() > 1 && serving(map, g).containsAll(g.members()));
+        groups(map, g -> g.members().size() > 1 && map.serving(g).containsAll(g.members()));
     var problems = new ArrayList<String>();
     describeUnreadable(map, unreadable, problems);
     if (unwritable.size() > unreadable.size()) {
@@ -137,10 +137,7 @@ public record Health(
     var behind = new TreeSet<Integer>();
     int copies = 0;
     for (Group group : map.groups()) {
-      List<Integer> late =
-          group.members().stream()
-              .filter(id -> map.server(id).live() && !map.serves(id, group))
-              .toList();
+      List<Integer> late = map.catchingUp(group);
       copies += late.isEmpty() ? 0 : 1;
       behind.addAll(late);
     }
@@ -157,10 +154,6 @@ public record Health(
     if (leaving > 0) {
       out.add(count(leaving) + " moving listings away from a former member.");
     }
-  }
-
-  private static List<Integer> serving(ClusterMap map, Group group) {
-    return group.inSyncServers().stream().filter(id -> map.serves(id, group)).toList();
   }
 
   private static List<Group> groups(ClusterMap map, Predicate<Group> test) {

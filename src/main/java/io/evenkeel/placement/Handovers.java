@@ -34,7 +34,6 @@ record Handovers(boolean underWay, float fullShare) {
   }
 
   private static boolean isChanging(ClusterMap map, Group group) {
-    return !group.leavingOwners().isEmpty()
-        || group.members().stream().anyMatch(id -> map.server(id).live() && !map.serves(id, group));
+    return !group.leavingOwners().isEmpty() || !map.catchingUp(group).isEmpty();
   }
 }

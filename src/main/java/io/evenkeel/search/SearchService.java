@@ -110,8 +110,7 @@ public final class SearchService {
 
   private static boolean hasAServerAway(ClusterMap map) {
     return map.servers().stream().anyMatch(ServerInfo::fillsNow)
-        || map.groups().stream()
-            .anyMatch(group -> !group.members().stream().allMatch(id -> map.serves(id, group)));
+        || !map.groups().stream().allMatch(map::allMembersServe);
   }
 
   private CompletableFuture<Search> plan(

@@ -19,12 +19,12 @@ import org.apache.lucene.util.BytesRef;
 /** The Lucene document of a listing: its mapping's fields, and those that the index keeps. */
 public final class ListingFields {
   /** Changes whenever documents written before could be misread. Such an index is rebuilt. */
-  public static final int FORMAT = 2;
+  public static final int FORMAT = 3;
 
   /** A term and a sorted doc value. */
   public static final String ID = LuceneLayout.ID;
 
-  /** A term and a sorted doc value: see {@link Role}. */
+  /** A sorted doc value: the {@link Role} when it was written. */
   public static final String ROLE = "_ek_role";
 
   public static final String HASH = "_ek_hash";
@@ -40,8 +40,10 @@ public final class ListingFields {
   public static List<IndexableField> of(Schema schema, int group, Listing listing) {
     byte[] source = Objects.requireNonNull(listing.source());
     var fields = new ArrayList<IndexableField>(schema.fields(source, listing.mappingVersion()));
-    addSorted(fields, ID, new BytesRef(listing.id()));
-    addSorted(fields, ROLE, new Role(group, listing.owner()).bytes());
+    var id = new BytesRef(listing.id());
+    fields.add(new StringField(ID, id, Field.Store.NO));
+    fields.add(new SortedDocValuesField(ID, id));
+    fields.add(new SortedDocValuesField(ROLE, new Role(group, listing.owner()).bytes()));
     fields.add(new NumericDocValuesField(HASH, listing.hash()));
     fields.add(new NumericDocValuesField(SEQ_NO, listing.seqNo()));
     fields.add(new NumericDocValuesField(STAMP, stamp(listing)));
@@ -73,10 +75,5 @@ public final class ListingFields {
     if (!present) {
       throw new CorruptIndexException("a listing lacks its identity", "doc values");
     }
-  }
-
-  private static void addSorted(List<IndexableField> fields, String name, BytesRef value) {
-    fields.add(new StringField(name, value, Field.Store.NO));
-    fields.add(new SortedDocValuesField(name, value));
   }
 }
