@@ -29,6 +29,9 @@ final class Upstreams {
     int failures;
   }
 
+  /** Whom a node watches from its place in the tree, and whom it tries when those are silent. */
+  private record Choices(List<Address> usual, List<Address> fallback) {}
+
   private final List<Address> coordinators;
   private final Loop loop;
   private final Address self;
@@ -60,12 +63,25 @@ final class Upstreams {
         slot.failures++;
         slot.address = null;
       }
-      if (slot.address == null || loop.random().nextInt(MEAN_PERIODS_BEFORE_ROTATION) == 0) {
+      if (slot.address == null
+          || shouldGoBack(slot)
+          || loop.random().nextInt(MEAN_PERIODS_BEFORE_ROTATION) == 0) {
         slot.address = choose(slot.failures);
         slot.heardNanos = loop.nowNanos();
       }
       watch.accept(slot.address);
     }
+  }
+
+  /**
+   * Roots that watch only each other all look alive, though none hears of new versions. So a root's
+   * first slot settles only on a coordinator. The second may keep a server, and bridges an outage.
+   */
+  private boolean shouldGoBack(Slot slot) {
+    return slot.equals(slots.getFirst())
+        && slot.failures == 0
+        && !coordinators.contains(slot.address)
+        && choices(slot.failures).usual().equals(coordinators);
   }
 
   /** Chooses afresh at the next renewal, because this node's place in the tree has changed. */
@@ -98,26 +114,27 @@ final class Upstreams {
   }
 
   private Address choose(int failures) {
+    Choices choices = choices(failures);
+    return pick(
+        failures % 2 == 0 || choices.fallback().isEmpty() ? choices.usual() : choices.fallback());
+  }
+
+  private Choices choices(int failures) {
     List<Address> live =
         map.get().servers().stream().filter(ServerInfo::live).map(ServerInfo::address).toList();
     int rank = live.indexOf(self);
-    List<Address> usual;
-    List<Address> fallback;
     if (live.isEmpty()) {
-      usual = coordinators;
-      fallback = seeds;
-    } else if (rank < 0 && map.get().laidOut()) {
-      usual = live;
-      fallback = coordinators;
-    } else if (rank < ROOTS) {
-      // Also those yet to register, who would otherwise all turn to the first few that have.
-      usual = coordinators;
-      fallback = live;
-    } else {
-      usual = live.subList(rank / 16, rank / 8 + 1);
-      fallback = failures < 4 ? live.subList(0, rank) : coordinators;
+      return new Choices(coordinators, seeds);
     }
-    return pick(failures % 2 == 0 || fallback.isEmpty() ? usual : fallback);
+    if (rank < 0 && map.get().laidOut()) {
+      return new Choices(live, coordinators);
+    }
+    if (rank < ROOTS) {
+      // Also those yet to register, who would otherwise all turn to the first few that have.
+      return new Choices(coordinators, live);
+    }
+    return new Choices(
+        live.subList(rank / 16, rank / 8 + 1), failures < 4 ? live.subList(0, rank) : coordinators);
   }
 
   /** A random one, other than this node and those already watched where there is a choice. */

@@ -12,7 +12,9 @@ import io.evenkeel.sim.SimCoordinators;
 import io.evenkeel.sim.SimNode;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +54,26 @@ class MapSpreadTest {
     assertThat(servers).allMatch(server -> roots.contains(server) || has(server, "word"));
     assertThat(rig.leadersMap().servers())
         .allMatch(server -> (server.state() == ServerInfo.State.DOWN) == (server.id() < 40));
+  }
+
+  @Test
+  void theFirstServersGoBackToTheCoordinatorsSoonAfterAnOutage() {
+    List<Address> roots =
+        servers.stream().filter(each -> idOf(each) < 16).map(each -> each.node().self()).toList();
+    List<Address> coordinators = rig.cluster.coordinators();
+    rig.world.filter((from, to, _) -> roots.contains(from) && coordinators.contains(to));
+    rig.world.runFor(Duration.ofSeconds(8));
+    Set<Address> watching = new HashSet<>();
+    rig.world.filter(
+        (from, to, message) -> {
+          if (message.getClass().getSimpleName().equals("Pull") && coordinators.contains(to)) {
+            watching.add(from);
+          }
+          return false;
+        });
+    rig.world.runFor(Duration.ofSeconds(5));
+
+    assertThat(watching).containsAll(roots);
   }
 
   @Test
