@@ -35,7 +35,6 @@ import java.net.URI;
 import java.nio.channels.ClosedChannelException;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
@@ -68,11 +67,7 @@ final class SearchClient implements AutoCloseable {
   SearchClient(Target target) {
     this.target = target;
     Endpoint endpoint = target.endpoint();
-    String credentials = endpoint.credentials();
-    authorization =
-        credentials == null
-            ? null
-            : "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8));
+    authorization = endpoint.authorization();
     int threadCount = Math.min(12, Runtime.getRuntime().availableProcessors());
     threads = Sockets.threads("search", threadCount);
     int laneCount = Math.ceilDiv(threadCount, endpoint.urls().size()) * endpoint.urls().size();

@@ -1,7 +1,5 @@
 package io.evenkeel.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -13,7 +11,6 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
-import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -39,11 +36,7 @@ public final class ClusterClient implements AutoCloseable {
     }
     http = builder.build();
     bases = endpoint.urls().stream().map(url -> url.toString().replaceFirst("/+$", "")).toList();
-    String credentials = endpoint.credentials();
-    authorization =
-        credentials == null
-            ? null
-            : "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8));
+    authorization = endpoint.authorization();
   }
 
   /** Completes with the reply, whatever its status, or fails with an {@link IOException}. */

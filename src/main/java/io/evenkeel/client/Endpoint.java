@@ -1,9 +1,12 @@
 package io.evenkeel.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,13 @@ public record Endpoint(List<URI> urls, @Nullable String credentials, @Nullable P
   /** The same credentials for one URL only. */
   public Endpoint only(URI url) {
     return new Endpoint(List.of(url), credentials, authority);
+  }
+
+  /** The value of the {@code Authorization} header, if there are credentials. */
+  public @Nullable String authorization() {
+    return credentials == null
+        ? null
+        : "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8));
   }
 
   @Override

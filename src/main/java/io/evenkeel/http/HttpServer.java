@@ -93,8 +93,7 @@ public final class HttpServer implements AutoCloseable {
 
   private static HttpServer bind(InetSocketAddress address, ChannelInitializer<Channel> pipeline)
       throws IOException {
-    EventLoopGroup ioThreads =
-        Sockets.threads("http", Integer.getInteger("evenkeel.httpThreads", defaultThreads()));
+    EventLoopGroup ioThreads = Sockets.threads("http", ioThreadCount());
     ChannelFuture bound =
         new ServerBootstrap()
             .group(ioThreads)
@@ -121,7 +120,7 @@ public final class HttpServer implements AutoCloseable {
   /**
    * Few, because a busy thread finds more work waiting, while an idle one must be woken for each.
    */
-  private static int defaultThreads() {
+  private static int ioThreadCount() {
     int cores = Runtime.getRuntime().availableProcessors();
     return Math.max(Math.min(2, cores), cores / 4);
   }

@@ -39,6 +39,11 @@ final class Follower implements AutoCloseable {
     return indexes;
   }
 
+  /** Whether the map still has the index that these listings belong to. */
+  boolean isFor(ClusterMap map) {
+    return Snapshot.indexIdOf(map) == indexes.indexId();
+  }
+
   /** Indexes an entry, unless a scan has covered it or will. The map must be no older than it. */
   void apply(Backlog.Entry entry, ClusterMap map) throws IOException {
     Mark mark = marks.get(entry.group());
@@ -73,7 +78,8 @@ final class Follower implements AutoCloseable {
     }
     for (IndexPair.Side side : indexes.sides()) {
       boolean stays = after != null && !after.deleted() && side.holds(after.owner(), floor);
-      if (after != null && stays && change.isMove() && side.folder().reassign(group, after)) {
+      if (after != null && stays && change.isMove()) {
+        side.replace(schema, group, after);
         continue;
       }
       if (unchecked || (before != null && mayHold(side, before, after))) {

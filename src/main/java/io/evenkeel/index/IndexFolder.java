@@ -38,6 +38,7 @@ import org.slf4j.LoggerFactory;
 final class IndexFolder implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(IndexFolder.class);
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final long CACHE_BYTES = HEAP_BYTES * 9 / 100;
   private static final double BUFFER_MIB = 24;
 
   /** With 1 GB, a batch is about 10,000 listings of 400 words. */
@@ -45,19 +46,17 @@ final class IndexFolder implements Closeable {
 
   /** What an index is for, which decides what it is worth spending on it. */
   enum Duty {
-    SERVING(8, 33, 9, 3),
-    STANDBY(12, 50, 9, 6);
+    SERVING(8, 33, 3),
+    STANDBY(12, 50, 6);
 
     private final int segmentsPerTier;
     private final int deletedPercent;
-    private final int cachePercentOfHeap;
     private final int tailPercent;
 
-    Duty(int segmentsPerTier, int deletedPercent, int cachePercentOfHeap, int tailPercent) {
-      this.tailPercent = tailPercent;
+    Duty(int segmentsPerTier, int deletedPercent, int tailPercent) {
       this.segmentsPerTier = segmentsPerTier;
       this.deletedPercent = deletedPercent;
-      this.cachePercentOfHeap = cachePercentOfHeap;
+      this.tailPercent = tailPercent;
     }
   }
 
@@ -73,8 +72,7 @@ final class IndexFolder implements Closeable {
   private IndexFolder(
       Path path, Directory directory, IndexWriter writer, Merging merging, Duty duty, Clock clock) {
     this.merging = merging;
-    this.kernel =
-        new Kernel(path, HEAP_BYTES * duty.cachePercentOfHeap / 100, duty.tailPercent, clock);
+    this.kernel = new Kernel(path, CACHE_BYTES, duty.tailPercent, clock);
     this.directory = directory;
     this.writer = writer;
     this.documents = new BatchingWriter(writer, BATCH_BYTES);

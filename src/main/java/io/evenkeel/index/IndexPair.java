@@ -39,6 +39,14 @@ final class IndexPair implements Closeable {
         folder.remove(listing.id());
       }
     }
+
+    /** Replaces any document of the listing, cheaply if only its owner differs. */
+    void replace(Schema schema, int group, Listing listing) throws IOException {
+      if (!folder.reassign(group, listing)) {
+        folder.remove(listing.id());
+        add(schema, group, listing);
+      }
+    }
   }
 
   private final long indexId;

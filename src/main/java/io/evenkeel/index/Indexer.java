@@ -143,8 +143,7 @@ final class Indexer implements AutoCloseable {
   }
 
   private @Nullable Follower followerFor(ClusterMap map) throws IOException {
-    long indexId = Snapshot.indexIdOf(map);
-    if (follower != null && follower.indexes().indexId() != indexId) {
+    if (follower != null && !follower.isFor(map)) {
       closeFollower();
     }
     // Until the map has arrived, nothing says that the indexes on disk are out of date.
@@ -152,7 +151,7 @@ final class Indexer implements AutoCloseable {
       if (failures >= FAILURES_BEFORE_EMPTYING) {
         IOUtils.rm(parts.folder());
       }
-      var indexes = new IndexPair(parts.folder(), parts.self(), indexId, clock);
+      var indexes = new IndexPair(parts.folder(), parts.self(), Snapshot.indexIdOf(map), clock);
       follower = new Follower(parts.self(), indexes, parts.records(), backlog);
       publishSoon();
     }
@@ -166,7 +165,7 @@ final class Indexer implements AutoCloseable {
     boolean behind = false;
     for (var entry = backlog.peek(); entry != null && now - deadline < 0; entry = backlog.peek()) {
       ClusterMap map = parts.maps().current();
-      if (Snapshot.indexIdOf(map) != current.indexes().indexId()) {
+      if (!current.isFor(map)) {
         return false;
       }
       pace.unpublished(entry.arrivedNanos());
@@ -187,7 +186,7 @@ final class Indexer implements AutoCloseable {
   /** Does a slice if one is due, and returns how long the next can wait. */
   private long reconcile(Follower current) throws IOException {
     ClusterMap map = parts.maps().current();
-    if (Snapshot.indexIdOf(map) != current.indexes().indexId()) {
+    if (!current.isFor(map)) {
       return 0;
     }
     List<Integer> waiting = current.unready();

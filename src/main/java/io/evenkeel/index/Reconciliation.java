@@ -85,14 +85,11 @@ final class Reconciliation implements AutoCloseable {
   }
 
   private void update(Unchecked unchecked, Schema schema, Listing listing) throws IOException {
-    if (unchecked.stamps().containsKey(listing.id())) {
-      if (unchecked.stamps().remove(listing.id()) == ListingFields.stamp(listing)
-          || unchecked.side().folder().reassign(group, listing)) {
-        return;
-      }
-      unchecked.side().folder().remove(listing.id());
+    if (!unchecked.stamps().containsKey(listing.id())) {
+      unchecked.side().add(schema, group, listing);
+    } else if (unchecked.stamps().remove(listing.id()) != ListingFields.stamp(listing)) {
+      unchecked.side().replace(schema, group, listing);
     }
-    unchecked.side().add(schema, group, listing);
   }
 
   /** Removes the documents that no scanned listing accounted for. */

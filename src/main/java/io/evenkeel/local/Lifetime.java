@@ -4,9 +4,10 @@ package io.evenkeel.local;
 public enum Lifetime {
   /** It outlives the process and the terminal that started it. */
   DETACHED,
-  /** It exits when the process that started it does, however that ends. */
-  WITH_THIS_PROCESS,
-  /** The same, and it is tuned for a life of a minute or two rather than for top speed. */
+  /**
+   * It exits when the process that started it does, however that ends, and is tuned for a life of a
+   * minute or two rather than for top speed.
+   */
   BRIEF;
 
   private static final String VARIABLE = "EVENKEEL_EXIT_WITH_PID";
@@ -15,8 +16,6 @@ public enum Lifetime {
     node.environment().remove(VARIABLE);
     if (this == BRIEF) {
       node.environment().put("EVENKEEL_BRIEF", "1");
-    }
-    if (this != DETACHED) {
       node.environment().put(VARIABLE, Long.toString(ProcessHandle.current().pid()));
     }
   }

@@ -10,8 +10,13 @@
  * leaders of its groups. A <b>census</b> sums the counts up the tree, and the <b>steering</b> is
  * the list and means that come back down.
  *
- * <p>The deciding classes (Loads, GroupMover, WordList) know no network, disk or clock, so that the
- * simulator runs them unchanged. Unless a class says otherwise, it is confined to one thread.
+ * <p>The <b>gate</b> makes a write wait if it would take a word past its limit. It judges by a
+ * <b>forecast</b>: the views, plus the writes that they do not include yet. A group plans its moves
+ * in <b>turns</b>, and leaves some out while its members lack headroom.
+ *
+ * <p>The deciding classes (Loads, Gate, GroupMover, WordList) know no network, disk or clock, so
+ * that the simulator runs them unchanged. Unless a class says otherwise, it is confined to one
+ * thread.
  */
 @NullMarked
 package io.evenkeel.placement;

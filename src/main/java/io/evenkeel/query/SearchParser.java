@@ -118,11 +118,6 @@ public record SearchParser(Schema schema, TermStatistics statistics, long nowMil
     return search(newContext(), ParseContext.options(json.put("size", 0), "count"), null);
   }
 
-  /** Reads one query, for its matches alone. */
-  public Node query(JsonNode query) {
-    return new QueryParser(newContext()).filter(query);
-  }
-
   private ParseContext newContext() {
     return new ParseContext(schema, statistics, nowMillis);
   }

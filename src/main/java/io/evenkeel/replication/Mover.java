@@ -5,9 +5,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** Moves listings between the members of the groups that this server leads. Thread-safe. */
 public interface Mover {
-  /** Whether this server leads the group and can commit. */
-  boolean leads(int group);
-
   /**
    * The servers that may be given listings now, in rising order: the members that are in sync and
    * that every searchable map version lists as owners. Empty unless this server leads the group.

@@ -144,11 +144,6 @@ public final class Replication implements ShareGuard, Mover {
   }
 
   @Override
-  public boolean leads(int group) {
-    return offer(group).candidates().length > 0;
-  }
-
-  @Override
   public int[] candidates(int group) {
     return offer(group).candidates().clone();
   }

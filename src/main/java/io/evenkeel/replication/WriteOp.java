@@ -35,23 +35,11 @@ public record WriteOp(
     }
   }
 
-  /** A write that any mapping since its own admits. */
-  public WriteOp(
-      Kind kind,
-      long indexId,
-      int mappingVersion,
-      String id,
-      byte @Nullable [] source,
-      long[] words,
-      Condition condition) {
-    this(kind, indexId, mappingVersion, id, source, words, condition, false);
-  }
-
   public WriteOp needingNewestMapping() {
     return new WriteOp(kind, indexId, mappingVersion, id, source, words, condition, true);
   }
 
   public static WriteOp delete(long indexId, String id, Condition condition) {
-    return new WriteOp(Kind.DELETE, indexId, 0, id, null, new long[0], condition);
+    return new WriteOp(Kind.DELETE, indexId, 0, id, null, new long[0], condition, false);
   }
 }

@@ -8,7 +8,8 @@
  * server for a while; a <em>fence</em> is the wait for a removed member's lease to end. A
  * <em>joiner</em> is a member that is catching up, and it is <em>pledged</em> once commits and
  * leases need it too. A <em>witness</em> is a member that knows of a commit. A <em>part</em> is the
- * writes of one request that fall in one group.
+ * writes of one request that fall in one group. The {@link io.evenkeel.replication.Placer} may make
+ * a write wait, and then only the start of its part is logged.
  *
  * <p>{@link io.evenkeel.replication.DocumentClient}, {@link io.evenkeel.replication.ShareGuard} and
  * {@link io.evenkeel.replication.Mover} may be used from any thread. The other classes are confined

@@ -4,6 +4,8 @@ package io.evenkeel.runtime;
 public class ApiException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
+  public static final String NO_SUCH_INDEX = "index_not_found_exception";
+
   private final int status;
   private final String type;
   private final String reason;
@@ -30,6 +32,11 @@ public class ApiException extends RuntimeException {
     return new ApiException(404, "resource_not_found_exception", reason);
   }
 
+  /** The 404 for an index. */
+  public static ApiException noSuchIndex(String name) {
+    return new ApiException(404, NO_SUCH_INDEX, "no such index [" + name + "]");
+  }
+
   /** A 409: the listing is not at the version that the request named. */
   public static ApiException conflict(String reason) {
     return new ApiException(409, "version_conflict_engine_exception", reason);
@@ -43,6 +50,11 @@ public class ApiException extends RuntimeException {
   /** A 503: no server that holds the data answered in time. */
   public static ApiException unanswered(String reason) {
     return new ApiException(503, "no_shard_available_action_exception", reason);
+  }
+
+  /** A 503: this router's map is not far enough on to serve the request. */
+  public static ApiException blocked(String reason) {
+    return new ApiException(503, "cluster_block_exception", reason);
   }
 
   public int status() {

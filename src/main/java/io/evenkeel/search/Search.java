@@ -95,11 +95,9 @@ final class Search {
 
   private CompletableFuture<SearchResult> run(ClusterMap asOf) {
     if (!SettledMap.has(asOf, index)) {
-      throw new ApiException(
-          404, "index_not_found_exception", "no such index [" + index.name() + "]");
+      throw ApiException.noSuchIndex(index.name());
     } else if (!asOf.laidOut()) {
-      throw new ApiException(
-          503, "cluster_block_exception", "the cluster is waiting for its first servers");
+      throw ApiException.blocked("the cluster is waiting for its first servers");
     }
     Plan deeper = plan.withTopN(request.size() == 0 ? 0 : plan.topN() + spareHits);
     Job job =
@@ -121,9 +119,7 @@ final class Search {
             CATCH_UP_TIMEOUT,
             () ->
                 map.completeExceptionally(
-                    new ApiException(
-                        503,
-                        "cluster_block_exception",
+                    ApiException.blocked(
                         "the index has changed, and this router has yet to hear how")));
     return map;
   }

@@ -4,11 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.fanout.FanOut;
 import io.evenkeel.fanout.Tuning;
-import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
-import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.runtime.ApiException;
@@ -18,7 +17,6 @@ import io.evenkeel.runtime.Loop;
 import io.evenkeel.statistics.Statistics;
 import io.evenkeel.statistics.StatisticsClient;
 import io.evenkeel.tree.Tree;
-import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -38,15 +36,10 @@ public final class SearchService {
   private static final CompletionException SHED =
       new CompletionException(ApiException.overloaded("too many searches are waiting"));
 
-  private static final Duration AWAY_CHECK_PERIOD = Duration.ofMillis(100);
-
   private final Parts parts;
   private final StatisticsClient statistics;
   private final Admission admission;
-
-  // Confined to the loop.
-  private long awayAsOfVersion = -1;
-  private boolean away;
+  private final Absences absences;
 
   public SearchService(
       Loop loop, Calls calls, MapSource maps, Tree tree, DocumentClient documents) {
@@ -54,6 +47,7 @@ public final class SearchService {
     parts = new Parts(loop, maps, new SettledMap(loop, maps), fanOut, documents);
     statistics = new StatisticsClient(loop, calls, tree, maps, ForkJoinPool.commonPool());
     admission = new Admission(loop.nowNanos());
+    absences = new Absences(loop, maps);
   }
 
   /**
@@ -83,34 +77,8 @@ public final class SearchService {
    */
   public CompletableFuture<Void> refreshStatistics() {
     CompletableFuture<Void> refreshed = statistics.refresh().copy();
-    endOnceAServerIsAway(refreshed);
+    absences.completeOnceAServerIsAway(refreshed);
     return refreshed;
-  }
-
-  private void endOnceAServerIsAway(CompletableFuture<Void> refreshed) {
-    parts.loop.schedule(
-        AWAY_CHECK_PERIOD,
-        () -> {
-          if (refreshed.isDone() || isAServerAway(parts.maps.current())) {
-            refreshed.complete(null);
-          } else {
-            endOnceAServerIsAway(refreshed);
-          }
-        });
-  }
-
-  /** Many refreshes may be waiting, so the groups are read once for each version. */
-  private boolean isAServerAway(ClusterMap map) {
-    if (map.version() != awayAsOfVersion) {
-      awayAsOfVersion = map.version();
-      away = hasAServerAway(map);
-    }
-    return away;
-  }
-
-  private static boolean hasAServerAway(ClusterMap map) {
-    return map.servers().stream().anyMatch(ServerInfo::fillsNow)
-        || !map.groups().stream().allMatch(map::allMembersServe);
   }
 
   private CompletableFuture<Search> plan(

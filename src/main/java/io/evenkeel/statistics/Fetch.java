@@ -25,9 +25,15 @@ sealed interface Fetch extends Request<Fetch.Found> {
    * @param none whether nothing came because there is no such version, and not because it is held
    */
   record Found(@Nullable Published published, boolean none) {
+    static final Found NONE = new Found(null, true);
+
+    static Found of(@Nullable Published published) {
+      return new Found(published, published == null);
+    }
+
     /** The newest version, or nothing if the asker holds it. */
     static Found unless(int held, @Nullable Published newest) {
-      return new Found(newest == null || newest.version() == held ? null : newest, newest == null);
+      return newest != null && newest.version() == held ? new Found(null, false) : of(newest);
     }
   }
 }

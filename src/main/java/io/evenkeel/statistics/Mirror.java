@@ -39,7 +39,7 @@ final class Mirror {
     next = null;
     ServerInfo root = tree.root();
     if (root == null) {
-      return CompletableFuture.completedFuture(Fetch.Found.unless(0, null));
+      return CompletableFuture.completedFuture(Fetch.Found.NONE);
     }
     Published known = held;
     return calls
@@ -47,7 +47,7 @@ final class Mirror {
         .thenApplyAsync(
             found -> {
               held = found.published() == null && !found.none() ? known : found.published();
-              return Fetch.Found.unless(0, held);
+              return Fetch.Found.of(held);
             },
             loop);
   }

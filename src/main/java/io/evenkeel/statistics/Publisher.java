@@ -96,8 +96,7 @@ public final class Publisher {
     return switch (fetch) {
       case Fetch.Earlier(int version) ->
           completedFuture(
-              Fetch.Found.unless(
-                  0,
+              Fetch.Found.of(
                   versions.stream()
                       .filter(each -> each.version() == version)
                       .findFirst()

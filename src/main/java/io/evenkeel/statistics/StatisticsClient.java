@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A router's copy of the statistics. When the root cannot be reached, it keeps what it has. */
@@ -30,7 +29,7 @@ public final class StatisticsClient {
   private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(10);
 
   private static final int VERSIONS_KEPT = 4;
-  private static final int DIRECT_SERVERS = 64;
+  private static final int MOST_SERVERS_WITHOUT_MIRRORS = 64;
 
   private final Loop loop;
   private final Calls calls;
@@ -116,19 +115,20 @@ public final class StatisticsClient {
 
   private void poll() {
     long begun = nextTicket();
-    int held = newest.version();
-    Address mirror = mirror();
-    Supplier<CompletableFuture<Fetch.Found>> direct = () -> askRoot(new Fetch.Newest(held, false));
-    CompletableFuture<Fetch.Found> reply =
-        mirror == null
-            ? direct.get()
-            : calls
-                .call(mirror, new Fetch.Poll(held), TIMEOUT)
-                .exceptionallyCompose(_ -> direct.get());
     // A recount's result is as new as its arrival; a poll's may have been overtaken on the way.
-    unpacked(reply)
+    unpacked(askUnless(newest.version()))
         .thenAccept(found -> found.ifPresent(statistics -> adopt(statistics, begun)))
         .thenRun(() -> loop.schedule(newest.version() == 0 ? EAGER_PERIOD : PERIOD, this::poll));
+  }
+
+  private CompletableFuture<Fetch.Found> askUnless(int held) {
+    Address mirror = mirror();
+    var direct = new Fetch.Newest(held, false);
+    return mirror == null
+        ? askRoot(direct)
+        : calls
+            .call(mirror, new Fetch.Poll(held), TIMEOUT)
+            .exceptionallyCompose(_ -> askRoot(direct));
   }
 
   /**
@@ -136,7 +136,7 @@ public final class StatisticsClient {
    */
   private @Nullable Address mirror() {
     ClusterMap map = maps.current();
-    return map.servers().size() <= DIRECT_SERVERS
+    return map.servers().size() <= MOST_SERVERS_WITHOUT_MIRRORS
         ? null
         : map.server(Ranges.of(map).relays(map, 0, calls.self()).getFirst()).address();
   }
@@ -155,7 +155,7 @@ public final class StatisticsClient {
   private CompletableFuture<Fetch.Found> askRoot(Fetch request) {
     ServerInfo root = tree.root();
     return root == null
-        ? completedFuture(Fetch.Found.unless(0, null))
+        ? completedFuture(Fetch.Found.NONE)
         : calls.call(root.address(), request, TIMEOUT);
   }
 

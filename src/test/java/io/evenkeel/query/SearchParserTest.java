@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.query.parse.ParseContext;
+import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.SortKey;
-import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.Glob;
@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SearchParserTest {
   private static final long NOW = Instant.parse("2026-03-29T00:30:00Z").toEpochMilli();
 
-  private final SearchParser parser = new SearchParser(Fixture.schema(), TermStatistics.EMPTY, NOW);
+  private final SearchParser parser = new SearchParser(Fixture.schema(), new NoStatistics(), NOW);
 
   private SearchRequest parse(String body) {
     return parser.search(body.replace('\'', '"').getBytes(UTF_8), Map.of());

@@ -14,8 +14,8 @@ import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.SearchParser;
+import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.query.plan.Plan;
-import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.replication.DocumentClient;
@@ -95,7 +95,7 @@ class SearchTest {
         new SearchService.Parts(
             router, maps, new SettledMap(router, maps), fanOut, new Records(deleted));
     var request =
-        new SearchParser(Schema.parse(INDEX.definition()), TermStatistics.EMPTY, 0)
+        new SearchParser(Schema.parse(INDEX.definition()), new NoStatistics(), 0)
             .search("{}".getBytes(UTF_8), Map.of());
     var result = new Search(parts, INDEX, request, 1, null).start();
     assertThat(world.runUntil(result::isDone, Duration.ofSeconds(20))).isTrue();

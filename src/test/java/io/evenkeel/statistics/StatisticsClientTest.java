@@ -36,8 +36,7 @@ class StatisticsClientTest {
             Fetch.class,
             root,
             fetch ->
-                completedFuture(
-                    Fetch.Found.unless(0, fetch instanceof Fetch.Newest ? PUBLISHED : null)));
+                completedFuture(Fetch.Found.of(fetch instanceof Fetch.Newest ? PUBLISHED : null)));
     root.pause();
     SimNode router = world.boot(new Address("router", 1));
     var tree = new Tree(router.self(), maps, router.calls());

@@ -40,10 +40,6 @@ final class TermNumbers {
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads.
   private long lastTouched;
 
-  int size() {
-    return size;
-  }
-
   long bytes() {
     return (long) Long.BYTES * cells.length + bytes.length + 2L * Integer.BYTES * starts.length;
   }

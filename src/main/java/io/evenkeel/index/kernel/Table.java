@@ -18,12 +18,8 @@ final class Table {
   private static final int ROW = 4;
   private static final int HASH = 0;
   private static final int SEQ_NO = 1;
-  private static final int ID = 2;
+  private static final int ID = 2; // Its offset in the high half, and its length in the low.
   private static final int SERIAL = 3;
-
-  // The id's long is 32 bits of its offset, and its length in the lowest 10.
-  private static final int ID_LENGTH_BITS = 10;
-  private static final int MAX_ID_BYTES = 1 << ID_LENGTH_BITS;
 
   private final long number;
   private final int capacity;
@@ -102,20 +98,25 @@ final class Table {
 
   /** Compares two listings' ids as text. */
   int compareIdText(int slot, int other) {
-    long span = rows[other * ROW + ID];
-    return compareIdText(slot, ids, (int) (span >>> 32), (int) span & (MAX_ID_BYTES - 1));
+    return compareIdText(slot, ids, idOffset(other), idLength(other));
   }
 
   int compareIdText(int slot, byte[] utf8, int offset, int length) {
-    long span = rows[slot * ROW + ID];
-    int start = (int) (span >>> 32);
-    int end = start + ((int) span & (MAX_ID_BYTES - 1));
-    return Arrays.compareUnsigned(ids, start, end, utf8, offset, offset + length);
+    int start = idOffset(slot);
+    return Arrays.compareUnsigned(
+        ids, start, start + idLength(slot), utf8, offset, offset + length);
   }
 
   String id(int slot) {
-    long span = rows[slot * ROW + ID];
-    return new String(ids, (int) (span >>> 32), (int) span & (MAX_ID_BYTES - 1), UTF_8);
+    return new String(ids, idOffset(slot), idLength(slot), UTF_8);
+  }
+
+  private int idOffset(int slot) {
+    return (int) (rows[slot * ROW + ID] >>> 32);
+  }
+
+  private int idLength(int slot) {
+    return (int) rows[slot * ROW + ID];
   }
 
   String[] ids(int[] slots) {
@@ -123,7 +124,7 @@ final class Table {
     byte[] all = ids;
     byte[] firstBytes = new byte[slots.length];
     for (int i = 0; i < slots.length; i++) {
-      firstBytes[i] = all[(int) (rows[slots[i] * ROW + ID] >>> 32)];
+      firstBytes[i] = all[idOffset(slots[i])];
     }
     var found = new String[slots.length];
     for (int i = 0; i < slots.length; i++) {

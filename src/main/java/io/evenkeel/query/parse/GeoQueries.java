@@ -35,26 +35,29 @@ final class GeoQueries {
     options.allowOnly("type", "memory");
     boolean ignoreUnmapped = common(options);
     String path = options.soleRemaining("field");
-    Options corners = options.object(path);
-    boolean edges = corners.has("top");
-    boolean falling = edges || corners.has("top_left");
-    GeoPoint top =
-        edges
-            ? corner(corners, "top", "left")
-            : GeoPoint.parse(corners.require(falling ? "top_left" : "top_right"));
-    GeoPoint bottom =
-        edges
-            ? corner(corners, "bottom", "right")
-            : GeoPoint.parse(corners.require(falling ? "bottom_right" : "bottom_left"));
-    corners.finish();
-    if (top.latitude() < bottom.latitude()) {
+    Options sides = options.object(path);
+    Node.Box box = sides.has("top") ? byEdges(path, sides) : byCorners(path, sides);
+    sides.finish();
+    if (box.top() < box.bottom()) {
       throw options.error("has its top below its bottom");
     }
+    return isMapped(context, path, ignoreUnmapped) ? box : Node.NONE;
+  }
+
+  private static Node.Box byEdges(String path, Options edges) {
+    GeoPoint top = corner(edges, "top", "left");
+    GeoPoint bottom = corner(edges, "bottom", "right");
+    return new Node.Box(
+        path, bottom.latitude(), top.latitude(), top.longitude(), bottom.longitude());
+  }
+
+  private static Node.Box byCorners(String path, Options corners) {
+    boolean falling = corners.has("top_left");
+    GeoPoint top = GeoPoint.parse(corners.require(falling ? "top_left" : "top_right"));
+    GeoPoint bottom = GeoPoint.parse(corners.require(falling ? "bottom_right" : "bottom_left"));
     double left = (falling ? top : bottom).longitude();
     double right = (falling ? bottom : top).longitude();
-    return isMapped(context, path, ignoreUnmapped)
-        ? new Node.Box(path, bottom.latitude(), top.latitude(), left, right)
-        : Node.NONE;
+    return new Node.Box(path, bottom.latitude(), top.latitude(), left, right);
   }
 
   private static GeoPoint corner(Options edges, String latitude, String longitude) {

@@ -6,7 +6,8 @@
  * a score does not depend on where a listing is held.
  *
  * <p>A <em>stored number</em> is the {@code long} that a numeric or date field holds in the index:
- * see {@link io.evenkeel.schema.LuceneLayout}. All types are immutable and compare by value.
+ * see {@link io.evenkeel.schema.LuceneLayout}. All types but {@link NoStatistics} are immutable and
+ * compare by value.
  */
 @NullMarked
 package io.evenkeel.query.plan;

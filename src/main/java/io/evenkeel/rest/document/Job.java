@@ -168,7 +168,8 @@ final class Job {
             action.id(),
             source,
             result.words(),
-            condition);
+            condition,
+            false);
   }
 
   /** Ends the job, unless it is an update that lost a race and may start again. */
@@ -190,7 +191,7 @@ final class Job {
   /** Whether it has ended in a way that a later mapping, or a later index, might not bear out. */
   boolean mayBeRefusedWrongly() {
     return outcome instanceof Outcome.Failed(ApiException error)
-        && (refusedByMapping || error.type().equals("index_not_found_exception"));
+        && (refusedByMapping || error.type().equals(ApiException.NO_SUCH_INDEX));
   }
 
   void reopen() {

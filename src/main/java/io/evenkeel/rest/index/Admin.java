@@ -15,6 +15,7 @@ import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Limits;
 import io.evenkeel.rest.Refresher;
 import io.evenkeel.rest.Shards;
+import io.evenkeel.runtime.ApiException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -123,7 +124,7 @@ public final class Admin {
 
   private OpenIndex requireLatest(RestRequest request) {
     return selectLatest(request)
-        .orElseThrow(() -> Indexes.notFound(request.params().get("index", "_all")));
+        .orElseThrow(() -> ApiException.noSuchIndex(request.params().get("index", "_all")));
   }
 
   /** As in OpenSearch, false means that the change is made but some server may not know yet. */

@@ -52,11 +52,11 @@ public record IndexExpression(
           && new Glob(excludes ? part.substring(1) : part).matches(index.name())) {
         selected = !excludes;
       } else if (!wildcard && !excludes && !ignoreUnavailable) {
-        throw Indexes.notFound(part);
+        throw ApiException.noSuchIndex(part);
       }
     }
     if (!selected && !allowNone) {
-      throw Indexes.notFound(String.join(",", parts));
+      throw ApiException.noSuchIndex(String.join(",", parts));
     }
     return selected;
   }

@@ -145,8 +145,7 @@ public final class Indexes {
 
   private static Optional<IndexInfo> indexOf(ClusterMap map) {
     if (map.version() == 0) {
-      throw new ApiException(
-          503, "cluster_block_exception", "this router has not heard from the cluster yet");
+      throw ApiException.blocked("this router has not heard from the cluster yet");
     }
     return Optional.ofNullable(map.index());
   }
@@ -155,11 +154,7 @@ public final class Indexes {
     return index
         .filter(info -> info.name().equals(name))
         .map(OpenIndex::of)
-        .orElseThrow(() -> notFound(name));
-  }
-
-  static ApiException notFound(String name) {
-    return new ApiException(404, "index_not_found_exception", "no such index [" + name + "]");
+        .orElseThrow(() -> ApiException.noSuchIndex(name));
   }
 
   private static ApiException onlyOne(String wanted, IndexInfo existing) {

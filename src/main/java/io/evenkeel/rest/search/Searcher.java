@@ -6,7 +6,7 @@ import io.evenkeel.http.Params;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.SearchRequest;
-import io.evenkeel.query.plan.TermStatistics;
+import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.rest.index.Indexes;
@@ -86,8 +86,7 @@ public record Searcher(
   /** There is nothing to find, but a search that could never work is still refused. */
   private Answer withoutIndex(Function<SearchParser, SearchRequest> parse) {
     try {
-      var _ =
-          parse.apply(new SearchParser(Indexes.NO_SCHEMA, TermStatistics.EMPTY, clock.millis()));
+      var _ = parse.apply(new SearchParser(Indexes.NO_SCHEMA, new NoStatistics(), clock.millis()));
     } catch (ApiException e) {
       // Errors of this type are about the fields, of which there are none.
       if (!e.type().equals("query_shard_exception")) {

@@ -1,14 +1,15 @@
-package io.evenkeel.search;
+package io.evenkeel.query.plan;
 
-import io.evenkeel.query.plan.TermStatistics;
 import java.util.Collection;
 import java.util.List;
 
-/** Stands in for statistics that have not arrived, and tells whether one parse wanted any. */
-final class NoStatistics implements TermStatistics {
+/**
+ * Knows no term, so all weigh the same, and tells whether any was asked for. One is for one parse.
+ */
+public final class NoStatistics implements TermStatistics {
   private boolean wanted;
 
-  boolean wanted() {
+  public boolean wanted() {
     return wanted;
   }
 
