@@ -1,10 +1,8 @@
 package io.evenkeel.simulate;
 
 import io.evenkeel.placement.Gate;
-import io.evenkeel.placement.GroupMover;
 import io.evenkeel.placement.Loads;
 import io.evenkeel.placement.Means;
-import io.evenkeel.placement.Movable;
 import io.evenkeel.placement.News;
 import io.evenkeel.placement.Rule;
 import io.evenkeel.placement.Sketch;
@@ -22,9 +20,10 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.datasketches.frequencies.FrequentLongsSketch;
-import org.jspecify.annotations.Nullable;
 
-/** One server as the leader of its groups: it places their writes and plans their moves. */
+/**
+ * One server as the leader of its groups: it places their writes, and steps their {@link Moves}.
+ */
 final class Leader {
   /** How many random places a write tries before it gives up on finding a listing to change. */
   private static final int TRIES = 200;
@@ -77,9 +76,7 @@ final class Leader {
   }
 
   final List<Duty> duties = new ArrayList<>();
-  long moved;
-  long movedAgain;
-  long analysed;
+  final Moves moves;
   long written;
   long waited;
   long longestWaitSeconds;
@@ -90,7 +87,6 @@ final class Leader {
   private final Loads loads;
   private final Gate gate;
   private final SplittableRandom random;
-  private final Map<Integer, Plans> plans = new HashMap<>();
   private final Map<Integer, Deque<Write>> queues = new HashMap<>();
   private Notes notes = new Notes();
 
@@ -101,6 +97,7 @@ final class Leader {
     this.loads = new Loads(rule);
     this.gate = new Gate(loads);
     this.random = random;
+    this.moves = new Moves(world, method, rule, loads, random);
   }
 
   /** Does the tick's duties. */
@@ -123,9 +120,9 @@ final class Leader {
     for (Duty duty : duties) {
       int[] candidates = duty.roster().sortedCandidates();
       Shelf shelf = world.shelves().get(duty.group());
-      plans
-          .computeIfAbsent(duty.group(), _ -> new Plans(shelf, briefing.nowNanos()))
-          .step(duty.roster(), candidates, briefing);
+      Moves.Placing placing = ranks -> place(candidates, ranks, briefing);
+      int moved = moves.step(duty.group(), duty.roster(), candidates, placing, briefing.nowNanos());
+      notes.changes += 2L * moved;
       write(duty, shelf, candidates, briefing);
     }
     duties.clear();
@@ -267,93 +264,6 @@ final class Leader {
       if (ranks[i] >= Texts.COUNTED || briefing.slotOfRank()[ranks[i]] < 0) {
         notes.written.update(Texts.hashOf(ranks[i]));
       }
-    }
-  }
-
-  /** A listing on a shelf, as the planner sees it. */
-  private final class Entry implements Movable {
-    final Shelf shelf;
-    final int at;
-
-    Entry(Shelf shelf, int at) {
-      this.shelf = shelf;
-      this.at = at;
-    }
-
-    @Override
-    public int owner() {
-      return shelf.owner(at) == Shelf.DELETED ? STAYS : shelf.owner(at);
-    }
-
-    @Override
-    public long idHash() {
-      return at;
-    }
-
-    @Override
-    public long[] words() {
-      analysed++;
-      return Texts.hashesOf(world.ranksOf(shelf, at));
-    }
-  }
-
-  /** One group's planner and its place in the group's listings. */
-  private final class Plans {
-    private final Shelf shelf;
-    private final GroupMover mover;
-    private int cursor;
-    private boolean publishing;
-
-    Plans(Shelf shelf, long nowNanos) {
-      this.shelf = shelf;
-      this.mover = new GroupMover(loads, nowNanos);
-      this.cursor = random.nextInt(shelf.size() + 1);
-    }
-
-    void step(Roster roster, int[] candidates, Briefing briefing) {
-      List<GroupMover.Planned<Entry>> batch =
-          publishing ? List.of() : plan(roster, candidates, briefing);
-      publishing = !batch.isEmpty();
-      for (var move : batch) {
-        int at = move.listing().at;
-        int[] ranks = world.ranksOf(shelf, at);
-        world.counts().add(shelf.owner(at), ranks, -1);
-        world.counts().add(move.target(), ranks, 1);
-        movedAgain += shelf.move(at, move.target()) ? 1 : 0;
-      }
-      moved += batch.size();
-      notes.changes += 2L * batch.size();
-    }
-
-    private List<GroupMover.Planned<Entry>> plan(
-        Roster roster, int[] candidates, Briefing briefing) {
-      boolean whole = candidates.length >= roster.members.size();
-      if (GroupMover.evacuates(roster.leaving, roster.leavingIsLost, whole)) {
-        return mover.evacuate(
-            roster.leaving,
-            roster.leavingIsLost,
-            listing ->
-                method == Method.WHOLE_SHARES
-                    ? roster.candidates.getFirst()
-                    : place(candidates, world.ranksOf(shelf, (int) listing.idHash()), briefing),
-            this::next,
-            briefing.nowNanos());
-      }
-      return rule.levels()
-          ? mover.level(candidates, this::recent, this::next, briefing.nowNanos())
-          : List.of();
-    }
-
-    private List<Entry> recent() {
-      return shelf.recent().mapToObj(at -> new Entry(shelf, at)).toList();
-    }
-
-    private @Nullable Entry next() {
-      if (cursor == shelf.size()) {
-        cursor = 0;
-        return null;
-      }
-      return new Entry(shelf, cursor++);
     }
   }
 }

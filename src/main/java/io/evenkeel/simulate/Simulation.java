@@ -234,13 +234,13 @@ final class Simulation {
   /** Measures once more, and sums the run up. */
   Outcome finish(String note) {
     observe(world.counts().tally(membership.up()));
-    long moved = total(leader -> leader.moved);
+    long moved = total(leader -> leader.moves.moved);
     String effort =
         String.format(
             Locale.ROOT,
             "%,d moved again, %,d analysed",
-            total(leader -> leader.movedAgain),
-            total(leader -> leader.analysed));
+            total(leader -> leader.moves.movedAgain),
+            total(leader -> leader.moves.analysed));
     long waited = total(leader -> leader.waited);
     String waits =
         String.format(
