@@ -11,6 +11,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [When to move a listing](when-to-move.md)
 - [Making writes wait for balance](waiting-for-balance.md)
 - [The promise in a first load, and while a server fills](bulk-load-and-filling.md)
+- [Making fills and rebuilds cheap, and making them wait](yielding.md)
 
 ## Writes and failures
 
@@ -28,6 +29,8 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 
 - [Plans that need nothing from the server](self-contained-plans.md)
 - [The search kernel](search-kernel.md)
+- [Weighing cached filters and plans](weighing-caches.md)
+- [The queries that cost more than in OpenSearch](costly-queries.md)
 - [Two indexes, or one with a mask](serving-and-standby.md)
 - [Confirming hits cheaply](confirming-hits.md)
 - [Pacing frames](frame-pacing.md)
@@ -54,5 +57,6 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Connections in a large cluster](connections.md)
 - [The router's HTTP front end](http-front-end.md)
 - [JVM options](jvm-options.md)
+- [Keeping a server under 1 GB](server-memory.md)
 - [Starting and stopping nodes](starting-nodes.md)
 - [Loading files](loading-files.md)
