@@ -8,6 +8,8 @@ import io.evenkeel.verify.history.Change;
 import io.evenkeel.verify.history.Question;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The JSON of a run's listings and searches. All kinds share common words, so all get moved.
@@ -111,9 +113,27 @@ public record Listings(String index, String run, int anchors) {
     }
     String facet = ", \"aggs\": {\"keys\": {\"terms\": {\"field\": \"key\", \"size\": 100}}}";
     return """
-    {"query": %s, "size": %d, "sort": [{"number": "desc"}], "track_total_hits": true,
-     "_source": ["number"]%s}"""
-        .formatted(query, question.size(), question.faceted() ? facet : "");
+    {"query": %s, "size": %d, %s, "track_total_hits": true, "_source": ["number"]%s}"""
+        .formatted(query, question.size(), order(question), question.faceted() ? facet : "");
+  }
+
+  private static String order(Question question) {
+    String byNumber = "{\"number\": \"desc\"}";
+    return switch (question.shape()) {
+      case PLAIN -> "\"sort\": [%s]".formatted(byNumber);
+      case SCORED -> "\"sort\": [\"_score\", %s]".formatted(byNumber);
+      case COSTLY -> "\"sort\": [%s, \"key\"]".formatted(byNumber);
+      case PAGED -> "\"sort\": [%s], \"search_after\": [%d]".formatted(byNumber, question.cursor());
+    };
+  }
+
+  /** The words that all kinds of listing share. */
+  static Stream<String> vocabulary() {
+    return IntStream.range(0, VOCABULARY).mapToObj(Listings::word);
+  }
+
+  private static String word(int rank) {
+    return "word" + rank;
   }
 
   static boolean isCount(Question question) {
@@ -128,7 +148,7 @@ public record Listings(String index, String run, int anchors) {
     String common =
         new SplittableRandom(id.hashCode())
             .doubles(COMMON_WORDS)
-            .mapToObj(draw -> " word" + (int) (draw * draw * VOCABULARY))
+            .mapToObj(draw -> " " + word((int) (draw * draw * VOCABULARY)))
             .collect(Collectors.joining());
     return Json.object().put("text", words + common).put("key", key).put("number", number);
   }

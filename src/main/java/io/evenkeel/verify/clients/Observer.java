@@ -79,7 +79,7 @@ public final class Observer {
     }
     List<String> servers = servers(routers);
     var owners = new TreeMap<Integer, String>();
-    var highest = new Question(session.listings().anchors(), Question.ALL, SURVEYED, false);
+    var highest = Question.highest(session.listings().anchors(), SURVEYED, false);
     servers.stream()
         .gather(
             Gatherers.mapConcurrent(
@@ -140,7 +140,7 @@ public final class Observer {
   }
 
   private boolean readAll() {
-    var everything = new Question(session.listings().anchors(), Question.ALL, 10, true);
+    var everything = Question.highest(session.listings().anchors(), 10, true);
     return IntStream.range(0, routers.count())
         .allMatch(
             router ->
@@ -152,12 +152,15 @@ public final class Observer {
                                     && session.search(router, block, Change.ANY_SHADE).complete()));
   }
 
-  /** The cluster's own figure must hold, and so must a count of its worst word on each server. */
+  /** The cluster's own figure must hold, and so must a count of every word on each server. */
   private boolean isBalanced() {
     JsonNode worst = balance(routers.any()).path("worst");
     double counted = worst.has("word") ? countedRatio(worst.path("word").asText()) : 0;
-    lastSeen = "Worst: %s, counted as %.2fx.".formatted(worst, counted);
+    List<String> uneven =
+        Listings.vocabulary().filter(word -> countedRatio(word) > Health.PROMISED_RATIO).toList();
+    lastSeen = "Worst: %s, counted as %.2fx. Above 1.3x: %s".formatted(worst, counted, uneven);
     return counted > 0
+        && uneven.isEmpty()
         && Math.max(counted, worst.path("ratio").asDouble()) <= Health.PROMISED_RATIO;
   }
 

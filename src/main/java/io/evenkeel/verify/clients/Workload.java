@@ -4,6 +4,7 @@ import io.evenkeel.local.Wait;
 import io.evenkeel.verify.history.BlockKind;
 import io.evenkeel.verify.history.Change;
 import io.evenkeel.verify.history.Question;
+import io.evenkeel.verify.history.Question.Shape;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class Workload implements AutoCloseable {
   private static final int GUEST_SLOWDOWN = 20;
   private static final int LARGEST_EXPORT_PAGE = 1_500;
   private static final List<Integer> PAGE_SIZES = List.of(0, 10, 10, 150);
+  private static final List<Shape> SHAPES = List.of(Shape.values());
 
   private final Session session;
   private final SplittableRandom seeds;
@@ -123,7 +125,9 @@ public final class Workload implements AutoCloseable {
   private void takeCensus(int router, SplittableRandom random) {
     int slice = random.nextInt(3) == 0 ? random.nextInt(Question.SLICES) : Question.ALL;
     int size = PAGE_SIZES.get(random.nextInt(PAGE_SIZES.size()));
-    var question = new Question(session.listings().anchors(), slice, size, random.nextBoolean());
+    Shape shape = SHAPES.get(random.nextInt(SHAPES.size()));
+    var question =
+        new Question(session.listings().anchors(), slice, size, random.nextBoolean(), shape);
     boolean strict = random.nextInt(10) == 0;
     repeatAtTimes(random, () -> session.census(router, question, strict));
   }

@@ -157,7 +157,7 @@ public final class Checker {
 
   private static boolean isPartOf(Answer part, Answer whole, Question question) {
     return part.total() <= whole.total()
-        && part.hits().stream().allMatch(question::matches)
+        && part.hits().stream().allMatch(question::mayShow)
         && Set.copyOf(part.hits()).size() == part.hits().size()
         && part.facet().entrySet().stream()
             .allMatch(count -> count.getValue() <= whole.facet().getOrDefault(count.getKey(), 0L));

@@ -59,7 +59,7 @@ final class NameCheck {
     int last = Collections.min(census.hits());
     return before.getValue().owners().entrySet().stream()
         .filter(owned -> owned.getValue().equals(after.getValue().owners().get(owned.getKey())))
-        .filter(owned -> owned.getKey() > last && census.question().matches(owned.getKey()))
+        .filter(owned -> owned.getKey() > last && census.question().mayShow(owned.getKey()))
         .filter(owned -> !census.hits().contains(owned.getKey()))
         .map(Map.Entry::getValue)
         .sorted()

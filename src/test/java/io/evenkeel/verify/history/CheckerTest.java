@@ -137,6 +137,17 @@ class CheckerTest {
   }
 
   @Test
+  void aLaterPageStartsJustAfterItsCursor() {
+    assertThat(broken(laterPage(List.of(), 79, 78), laterPage(List.of("a"), 78, 76))).isEmpty();
+    assertThat(
+            List.of(
+                laterPage(List.of(), 99, 98),
+                laterPage(List.of(), 78, 77),
+                laterPage(List.of("a"), 80, 79)))
+        .allSatisfy(wrong -> assertThat(broken(wrong)).containsExactly(Promise.EXACTLY_ONCE));
+  }
+
+  @Test
   void anUndocumentedStatusIsCaught() {
     assertThat(broken(put(100, 1, 500))).containsExactly(Promise.CLEAR_ERRORS);
   }
@@ -344,8 +355,14 @@ class CheckerTest {
         call(millis, 200), Change.blockOf(id), Change.ANY_SHADE, coverage, hits, facet);
   }
 
+  private static Census laterPage(List<String> missing, Integer... hits) {
+    var question = new Question(100, Question.ALL, 2, false, Question.Shape.PAGED);
+    var coverage = new Coverage(100, missing.isEmpty(), missing);
+    return new Census(call(100, 200), question, false, coverage, List.of(hits), Map.of());
+  }
+
   private static Census census(long total, boolean exact, List<String> missing, Integer... hits) {
-    var question = new Question(100, Question.ALL, 2, false);
+    var question = Question.highest(100, 2, false);
     var coverage = new Coverage(total, exact, missing);
     return new Census(call(100, 200), question, false, coverage, List.of(hits), Map.of());
   }
