@@ -115,6 +115,20 @@ The fault simulator had no fan-out, and judged no availability. It now has both,
 
 A relay could instead refuse its duty when it has no leases. That takes 2.5 s to show, and misses a cut towards servers of its own zone.
 
+## What faults leave behind in the fan-out
+
+At `6eab802`, 9 of about 20,000 seeds failed the last check, in which one server fails after the cluster has recovered. No answer was wrong. There were two causes.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 3501, 100665, 101709, 103965, 110568 | A second relay was asked only in the first 1.5 s of a range's outage, and any partial answer began one, even that of an expired frame. A relay that was cut off within 5 s was then believed for as long as searches kept coming. | One relay is believed only for 2 s after a second has left out as many. |
+| 3576, 105522, 107091, 111531 | Sixteen frames whose messages were lost filled a lane, on a router or a relay, until their calls timed out after 30 s. | One more frame may leave when all are old, and frames that it overtakes stop counting. |
+
+A frame is hedged only once half of its sources have answered, so one that lost most of its messages still waits the 30 s. Hedging it regardless
+was not built: it looks just like overload, which hedges would feed. Over TCP a lost message nearly always comes with a broken connection, which fails the call at once.
+
+The first test of a cut-off relay had proved little. In its layout that relay was a member of every group, and answered for all of them itself. It now loses its leases too.
+
 ## Still open
 
 - Ranges follow server ids, which follow the order of joining. Slow machines join last, so in the log it

@@ -107,10 +107,15 @@ final class Attempt {
 
   /**
    * Whether a relay left owners out that another might reach. The fault can be in the relay's own
-   * links. If it is not, the outage soon counts as a lasting one, and nobody is asked twice.
+   * links. While a second relay has lately left out as many, nobody is asked twice.
    */
   boolean deservesSecondOpinion() {
-    return partial != null && peers.outages().isWorthWaiting(source, partial.units.getFirst());
+    return partial != null && !peers.outages().isConfirmed(source, leftOut);
+  }
+
+  /** Notes that another relay did no better than this attempt. */
+  void confirmed() {
+    peers.outages().confirm(source, leftOut);
   }
 
   /** The relay that answered and left owners out, if one did. */
@@ -241,9 +246,7 @@ final class Attempt {
         replies.add(reply);
         leftOut = reply.mostMissing();
         partial = leftOut > 0 ? call : null;
-        if (partial == null) {
-          peers.outages().answered(source, call.units, reply.refused());
-        }
+        peers.outages().answered(source, call.units, reply.refused());
       }
       (reply.outdated() ? outdated : refused).addAll(reply.refused());
       exclude(call.server, reply.refused());

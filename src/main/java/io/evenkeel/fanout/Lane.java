@@ -19,7 +19,6 @@ import java.util.function.LongConsumer;
  */
 final class Lane {
   private static final int FRESH_FRAMES = 2;
-  private static final int MAX_FRAMES = 16;
   private static final int CHEAP_JOBS_PER_FRAME = 256;
   private static final int COSTLY_JOBS_PER_FRAME = 16;
 
@@ -35,7 +34,7 @@ final class Lane {
   private final Runnable whenRoom;
   private final SequencedMap<Scope, Batch> waiting = new LinkedHashMap<>();
   private final List<Object> fresh = new ArrayList<>();
-  private int framesOut;
+  private final FramesOut framesOut;
 
   /** {@code whenAged} learns for how many nanoseconds each frame was fresh. */
   Lane(
@@ -49,6 +48,7 @@ final class Lane {
     this.isCostly = isCostly;
     this.whenAged = whenAged;
     this.whenRoom = whenRoom;
+    framesOut = new FramesOut(loop, isCostly, whenRoom);
   }
 
   CompletableFuture<Answer> add(Job job, ClusterMap asOf, Scope scope) {
@@ -57,11 +57,11 @@ final class Lane {
   }
 
   boolean hasFramesOut() {
-    return framesOut > 0;
+    return !framesOut.isEmpty();
   }
 
   boolean canSend() {
-    return !waiting.isEmpty() && fresh.size() < FRESH_FRAMES && framesOut < MAX_FRAMES;
+    return !waiting.isEmpty() && fresh.size() < FRESH_FRAMES && framesOut.hasRoom();
   }
 
   /** Sends what there is room for, and returns how many jobs that was. */
@@ -87,10 +87,11 @@ final class Lane {
     if (!batch.jobs.isEmpty()) {
       waiting.putFirst(oldest.getKey(), batch);
     }
-    Runnable age = admit();
+    Runnable age = freshen();
+    Runnable finish = framesOut.add();
     Consumer<List<Answer>> done =
         answers -> {
-          framesOut--;
+          finish.run();
           age.run();
           for (int i = 0; i < answers.size(); i++) {
             futures.get(i).complete(answers.get(i));
@@ -100,12 +101,11 @@ final class Lane {
     return jobs.size();
   }
 
-  /** Counts a frame as out and fresh, and returns what ends its freshness. */
-  private Runnable admit() {
+  /** Counts a frame as fresh, and returns what ends its freshness. */
+  private Runnable freshen() {
     var ticket = new Object();
     long sentAtNanos = loop.nowNanos();
     fresh.add(ticket);
-    framesOut++;
     Runnable age =
         () -> {
           if (fresh.remove(ticket)) {

@@ -66,9 +66,16 @@ final class Race {
       win(attempt);
     } else if (attempts.size() == 1 && attempt.deservesSecondOpinion()) {
       hedge();
-    } else if (attempts.stream().allMatch(Attempt::isDone) || hasTwoOpinions()) {
-      win(attempts.stream().filter(Attempt::isDone).min(FULLEST_FIRST).orElseThrow());
+    } else if (hasTwoOpinions()) {
+      fullest().confirmed();
+      win(fullest());
+    } else if (attempts.stream().allMatch(Attempt::isDone)) {
+      win(fullest());
     }
+  }
+
+  private Attempt fullest() {
+    return attempts.stream().filter(Attempt::isDone).min(FULLEST_FIRST).orElseThrow();
   }
 
   /** A second hedge can go back to the first relay, which then counts once. */

@@ -39,13 +39,30 @@ class RelaysTest {
   @Test
   void aRelayThatReachesOnlyTheRouterIsNotBelievedAndLosesItsDuty() {
     var rig = new FanOutRig(1, 4, RELAYED);
-    int relay = Ranges.of(rig.map).relays(rig.map, 0, rig.router.self()).getFirst();
-    Address cutOff = rig.servers.get(relay).self();
-    rig.servers.forEach(other -> rig.world.cut(cutOff, other.self()));
+    cutOffTheRelay(rig);
 
     rig.assertComplete(rig.search(Duration.ofSeconds(2)));
     rig.world.runFor(Duration.ofSeconds(2));
     rig.assertComplete(rig.search(QUICKLY));
+  }
+
+  @Test
+  void aRelayThatIsCutOffIsNotBelievedForAnOutageThatHasJustEnded() {
+    var rig = new FanOutRig(1, 4, RELAYED);
+    IntStream.range(0, 4).forEach(id -> rig.guards.put(id, (group, _) -> group != 0));
+    assertThat(rig.search(Duration.ofSeconds(4)).missing()).hasSize(3);
+    rig.guards.clear();
+    cutOffTheRelay(rig);
+
+    rig.assertComplete(rig.search(Duration.ofSeconds(2)));
+  }
+
+  /** It loses its leases too, or it could answer for its own groups. */
+  private static void cutOffTheRelay(FanOutRig rig) {
+    int relay = Ranges.of(rig.map).relays(rig.map, 0, rig.router.self()).getFirst();
+    Address cutOff = rig.servers.get(relay).self();
+    rig.servers.forEach(other -> rig.world.cut(cutOff, other.self()));
+    rig.guards.put(relay, (_, _) -> false);
   }
 
   @Test
