@@ -201,7 +201,7 @@ final class Job {
 
   /** As in OpenSearch, an external delete does, so that its tombstone bars older versions. */
   boolean createsIndex() {
-    return source != null || upserts || condition instanceof Condition.External;
+    return isUpdate() ? upserts : source != null || condition instanceof Condition.External;
   }
 
   Action action() {
