@@ -28,6 +28,7 @@ final class PendingPart {
   private long lastExpiryNanos;
   private long startedNanos;
   private long heardNanos;
+  private long busyNanos;
   private long dueNanos;
   private long pauseNanos = 5 * Timing.MILLI;
   private long lastAttempt = -1;
@@ -43,6 +44,7 @@ final class PendingPart {
   void start(long nowNanos) {
     startedNanos = nowNanos;
     heardNanos = nowNanos;
+    busyNanos = nowNanos;
     dueNanos = nowNanos;
   }
 
@@ -74,19 +76,25 @@ final class PendingPart {
     open.remove(attempt);
     if (attempt == lastAttempt) {
       obstacle = why;
+      busyNanos = isBusy() ? nowNanos : busyNanos;
       pauseNanos = Math.min(2 * pauseNanos, 250 * Timing.MILLI);
       dueNanos = nowNanos + pauseNanos;
     }
     return pauseNanos;
   }
 
+  private boolean isBusy() {
+    return obstacle == Obstacle.OVERLOADED || obstacle == Obstacle.EXPIRED;
+  }
+
   private boolean overdue(long nowNanos) {
     boolean declinedLast = !open.contains(lastAttempt);
-    boolean busy = obstacle == Obstacle.OVERLOADED || obstacle == Obstacle.EXPIRED;
     boolean hopeless = open.isEmpty() || (declinedLast && obstacle == Obstacle.TOO_FEW_REPLICAS);
-    long limit = hopeless && !busy ? REFUSAL : Timing.WRITE_DEADLINE;
+    // Time spent waiting for a busy leader is no part of a failover.
+    long leaderless = Math.min(unheardFor(nowNanos), nowNanos - busyNanos);
     return obstacle.isIndexChange()
-        || unheardFor(nowNanos) > limit
+        || (hopeless && !isBusy() && leaderless > REFUSAL)
+        || unheardFor(nowNanos) > Timing.WRITE_DEADLINE
         || nowNanos - startedNanos > Timing.LONGEST_WRITE;
   }
 
