@@ -42,7 +42,7 @@ final class Excess {
   private final int[] servers;
   private final float leastHot;
   private final float uneven;
-  private final float fullShare;
+  private final Handovers handovers;
 
   /**
    * Judges by the usual limits, or by wider ones.
@@ -50,7 +50,7 @@ final class Excess {
    * @param bulkLoad then only what threatens the promise counts: placement will cure the rest
    */
   Excess(Loads loads, int[] candidates, boolean bulkLoad, Handovers handovers) {
-    this.fullShare = handovers.fullShare();
+    this.handovers = handovers;
     this.loads = loads;
     float usual = handovers.underWay() ? HOT_IN_HANDOVERS : 0;
     this.leastHot = bulkLoad ? Means.MOST_HOT : usual;
@@ -130,9 +130,8 @@ final class Excess {
     return Math.max(0, fullness(source) / swelling(source) - 1 - CROWDED);
   }
 
-  /** The factor on all of a server's ratios that its coming handovers will take off. */
   private float swelling(View source) {
-    return Math.clamp(fullness(source), 1, 1 / fullShare);
+    return handovers.swelling(fullness(source));
   }
 
   private float fullness(View source) {

@@ -63,10 +63,10 @@ final class Forecast {
   }
 
   /** Leaves out what a server has of every word because others are empty. No wait cures that. */
-  void discountTotals() {
+  void discountTotals(Handovers handovers) {
     for (int i = 0; i < views.length; i++) {
-      discounts[i] =
-          Math.min(1, USUAL_FULLNESS * means.mean[TOTAL] / Math.max(1, views[i].total()));
+      float fullness = views[i].total() / Math.max(1, means.mean[TOTAL]);
+      discounts[i] = 1 / Math.max(handovers.swelling(fullness), fullness / USUAL_FULLNESS);
     }
   }
 

@@ -67,6 +67,7 @@ public final class Gate {
   private SteeredWords list = SteeredWords.NONE;
   private double settled;
   private boolean filling;
+  private Handovers handovers = Handovers.NONE;
 
   public Gate(Loads loads) {
     this.loads = loads;
@@ -78,6 +79,13 @@ public final class Gate {
       filling = anyFilling;
       seats.clear();
       groups.forEach(members -> members.forEach(server -> seats.addTo(server, 1)));
+    }
+  }
+
+  /** Takes what the planners of moves allow for, so that no write waits for a move they skip. */
+  void heed(Handovers newHandovers) {
+    synchronized (loads) {
+      handovers = newHandovers;
     }
   }
 
@@ -175,7 +183,7 @@ public final class Gate {
       floor = (float) Floor.of(loads.mean(SteeredWords.TOTAL), settled) / FLOOR_DISCOUNT;
       forecast = new Forecast(loads, unreported, seats, floor, write.server() == UNPLACED);
       if (filling) {
-        forecast.discountTotals();
+        forecast.discountTotals(handovers);
       }
     }
 

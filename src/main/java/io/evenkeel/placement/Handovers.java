@@ -28,6 +28,15 @@ record Handovers(boolean underWay, float fullShare) {
         : NONE;
   }
 
+  /**
+   * The factor on all of a server's ratios that its coming handovers will take off.
+   *
+   * @param fullness its listings over the mean number
+   */
+  float swelling(float fullness) {
+    return Math.clamp(fullness, 1, 1 / fullShare);
+  }
+
   /** Whether any group is being copied or handed over. */
   static boolean anyGroupChanging(ClusterMap map) {
     return map.groups().stream().anyMatch(group -> isChanging(map, group));

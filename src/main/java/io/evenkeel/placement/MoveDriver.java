@@ -19,14 +19,16 @@ final class MoveDriver {
 
   private final MapSource maps;
   private final Loads loads;
+  private final Gate gate;
   private final LedGroup.Tools tools;
   private final Map<Integer, LedGroup> led = new ConcurrentHashMap<>();
   private Handovers handovers = Handovers.NONE;
   private long handoversVersion;
 
-  MoveDriver(MapSource maps, Loads loads, LedGroup.Tools tools) {
+  MoveDriver(MapSource maps, Loads loads, Gate gate, LedGroup.Tools tools) {
     this.maps = maps;
     this.loads = loads;
+    this.gate = gate;
     this.tools = tools;
   }
 
@@ -67,6 +69,7 @@ final class MoveDriver {
     if (map.version() != handoversVersion) {
       handovers = Handovers.in(map);
       handoversVersion = map.version();
+      gate.heed(handovers);
     }
     try {
       led.values().forEach(group -> group.step(map, index, handovers));

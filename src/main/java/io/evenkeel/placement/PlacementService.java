@@ -108,7 +108,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
         Naive.ENABLED ? (_, _, candidates, _) -> Naive.wholeShare(host.server(), candidates) : this;
     var tools =
         new LedGroup.Tools(planning, host.records(), mover, replacer, steers && RULE.levels());
-    var started = new MoveDriver(host.maps(), loads, tools);
+    var started = new MoveDriver(host.maps(), loads, gate, tools);
     driver = started;
     counting.execute(() -> mapChanged(host.maps().current()));
     started.start();

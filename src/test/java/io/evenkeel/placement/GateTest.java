@@ -134,6 +134,21 @@ class GateTest {
   }
 
   @Test
+  void anExcessThatMovesLeaveToTheHandoversMakesNoWriteWait() {
+    int[] joiner = counts(5_000, 325, 20);
+    int[] yetToHandOver = counts(12_500, 1_250, 50);
+    report(counts(12_500, 1_425, 50), yetToHandOver, joiner);
+    gate.lead(GROUPS, true);
+    assertThat(edit(0, COMMON, Patience.BULK)).isEqualTo(WAIT);
+
+    gate.heed(new Handovers(true, 0.8f));
+    assertThat(edit(0, COMMON, Patience.BULK)).isZero();
+
+    report(counts(12_500, 1_700, 50), yetToHandOver, joiner);
+    assertThat(edit(0, COMMON, Patience.BULK)).isEqualTo(WAIT);
+  }
+
+  @Test
   void aFastLoadsNewListingsDoNotWait() {
     gate.settled(7_000);
 
