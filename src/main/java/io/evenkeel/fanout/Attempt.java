@@ -113,9 +113,14 @@ final class Attempt {
     return partial != null && !peers.outages().isConfirmed(source, leftOut);
   }
 
-  /** Notes that another relay did no better than this attempt. */
-  void confirmed() {
-    peers.outages().confirm(source, leftOut);
+  /**
+   * Notes that two relays have each left out at least that many owners since this began. Each may
+   * have waited once for them. A frame that took much longer tells nothing about the present.
+   */
+  void confirmOutage(int owners) {
+    if (peers.watchedMillis() - startMillis < 3L * peers.limitMillis()) {
+      peers.outages().confirm(source, owners);
+    }
   }
 
   /** The relay that answered and left owners out, if one did. */

@@ -67,7 +67,7 @@ final class Race {
     } else if (attempts.size() == 1 && attempt.deservesSecondOpinion()) {
       hedge();
     } else if (hasTwoOpinions()) {
-      fullest().confirmed();
+      attempts.getFirst().confirmOutage(fullest().missingOwners());
       win(fullest());
     } else if (attempts.stream().allMatch(Attempt::isDone)) {
       win(fullest());

@@ -57,6 +57,19 @@ class RelaysTest {
     rig.assertComplete(rig.search(Duration.ofSeconds(2)));
   }
 
+  @Test
+  void relaysThatAgreeAboutAnOldFrameConfirmNoOutage() {
+    var rig = new FanOutRig(1, 4, RELAYED);
+    IntStream.range(0, 4).forEach(id -> rig.guards.put(id, (_, _) -> false));
+    IntStream.range(0, 4).forEach(id -> rig.searchTimes.put(id, Duration.ofSeconds(1)));
+    assertThat(rig.search(Duration.ofSeconds(20)).missing()).hasSize(4);
+    rig.guards.clear();
+    rig.searchTimes.clear();
+    cutOffTheRelay(rig);
+
+    rig.assertComplete(rig.search(Duration.ofSeconds(2)));
+  }
+
   /** It loses its leases too, or it could answer for its own groups. */
   private static void cutOffTheRelay(FanOutRig rig) {
     int relay = Ranges.of(rig.map).relays(rig.map, 0, rig.router.self()).getFirst();

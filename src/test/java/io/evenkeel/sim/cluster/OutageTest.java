@@ -173,10 +173,13 @@ class OutageTest {
     return address.host().startsWith("server");
   }
 
-  /** A server is in 12 groups, each of which changes twice or so when it is evicted and returns. */
+  /** Evicting one server from all its 12 groups, and taking it back, would be 24 changes. */
   @Test
-  void aSuddenLoadThatSilencesManyServersForSecondsEvictsOneAtMost() {
-    assertThat(overSeeds(SEEDS, OutageTest::suddenLoad)).allMatch(changes -> changes < 30);
+  void aSuddenLoadThatSilencesManyServersForSecondsSeldomChangesASetAndStartsNoStorm() {
+    assertThat(overSeeds(40, OutageTest::suddenLoad))
+        .allMatch(changes -> changes < 30)
+        .filteredOn(changes -> changes > 0)
+        .hasSizeLessThanOrEqualTo(1);
   }
 
   /** Their loops run on, as when only the network thread is held up. */
