@@ -46,6 +46,22 @@ begins above 256. Forwarding is never the faster of the two. It buys a bound, an
   searches would have a cover behind a dead forwarder, and would wait twice. This was not built.
 - **Only routine probes are forwarded.** A server is marked down, and loses its grace, only on direct ones.
 
+## The start of the whole cluster
+
+Every server dials a coordinator when it starts, since it knows no other address. So the number of dials must grow with the cluster, and only the number that are open
+at once could be bounded. Three ways were weighed, and none was built.
+
+| Way | Against it |
+|---|---|
+| Close a connection once its server has registered | Servers that start together, or before a coordinator leads, are still all connected together. |
+| Also wait at random before the first dial, for longer in a larger cluster | A lone restart would wait too. After a power cut, every group's recovery is proposed straight to the leader once its last holder is back, so the peak would only move. |
+| Cap a coordinator's connections, and close the oldest | Waiting servers would dial again four times a second. Each handshake takes milliseconds of the thread that carries Raft's heartbeats, and an eviction could be shut out. |
+
+A real bound needs registrations and recoveries to go through relays, which at a start are not there yet. Three coordinators with two cores each have started 2,000 real servers as it is.
+
+A full restart also crowds a few servers. A coordinator sends ten maps a second and refers everyone else to those ten. At 1,000 simulated servers, the busiest
+had 368 peers, of which 259 had come to fetch the map.
+
 ## What 200 real servers showed
 
 The simulator had no complaint at this size. The first run of 200 processes with TLS, on 18 shared cores,

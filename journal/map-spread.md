@@ -12,6 +12,15 @@ carry the version as a third path. The price is that every delta arrives twice. 
 built. Versions share all but the changed chunks of their lists, so keeping five seconds of them is
 cheap, and a group whose only change is its next generation costs a few bytes in a delta.
 
+## Roots that watched each other
+
+While the coordinators were silent, the first 16 servers fell back on other servers. Those answered, so nothing but the
+random rotation, once a minute for each upstream, brought a root back. In a small cluster every server could end up
+without a coordinator. Now a root's first upstream goes back to a coordinator as soon as the fallback has answered (`6eab802`).
+
+The same rule for every server was tried. It keeps one of two upstreams on servers that are dead. With the first 40 of 300 lost, and no heartbeats to carry the
+version, a change reached everyone in 16.3 to 22.3 s over 20 seeds, against 14.3 to 19.3 s.
+
 ## What grew with the cluster
 
 The steady state was flat from the first run. The guess that this was the part that mattered was wrong.

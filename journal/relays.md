@@ -113,16 +113,28 @@ The fault simulator had no fan-out, and judged no availability. It now has both,
 | A second hedge went back to that relay, which so agreed with itself. | Opinions are counted by relay (`d371788`). |
 | After a coordinator outage, two servers watched only each other for the map, and refused the router's version. | A frame names its sender, who has it (`d371788`). |
 
+Replaying old commits tied three seeds to their causes.
+
+| Seed | Failed | Cause |
+|---|---|---|
+| 4014 | From `8249588` until `d371788` | The two servers that watched only each other. That commit let them fetch the version. [`6eab802`](map-spread.md#roots-that-watched-each-other) sends them back to the coordinators. |
+| 1263, 1650 | From `d371788` and `ebea13e`, until `b169757` | A server that was cut off evicted its two healthy peers after 2 s, since they were still patient from earlier faults. Its groups then had nobody that a relay could reach. A minority now waits out the others' patience. |
+
+Seeds 294 and 300 were noted as failing during that work, but pass on each of 11 commits from `8249588` to `b169757`. They must have failed on uncommitted code, and their causes were not recorded.
+
 A relay could instead refuse its duty when it has no leases. That takes 2.5 s to show, and misses a cut towards servers of its own zone.
 
 ## What faults leave behind in the fan-out
 
-At `6eab802`, 9 of about 20,000 seeds failed the last check, in which one server fails after the cluster has recovered. No answer was wrong. There were two causes.
+At `6eab802`, 9 of 20,000 seeds failed the last check, in which one server fails after the cluster has recovered. No answer was wrong. There were two causes.
 
 | Seeds | Cause | Fix |
 |---|---|---|
 | 3501, 100665, 101709, 103965, 110568 | A second relay was asked only in the first 1.5 s of a range's outage, and any partial answer began one, even that of an expired frame. A relay that was cut off within 5 s was then believed for as long as searches kept coming. | One relay is believed only for 2 s after a second has left out as many. |
 | 3576, 105522, 107091, 111531 | Sixteen frames whose messages were lost filled a lane, on a router or a relay, until their calls timed out after 30 s. | One more frame may leave when all are old, and frames that it overtakes stop counting. |
+
+The first fix was not enough: in seeds 202227 and 305034, two relays gave up on the same frames, which were over 15 s old, and that passed for agreement
+about the present. Agreement now counts only on a frame that took at most three times the wait for a refused share.
 
 A frame is hedged only once half of its sources have answered, so one that lost most of its messages still waits the 30 s. Hedging it regardless
 was not built: it looks just like overload, which hedges would feed. Over TCP a lost message nearly always comes with a broken connection, which fails the call at once.
