@@ -136,7 +136,10 @@ At `6eab802`, 9 of 20,000 seeds failed the last check, in which one server fails
 The first fix was not enough: in seeds 202227 and 305034, two relays gave up on the same frames, which were over 15 s old, and that passed for agreement
 about the present. Agreement now counts only on a frame that took at most three times the wait for a refused share.
 
-A frame is hedged only once half of its sources have answered, so one that lost most of its messages still waits the 30 s. Hedging it regardless
+Seed 402207 showed a third cause, which needs relays in a cluster far below the default threshold. A cut-off relay was still patient from earlier packet loss, and took over 2 s to give up. It had the only
+range, so no median made it late. With fewer than eight ranges, a cheap frame is now hedged after 1 s regardless.
+
+Any other frame is hedged only once half of its sources have answered, so one that lost most of its messages still waits the 30 s. Hedging it regardless
 was not built: it looks just like overload, which hedges would feed. Over TCP a lost message nearly always comes with a broken connection, which fails the call at once.
 
 The first test of a cut-off relay had proved little. In its layout that relay was a member of every group, and answered for all of them itself. It now loses its leases too.

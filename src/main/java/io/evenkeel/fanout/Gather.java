@@ -41,6 +41,10 @@ final class Gather {
   private final List<Reply> replies = new ArrayList<>();
   private final List<Integer> missing = new ArrayList<>();
   private final long startMillis;
+
+  /** One relay can then hold up most of a cheap frame, and leave no median to judge it by. */
+  private final boolean hasFewRelays;
+
   private long medianMillis = -1;
   private int finished;
 
@@ -49,6 +53,10 @@ final class Gather {
     this.jobs = jobs;
     this.progress = progress;
     startMillis = peers.watchedMillis();
+    hasFewRelays =
+        !frame.costly()
+            && sources.size() < MANY_SOURCES
+            && sources.stream().allMatch(Source.Range.class::isInstance);
     for (Source source : sources) {
       races.add(new Race(peers, frame, source, winner -> finished(source, winner)));
     }
@@ -78,6 +86,8 @@ final class Gather {
       if (late) {
         race.hedgeWithin(budget);
         race.rescue(elapsedMillis / Math.max(OVERDUE_MILLIS, OVERDUE_FACTOR * medianMillis));
+      } else if (hasFewRelays && medianMillis < 0 && elapsedMillis >= GENERAL_PATIENCE_MILLIS) {
+        race.rescue(1);
       }
     }
   }

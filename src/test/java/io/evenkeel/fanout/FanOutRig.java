@@ -100,7 +100,11 @@ final class FanOutRig {
 
   /** Searches for every listing, and fails if that takes longer than the limit. */
   Answer search(Duration limit) {
-    var answer = begin(shares());
+    return search(shares(), limit);
+  }
+
+  Answer search(int topN, Duration limit) {
+    var answer = begin(topN);
     assertThat(world.runUntil(answer::isDone, limit))
         .as("answered in time, seed " + world.seed())
         .isTrue();

@@ -21,6 +21,9 @@ class RelaysTest {
   private static final Tuning RELAYED = new Tuning(1, 0.05);
   private static final Duration QUICKLY = Duration.ofMillis(30);
 
+  /** A costly frame of one range is never hedged for being late, so its relay has its say. */
+  private static final int COSTLY_HITS = 201;
+
   @Test
   void theOnlyServerLeftInARangeIsCoveredWhenItDies() {
     var rig = new FanOutRig(1, twelve(id -> id % 3, List.of(3, 4, 5, 6)), RELAYED);
@@ -41,7 +44,7 @@ class RelaysTest {
     var rig = new FanOutRig(1, 4, RELAYED);
     cutOffTheRelay(rig);
 
-    rig.assertComplete(rig.search(Duration.ofSeconds(2)));
+    rig.assertComplete(rig.search(COSTLY_HITS, Duration.ofSeconds(2)));
     rig.world.runFor(Duration.ofSeconds(2));
     rig.assertComplete(rig.search(QUICKLY));
   }
@@ -54,20 +57,28 @@ class RelaysTest {
     rig.guards.clear();
     cutOffTheRelay(rig);
 
-    rig.assertComplete(rig.search(Duration.ofSeconds(2)));
+    rig.assertComplete(rig.search(COSTLY_HITS, Duration.ofSeconds(2)));
   }
 
   @Test
   void relaysThatAgreeAboutAnOldFrameConfirmNoOutage() {
     var rig = new FanOutRig(1, 4, RELAYED);
     IntStream.range(0, 4).forEach(id -> rig.guards.put(id, (_, _) -> false));
-    IntStream.range(0, 4).forEach(id -> rig.searchTimes.put(id, Duration.ofSeconds(1)));
+    IntStream.range(0, 4).forEach(id -> rig.searchTimes.put(id, Duration.ofSeconds(2)));
     assertThat(rig.search(Duration.ofSeconds(20)).missing()).hasSize(4);
     rig.guards.clear();
     rig.searchTimes.clear();
     cutOffTheRelay(rig);
 
-    rig.assertComplete(rig.search(Duration.ofSeconds(2)));
+    rig.assertComplete(rig.search(COSTLY_HITS, Duration.ofSeconds(2)));
+  }
+
+  @Test
+  void theRelayOfTheOnlyRangeIsHedgedThoughThereIsNoOtherToCompareItWith() {
+    var rig = new FanOutRig(1, 4, RELAYED);
+    cutOffTheRelay(rig);
+
+    rig.assertComplete(rig.search(Duration.ofMillis(1_200)));
   }
 
   /** It loses its leases too, or it could answer for its own groups. */
