@@ -54,6 +54,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private final OwnGroups ownGroups;
   private volatile @Nullable MoveDriver driver;
   private volatile boolean neighboursHealthy;
+  private boolean neighboursInSync;
   private @Nullable IndexInfo lastIndex;
 
   private PlacementService(ClusterConfig cluster, Host host, Loop counting, Loop planning) {
@@ -170,11 +171,6 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     return neighboursHealthy ? Gate.Patience.SOME : Gate.Patience.NONE;
   }
 
-  private static boolean isHealthy(ClusterMap map, Group group) {
-    return group.members().stream()
-        .allMatch(id -> map.serves(id, group) && !map.server(id).filling());
-  }
-
   @Override
   public void applied(int group, long position, List<Change> changes) {
     MoveDriver moves = driver;
@@ -204,12 +200,25 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     followIndex(map.index());
     counter.mapChanged(map);
     List<Group> own = ownGroups.in(map);
-    neighboursHealthy = own.stream().allMatch(group -> isHealthy(map, group));
+    followNeighbours(map, own);
     neighbours.mapChanged(map, steers ? own : List.of());
     MoveDriver moves = driver;
     if (moves != null) {
       moves.lead(own.stream().filter(g -> g.leader() == host.server()).map(Group::id).toList());
     }
+  }
+
+  private void followNeighbours(ClusterMap map, List<Group> own) {
+    boolean inSync = own.stream().allMatch(map::allMembersServe);
+    if (inSync && !neighboursInSync) {
+      gate.movesResumed(counting.nowNanos());
+    }
+    neighboursInSync = inSync;
+    neighboursHealthy =
+        inSync
+            && own.stream()
+                .flatMap(group -> group.members().stream())
+                .noneMatch(id -> map.server(id).filling());
   }
 
   private void followIndex(@Nullable IndexInfo next) {
