@@ -43,10 +43,12 @@ A leader logs the start of a part and the router sends the rest again, so the pr
   sends heartbeats. A review found that a bulk of large deletes could outlast a lease, and that waiting bulks
   filled the router's window. A part now ends after 512 KiB of replaced listings, and small requests have their
   own window. At 1,000 writes a second, servers used 2% more CPU with waits, in one saturated run each.
-- **A wait could run out while nothing could move.** An hour of faults at b169757 had a green look at 1.312x, for under a
-  second. A server was out for 7 s, no listing moved for 6 s, and a bulk of uneven deletes landed 10 s after the kill. We
-  infer that its wait had run out. It now gets 5 s more from the neighbour's return. Stopping its clock for the whole outage
-  would turn long outages into 429s. Keeping health yellow until the words are level would cure the check and not the words.
+- **Bulks waited during outages, when little can move.** An hour of faults at b169757 showed it twice; waits are not
+  logged, so both causes are inferred from the times. With a zone killed, 60 deletes took 10.2 s, against a target of 3 s.
+  And a wait ran out just after a server's return, so its deletes landed as the cluster turned green: 1.312x, for under a
+  second. We first gave such a wait 5 s more (f9f2ce2), which made the first case no better. Now nothing waits while a
+  neighbour is out of sync. The means have then settled by its return, and waits start afresh. Keeping health yellow
+  until the words are level was rejected: it would cure the check and not the words.
 
 ## Bursts on small servers are not cured
 

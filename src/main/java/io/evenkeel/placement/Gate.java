@@ -89,13 +89,6 @@ public final class Gate {
     }
   }
 
-  /** Notes that the neighbours are all in sync again, after a time in which little could move. */
-  void movesResumed(long nowNanos) {
-    synchronized (loads) {
-      bulkWaits.movesResumed(nowNanos);
-    }
-  }
-
   /** Takes the mean number of listings a server that sets the {@link Floor}. */
   public void settled(double listings) {
     synchronized (loads) {

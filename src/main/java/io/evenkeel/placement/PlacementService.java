@@ -53,8 +53,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private final Neighbours neighbours;
   private final OwnGroups ownGroups;
   private volatile @Nullable MoveDriver driver;
-  private volatile boolean neighboursHealthy;
-  private boolean neighboursInSync;
+  private volatile Neighbourhood neighbourhood = Neighbourhood.OUT_OF_SYNC;
   private @Nullable IndexInfo lastIndex;
 
   private PlacementService(ClusterConfig cluster, Host host, Loop counting, Loop planning) {
@@ -149,7 +148,8 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
                 ? new long[0]
                 : StoredListing.wordsOf(before, Schema.parse(index.definition())),
             write.op().words());
-    int server = gate.admit(change, write.candidates(), patience(write), counting.nowNanos());
+    Gate.Patience patience = neighbourhood.patience(write.bulk());
+    int server = gate.admit(change, write.candidates(), patience, counting.nowNanos());
     if (server == WAIT) {
       neighbours.hurry();
     }
@@ -161,14 +161,6 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     return before != null
         && before.mappingVersion() == write.op().mappingVersion()
         && Arrays.equals(before.source(), write.op().source());
-  }
-
-  /** During a failure, moves may be unable to make room, and a small request has waited enough. */
-  private Gate.Patience patience(Write write) {
-    if (write.bulk()) {
-      return Gate.Patience.BULK;
-    }
-    return neighboursHealthy ? Gate.Patience.SOME : Gate.Patience.NONE;
   }
 
   @Override
@@ -200,25 +192,12 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     followIndex(map.index());
     counter.mapChanged(map);
     List<Group> own = ownGroups.in(map);
-    followNeighbours(map, own);
+    neighbourhood = Neighbourhood.of(map, own);
     neighbours.mapChanged(map, steers ? own : List.of());
     MoveDriver moves = driver;
     if (moves != null) {
       moves.lead(own.stream().filter(g -> g.leader() == host.server()).map(Group::id).toList());
     }
-  }
-
-  private void followNeighbours(ClusterMap map, List<Group> own) {
-    boolean inSync = own.stream().allMatch(map::allMembersServe);
-    if (inSync && !neighboursInSync) {
-      gate.movesResumed(counting.nowNanos());
-    }
-    neighboursInSync = inSync;
-    neighboursHealthy =
-        inSync
-            && own.stream()
-                .flatMap(group -> group.members().stream())
-                .noneMatch(id -> map.server(id).filling());
   }
 
   private void followIndex(@Nullable IndexInfo next) {

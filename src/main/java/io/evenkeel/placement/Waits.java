@@ -2,7 +2,6 @@ package io.evenkeel.placement;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.OptionalLong;
 
 /**
  * Bounds how long writes wait for balance. When one has waited its longest, moves are evidently not
@@ -14,9 +13,6 @@ final class Waits {
   /** A router sends a waiting write again well within this time, unless it has given up. */
   private static final long ABANDONED_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** How long moves get once a neighbour is back, and so the most that a wait is extended by. */
-  private static final long SECOND_CHANCE_NANOS = Duration.ofSeconds(5).toNanos();
-
   private record Wait(long firstNanos, long lastNanos) {}
 
   // In order of the last attempt.
@@ -24,7 +20,6 @@ final class Waits {
   private final Duration longest;
   private boolean waived;
   private long lastExcessNanos;
-  private OptionalLong resumedNanos = OptionalLong.empty();
 
   Waits(Duration longest) {
     this.longest = longest;
@@ -38,24 +33,12 @@ final class Waits {
     Wait earlier = byId.remove(idHash);
     long firstNanos = earlier == null ? nowNanos : earlier.firstNanos;
     waived &= nowNanos - lastExcessNanos < QUIET_NANOS;
-    waived |= nowNanos - firstNanos >= longest.toNanos() + extensionNanos(nowNanos);
+    waived |= nowNanos - firstNanos >= longest.toNanos();
     lastExcessNanos = nowNanos;
     if (!waived) {
       byId.put(idHash, new Wait(firstNanos, nowNanos));
     }
     return !waived;
-  }
-
-  /** Notes that moves can run again. That they cured nothing until now says little. */
-  void movesResumed(long nowNanos) {
-    waived = false;
-    resumedNanos = OptionalLong.of(nowNanos);
-  }
-
-  private long extensionNanos(long nowNanos) {
-    boolean recent =
-        resumedNanos.isPresent() && nowNanos - resumedNanos.getAsLong() < SECOND_CHANCE_NANOS;
-    return recent ? SECOND_CHANCE_NANOS : 0;
   }
 
   void admitted(long idHash) {

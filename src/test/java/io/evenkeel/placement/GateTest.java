@@ -124,34 +124,6 @@ class GateTest {
   }
 
   @Test
-  void aBulkThatWaitedThroughAnOutageGivesMovesFiveSecondsAfterIt() {
-    report(FULL, LEVEL, counts(10_000, 1_000, 32));
-
-    while (edit(0, RARE, Patience.BULK) == WAIT) {
-      now += Duration.ofMillis(250).toNanos();
-      if (now == Duration.ofSeconds(8).toNanos()) {
-        gate.movesResumed(now);
-      }
-    }
-
-    assertThat(Duration.ofNanos(now)).hasSeconds(13);
-  }
-
-  @Test
-  void neighboursThatKeepReturningHoldNoBulkOverFifteenSeconds() {
-    report(FULL, LEVEL, counts(10_000, 1_000, 32));
-
-    while (edit(0, RARE, Patience.BULK) == WAIT) {
-      now += Duration.ofMillis(250).toNanos();
-      gate.movesResumed(now);
-    }
-
-    assertThat(Duration.ofNanos(now)).hasSeconds(15);
-    gate.movesResumed(now);
-    assertThat(edit(0, RARE, Patience.BULK)).isEqualTo(WAIT);
-  }
-
-  @Test
   void aServerThatIsOnlyFullerWhileAnotherFillsMakesNoWriteWait() {
     int[] fuller = counts(13_000, 1_300, 52);
     report(fuller, fuller, counts(4_000, 400, 16));
