@@ -50,6 +50,20 @@ A leader logs the start of a part and the router sends the rest again, so the pr
   neighbour is out of sync. The means have then settled by its return, and waits start afresh. Keeping health yellow
   until the words are level was rejected: it would cure the check and not the words.
 
+## What waiting costs
+
+Four servers and 100,000 listings of 64 words, at commit 4df4070, one run each. Hashing neither waits nor moves.
+
+| Work | Two choices | Hashing |
+|---|---|---|
+| Append 10,000 | 2.4 s | 2.5 s |
+| Append 10,000, sorted by employer | 5.3 s | 2.7 s |
+| 20,000 edits | 7.8 s | 7.2 s |
+| Delete 30,000 by query | 13.1 s | 7.1 s |
+| Delete one city by query | 3.5 s | 0.5 s |
+| Delete all 97,000 by query | 114 s | 16 s |
+| Worst ratio | 1.20x to 1.28x | 1.75x to 1.87x |
+
 ## Bursts on small servers are not cured
 
 A word at the floor has room for 9 listings, and 12 groups choose for each server. A near-copy has dozens of such

@@ -92,11 +92,13 @@ the store is garbage and a compaction reaches it. So the growth follows the numb
 storm was its likely cause. On 24 servers, about one move per listing took a store from 54 to 98 MB, and
 its indexes from 20 to 24 MB. The store's layout was left as it is.
 
-## Still open
+## Moves on overloaded machines
 
-Handovers are paced per group, and wait for the index, but nothing slows them when a machine has no
-CPU left. On a third of a core a server, adding a quarter more servers set off a quarter of an hour of
-evictions. A pace in step with a share's size, or one that backs off after an eviction, was not built.
+At first nothing slowed handovers when a machine had no CPU left. At 001d629, 108 servers ran on 18 two-core
+virtual machines. Adding 27 set off evictions and took 919 s; 5,015 of 9,639 searches were incomplete, and
+p99 was 41 s against 187 ms before. Bursts at 2,050 writes a second reached 1.70x, for 8 s of yellow, and a
+riser took 10 s to be steered. On 24 servers with ten shared cores (346cc23), filling and draining raised
+p99 2.6 to 3.6 times. Copies and moves now [yield to searches](../docs/placement.md#yielding-to-searches).
 
 ## Earlier figures
 
