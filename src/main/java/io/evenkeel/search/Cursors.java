@@ -62,9 +62,9 @@ final class Cursors {
     for (int key = 0; key < marked.size(); key++) {
       if (plan.sort().get(key) instanceof SortKey.Score) {
         float score = (float) values.get(key).asDouble();
-        long bits =
-            Double.doubleToRawLongBits(score)
-                | (Float.isNaN(score) || Float.isInfinite(score) ? 0 : version);
+        // Zero is zero on any weights, and marked it would read as 1e-318.
+        boolean markable = Float.isFinite(score) && score != 0;
+        long bits = Double.doubleToRawLongBits(score) | (markable ? version : 0);
         marked.set(key, SortValue.ofDouble(Double.longBitsToDouble(bits)));
       }
     }

@@ -2,10 +2,14 @@ package io.evenkeel.rest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.Request;
 import io.evenkeel.testing.TestCluster;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -81,6 +85,49 @@ class TwoRoutersIT {
 
   @Test
   @Order(4)
+  void aCursorOnTheScorePagesOnTheWeightsOfItsFirstPage() {
+    cluster.deleteIndex();
+    add(0, 40, id -> "night" + " nurse".repeat(1 + id % 8));
+    String search =
+        """
+        {"query": {"bool": {"must": {"match": {"title": "nurse"}},
+                            "filter": {"range": {"n": {"lt": 40}}}}},
+         "sort": ["_score", "_id"], %s}""";
+    List<JsonNode> whole = hits(search.formatted("\"size\": 40"));
+
+    var paged = new ArrayList<>(hits(search.formatted("\"size\": 10")));
+    for (int page = 1; page < 4; page++) {
+      add(100 * page, 100, _ -> "day porter");
+      paged.addAll(hits(search.formatted("\"search_after\": " + paged.getLast().get("sort"))));
+    }
+
+    assertThat(whole).hasSize(40);
+    assertThat(paged).isEqualTo(whole);
+    assertThat(hits(search.formatted("\"size\": 1")).getFirst().get("_score"))
+        .as("the score in a new search")
+        .isNotEqualTo(whole.getFirst().get("_score"));
+  }
+
+  /** Returns once both routers have statistics that count the new listings. */
+  private static void add(int firstId, int count, IntFunction<String> title) {
+    var bulk = new StringBuilder();
+    for (int id = firstId; id < firstId + count; id++) {
+      bulk.append("{\"index\": {\"_id\": \"%d\"}}\n".formatted(id));
+      bulk.append("{\"n\": %d, \"title\": \"%s\"}\n".formatted(id, title.apply(id)));
+    }
+    cluster.client().send(Request.ndjson("/jobs/_bulk", bulk.toString())).orThrow();
+    for (int router = 0; router < 2; router++) {
+      cluster.send("POST", "/jobs/_refresh", "").orThrow();
+    }
+  }
+
+  private static List<JsonNode> hits(String search) {
+    JsonNode answer = cluster.send("POST", "/jobs/_search", search).orThrow().json();
+    return answer.at("/hits/hits").valueStream().toList();
+  }
+
+  @Test
+  @Order(5)
   void aRouterLeftAloneSaysWhatItCannotKnow() throws IOException, InterruptedException {
     cluster.deleteIndex();
     cluster.send("PUT", "/jobs/_doc/1?refresh", "{}").orThrow();

@@ -74,8 +74,9 @@ public final class SortParser {
       case "_score" ->
           new SortField(
               new SortKey.Score(descending),
-              value -> FloatNode.valueOf((float) value.asDouble()),
-              json -> SortValue.of(stored(NumberKind.FLOAT, json)));
+              // A float would lose the statistics' version, which is in the further digits.
+              value -> DoubleNode.valueOf(value.asDouble()),
+              json -> SortValue.of(stored(NumberKind.DOUBLE, json)));
       case "_id", "_doc" ->
           new SortField(
               new SortKey.Id(descending),
