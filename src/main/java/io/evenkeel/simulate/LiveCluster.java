@@ -69,7 +69,7 @@ record LiveCluster(ClusterClient client) {
    */
   String audit() {
     refresh();
-    awaitNoMoves();
+    boolean atRest = awaitNoMoves();
     List<String> tracked =
         get("/_evenkeel/balance?size=" + MOST_WORDS).path("words").findValuesAsText("word").stream()
             .filter(word -> !word.contains("="))
@@ -82,19 +82,24 @@ record LiveCluster(ClusterClient client) {
             .map(tracked::get)
             .filter(word -> !agreesSoon(word))
             .toList();
-    return differing.isEmpty() ? "audit agrees" : "AUDIT DIFFERS for " + differing;
+    if (differing.isEmpty()) {
+      return "audit agrees";
+    }
+    return "AUDIT DIFFERS for " + differing + (atRest ? "" : ", but listings were still moving");
   }
 
-  void awaitNoMoves() {
+  /** Returns whether moves stopped before its patience ran out. */
+  boolean awaitNoMoves() {
     long before = -1;
     for (int second = 0; second < QUIET_PATIENCE_SECONDS; second += 2) {
       long moved = balance().path("moved").asLong();
       if (moved == before) {
-        return;
+        return true;
       }
       before = moved;
       LockSupport.parkNanos(Duration.ofSeconds(2).toNanos());
     }
+    return false;
   }
 
   private boolean agreesSoon(String word) {
