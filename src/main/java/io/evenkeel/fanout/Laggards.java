@@ -37,10 +37,17 @@ final class Laggards {
     owedSinceMillis.computeIfAbsent(server, _ -> new ArrayDeque<>()).addLast(nowMillis);
   }
 
-  /** For a call that has ended, in any way. */
+  /**
+   * For a call that has ended, in any way. Frames are taken in turn, so older ones are no longer
+   * queued either. One that was lost would otherwise count until it timed out.
+   */
   void ended(int server, long askedAtMillis) {
     Deque<Long> owed = owedSinceMillis.get(server);
-    if (owed != null && owed.remove(askedAtMillis) && owed.isEmpty()) {
+    if (owed == null || !owed.remove(askedAtMillis)) {
+      return;
+    }
+    owed.removeIf(since -> since < askedAtMillis);
+    if (owed.isEmpty()) {
       owedSinceMillis.remove(server);
       setAside.remove(server);
     }

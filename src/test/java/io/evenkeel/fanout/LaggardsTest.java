@@ -41,6 +41,16 @@ class LaggardsTest {
     assertThat(setAsideAt(120)).isEmpty();
   }
 
+  @Test
+  void aLostFrameIsNotOwedOnceALaterOneIsAnswered() {
+    IntStream.range(0, 3).forEach(millis -> owe(0, 1, millis));
+    assertThat(setAsideAt(100)).containsExactly(0);
+    laggards.ended(0, 1);
+    assertThat(setAsideAt(110)).containsExactly(0);
+    laggards.ended(0, 2);
+    assertThat(setAsideAt(120)).isEmpty();
+  }
+
   private void owe(int server, int frames, long sinceMillis) {
     IntStream.range(0, frames).forEach(_ -> laggards.asked(server, sinceMillis));
   }
