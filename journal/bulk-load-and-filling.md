@@ -18,6 +18,27 @@ The flag is also set when a server is marked down, because one that returns afte
 is as empty as a new one. It ends on totals alone, or when the server stops gaining, so it also ends
 under hashing, where nothing levels totals.
 
+## The first moments after an outage
+
+Totals alone were not enough. In two runs of `verify` at `15e4df3`, 36 minutes each, 8 of 1,205 looks at a green cluster
+found a word above 1.3x. All four spells began as health turned green, with moves already lowering the word.
+
+| Outage | Worst | Cause |
+|---|---|---|
+| Two servers killed, and their groups re-placed | 1.50x | The totals were level before the words, which were falling from 1.73x. |
+| A replica restarted, and then its leader killed | 1.31x | The same, from 1.56x. |
+| A disk full for 2 s | 1.32x | Deletes passed without waiting while the server was out of sync. It was never marked down, so it did not fill. |
+| A storm of faults, with a coordinator restarting | 1.33x | Probably a wait that ran out. |
+
+| Option | Verdict |
+|---|---|
+| Make writes wait during an outage too | Built earlier, and removed: little can move then, so bulks waited 10 s for nothing ([waiting](waiting-for-balance.md)). |
+| A longer fixed pause before green | The time needed depends on the outage, and every restart would pay the worst. Rejected by reasoning. |
+| A server that rejoins a group fills too, and filling lasts while the worst word is above 1.29x and falling | Chosen. |
+
+This makes no word level sooner. It stops health from calling a recovery finished before it is. Unlike "yellow whenever a
+word is above 1.3x", it leaves the promise open to failure: only an outage starts the state, and ten seconds without progress end it.
+
 ## A first load
 
 The guesses were a stale word list and a late first census. Both exist, but neither is the cause. A

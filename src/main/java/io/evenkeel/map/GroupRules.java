@@ -41,9 +41,9 @@ final class GroupRules {
     List<Integer> servers = command.inSync().stream().map(Replica::server).toList();
     unless(servers.contains(command.leader()), INVALID, "the leader must be in sync");
     unless(isDistinct(servers), INVALID, "a server can be in sync only once");
-    command.inSync().stream()
-        .filter(replica -> !group.inSync().contains(replica))
-        .forEach(replica -> checkEntering(group, replica));
+    List<Replica> entering =
+        command.inSync().stream().filter(replica -> !group.inSync().contains(replica)).toList();
+    entering.forEach(replica -> checkEntering(group, replica));
     if (Collections.disjoint(group.inSync(), command.inSync())) {
       unless(command.recovery(), INVALID, "the new in-sync set must keep a replica of the last");
       unless(
@@ -51,6 +51,11 @@ final class GroupRules {
           CONFLICT,
           "a replica of the last in-sync set may still be running");
     }
+    // No listing could move to or from an owner while it was out of sync, and no write waited.
+    entering.stream()
+        .map(Replica::server)
+        .filter(group.owners()::contains)
+        .forEach(server -> draft.put(draft.server(server).withFilling(true)));
     boolean writable = draft.machinesOf(servers) >= 2;
     draft.put(
         new Group(

@@ -7,8 +7,8 @@ import io.evenkeel.runtime.Address;
  *
  * @param id its position in the map, never given to another server
  * @param bootId the run that registered last
- * @param filling it joined a cluster that was laid out, or has been down, and has yet to be given
- *     its share of the listings
+ * @param filling it joined a cluster that was laid out, or has been down or out of sync, and moves
+ *     have yet to level it with the others
  */
 public record ServerInfo(
     int id,

@@ -108,7 +108,7 @@ final class CensusTaker {
     float worst = (float) tally.worstRatio(tally.tracked(asked.words(), pinned, least));
     spread(new Steer(means.words().hashes(), means.mean, worst, answer.counted().moved()));
 
-    endFillings(answer.counted());
+    endFillings(answer.counted(), worst);
 
     long changes = answer.news().changes();
     if (changes > 0 && changes * BULK_ONE_IN >= tally.sums()[SteeredWords.TOTAL]) {
@@ -122,11 +122,12 @@ final class CensusTaker {
     return changes > 0 || !answer.counted().filling().isEmpty() ? USUAL : IDLE;
   }
 
-  private void endFillings(Counted counted) {
+  private void endFillings(Counted counted, double worstRatio) {
     ClusterMap map = maps.current();
     boolean changing = !counted.filling().isEmpty() && Handovers.anyGroupChanging(map);
     double mean = counted.tally().mean(SteeredWords.TOTAL);
-    for (int server : fills.finished(counted.filling(), mean, changing, loop.nowNanos())) {
+    for (int server :
+        fills.finished(counted.filling(), mean, worstRatio, changing, loop.nowNanos())) {
       if (server < map.servers().size()) {
         var _ = coordinators.submit(new Command.Filled(map.server(server).replica()));
       }

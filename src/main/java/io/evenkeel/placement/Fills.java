@@ -9,63 +9,88 @@ import java.util.TreeMap;
 
 /**
  * Decides when a server has finished filling: no group has been changing hands for a round of
- * moves, and the server has nearly the mean number of listings or has stopped gaining on it. No
- * word's count is looked at, so a cluster that is not level cannot hide behind this state.
+ * moves, the server has nearly the mean number of listings, and the words are level again. Either
+ * of the last two is given up when it stops improving, and no word's count ever starts a filling.
+ * So a cluster that is not level cannot hide behind this state.
  */
 public final class Fills {
   private static final double FULL_SHARE = 0.95;
 
-  /** The least gain in a server's share of the mean that counts, and how long it may take. */
-  private static final double LEAST_GAIN = 0.01;
-
-  private static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
+  /** The most that the {@link Gate} lets any word reach. */
+  private static final double LEVEL_RATIO = 1.29;
 
   /** Writes went on while no listing could move to or from the server. Moves first get a turn. */
   private static final long FIRST_MOVES_NANOS = Duration.ofSeconds(3).toNanos();
 
-  private record Progress(double share, long sinceNanos) {}
-
-  private final Map<Integer, Long> readySinceNanos = new HashMap<>();
-  private final Map<Integer, Progress> progress = new HashMap<>();
+  private final Map<Integer, Fill> fills = new HashMap<>();
 
   /**
    * The servers that are done, in rising order.
    *
    * @param listings how many listings each filling server serves
+   * @param worstRatio that of the least level tracked word, on any server
    * @param groupsChanging whether any group is being copied or handed over
    */
   public List<Integer> finished(
-      Map<Integer, Integer> listings, double mean, boolean groupsChanging, long nowNanos) {
-    progress.keySet().retainAll(listings.keySet());
-    readySinceNanos.keySet().retainAll(listings.keySet());
+      Map<Integer, Integer> listings,
+      double mean,
+      double worstRatio,
+      boolean groupsChanging,
+      long nowNanos) {
+    fills.keySet().retainAll(listings.keySet());
     if (groupsChanging) {
-      readySinceNanos.clear();
-      progress.clear();
+      fills.clear();
       return List.of();
     }
     var done = new ArrayList<Integer>();
     new TreeMap<>(listings)
         .forEach(
             (server, count) -> {
-              long ready = nowNanos - readySinceNanos.computeIfAbsent(server, _ -> nowNanos);
+              Fill fill = fills.computeIfAbsent(server, _ -> new Fill(nowNanos));
               // One that was away while the others lost listings has too many.
               double share = 1 - Math.abs(1 - count / mean);
               // Below the floor no word is tracked, and there is nothing to wait for.
-              if (mean < Means.FLOOR
-                  || (share >= FULL_SHARE && ready >= FIRST_MOVES_NANOS)
-                  || hasStalled(server, share, nowNanos)) {
+              if (mean < Means.FLOOR || fill.isOver(share, worstRatio, nowNanos)) {
                 done.add(server);
               }
             });
     return done;
   }
 
-  private boolean hasStalled(int server, double share, long nowNanos) {
-    Progress last = progress.get(server);
-    if (last == null || share >= last.share() + LEAST_GAIN) {
-      progress.put(server, new Progress(share, nowNanos));
-      return false;
+  private static final class Fill {
+    private final long readySinceNanos;
+    private final Gap total = new Gap();
+    private final Gap words = new Gap();
+
+    Fill(long readySinceNanos) {
+      this.readySinceNanos = readySinceNanos;
     }
-    return nowNanos - last.sinceNanos() >= PATIENCE_NANOS;
+
+    boolean isOver(double share, double worstRatio, long nowNanos) {
+      boolean filling = total.isClosing(FULL_SHARE - share, nowNanos);
+      boolean levelling = words.isClosing(worstRatio - LEVEL_RATIO, nowNanos);
+      return !filling && !levelling && nowNanos - readySinceNanos >= FIRST_MOVES_NANOS;
+    }
+  }
+
+  /** The distance to a goal, which is worth waiting for only while it shrinks. */
+  private static final class Gap {
+    private static final double LEAST_GAIN = 0.01;
+    private static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private double least = Double.POSITIVE_INFINITY;
+    private long gainedAtNanos;
+
+    boolean isClosing(double size, long nowNanos) {
+      if (size <= 0) {
+        least = Double.POSITIVE_INFINITY;
+        return false;
+      }
+      if (size <= least - LEAST_GAIN) {
+        least = size;
+        gainedAtNanos = nowNanos;
+      }
+      return nowNanos - gainedAtNanos < PATIENCE_NANOS;
+    }
   }
 }

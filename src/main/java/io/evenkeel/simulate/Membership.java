@@ -61,13 +61,13 @@ final class Membership {
     return servers.stream().anyMatch(ServerInfo::fillsNow);
   }
 
-  void endFillings(IntUnaryOperator listingsOn, double mean, long nowNanos) {
+  void endFillings(IntUnaryOperator listingsOn, double mean, double worstRatio, long nowNanos) {
     Map<Integer, Integer> listings =
         servers.stream()
             .filter(ServerInfo::fillsNow)
             .collect(Collectors.toMap(ServerInfo::id, s -> listingsOn.applyAsInt(s.id())));
     fills
-        .finished(listings, mean, changing, nowNanos)
+        .finished(listings, mean, worstRatio, changing, nowNanos)
         .forEach(id -> servers.set(id, servers.get(id).withFilling(false)));
   }
 

@@ -105,7 +105,8 @@ final class Simulation {
     if (reports) {
       census(truth);
     }
-    membership.endFillings(world.counts()::listingsOn, truth.mean(Texts.EVERY), nowNanos());
+    membership.endFillings(
+        world.counts()::listingsOn, truth.mean(Texts.EVERY), ratios.getLast(), nowNanos());
     assignDuties(traffic);
     Leader.Briefing briefing = brief(traffic, sketches, reports);
     news = reports ? work(briefing) : news.merge(work(briefing));

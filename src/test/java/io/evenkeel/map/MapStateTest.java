@@ -221,6 +221,19 @@ class MapStateTest {
         .isEqualTo(Health.Status.GREEN);
   }
 
+  @Test
+  void anOwnerThatRejoinsFillsAgainThoughItWasNeverDownButANewMemberDoesNot() {
+    accept(change(0, 1));
+    assertThat(state.map().servers()).noneMatch(ServerInfo::filling);
+
+    accept(new SetMembers(0, List.of(0, 1, 2), List.of(0, 3, 2)));
+    accept(change(0, 1, 2, 3));
+    assertThat(state.map().servers())
+        .filteredOn(ServerInfo::filling)
+        .extracting(ServerInfo::id)
+        .containsExactly(2);
+  }
+
   private Group group() {
     return state.map().group(0);
   }
