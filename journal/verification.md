@@ -72,6 +72,7 @@ of the extended lease, and on that overloaded machine writes stalled for 26 s.
 | A server ran out of heap while opening a damaged index, and exited | Seed 3024, `damage-index` | Checksums are checked before Lucene parses a file (`f0bcd33`). |
 | An export page showed revision 898, 0.4 s after a search had shown 899 | Seed 4001 at `346cc23`, `one-way-cut` | A scan needed only the writes of 2 s ago. It now polls the other members as a get does; `LeasesTest` reproduces it. |
 | The router with relays named a killed server as missing for 40 s, in searches of changing listings | Seed 4002 at `346cc23`, after a one-way cut, an isolation and a freeze | It was [its range's only relay](relays.md#a-range-with-one-relay). Fixed in `8249588`. |
+| Paging by score through 2,000 unchanged listings gave 273 of them, while others were being written | A script that tried the promises that no process test covered, at `15e4df3` | A cursor had never pinned the statistics: JSON carried its score as a float, which cut the version off. The unit test skipped the JSON, and `verify`'s scores all tie. Fixed in `cd166ee`. |
 
 The short page, the refresh and the damaged index came from 21 short runs side by side on slow 2-core machines, while 55 minutes of single runs
 had shown nothing. Each struck once in about 700 faults, so an hour without a violation proves little. Their
@@ -92,9 +93,26 @@ violation. A reader could also start before any block existed, which ended two r
 
 A third made write stalls look up to 127 s long: an id that a client gave up on counted as stalled until its next write.
 
+A fixed timetable misled once more, at `cd166ee`. Two freezes under `bench` stalled writes for 5.0 and 4.0 s. The logs
+showed that each came while a restarted server was still rejoining, which left one group with one copy. That is two failures, and
+the writes were rightly refused. The same two servers were then frozen on a green cluster at the same rate. The manual has both.
+
+## Tried once
+
+Promises that no test follows on real processes, on six local servers at `cd166ee`. The machine was badly overloaded.
+
+| Promise | Seen |
+|---|---|
+| A pinned word is held within 1.3x | Its mean was 36. Edited into 30 listings of one server, it stayed at 1.23x or less by the real indexes, read afterwards. That one bulk took 19 s, and 12 s at `15e4df3`: each write may wait its own 3 s. |
+| Without coordinators, writes go on, and a new field is refused | 40 of each, as documented. |
+| A server dies as well | Its groups' servers were named within 12 s, in counts too. The manual said that their writes are refused, but 18 of 25 got a 504 after 20 s. It now says so. |
+| Two or all members of a group die | As documented. No acknowledged write was absent afterwards, and no refused one present. |
+| A rolling restart of three machines, under `verify --url` | No violation and no incomplete answer. But one election took 14 s, and writes waited 16 s. |
+| A leaked key is replaced | The cluster came back with all its listings, and the old passwords and authority no longer worked. |
+
 ## Earlier runs
 
-Balance is left out: most runs that judged it had a few looks above 1.3x.
+Balance is left out of this table: most runs that judged it had a few looks above 1.3x.
 
 | Commits | Where | Length | Faults | Other violations |
 |---|---|---|---|---|
@@ -106,8 +124,26 @@ Balance is left out: most runs that judged it had a few looks above 1.3x.
 | `433ea49` | Seven 2-core machines, seeds 2068 to 2148 | 15 min each | 316 | The short page and the refresh |
 | `b823ba9` | Fourteen 2-core machines, seeds 3009 to 3027 | 12 min each | 399 | The damaged index |
 | `346cc23` | 12 machines, 36 servers | 11 min | 3 | None |
+| `f6ce1ca` | 12 machines, 36 servers | 10 min | 10 | None. One of 296 green looks was at 1.302x. |
 
-One failure under `bench`, on 12 machines of 2 cores with 24 servers. No answer was incomplete but for 6 at `f1794ae`,
+Random faults on one machine each, but for the hours at `346cc23`, which shared ten cores of a busy one:
+
+| Commit | Runs | Faults | Wrong answers | Worst word while green | Longest spell above 1.3x |
+|---|---|---|---|---|---|
+| `041b0f4` | 14 of 7.5 minutes | 199 | None | 1.43x | 4.4 s |
+| `f6ce1ca` | 8 of 12 to 15 minutes | 311 | None | 1.74x | 9.8 s |
+| `346cc23` | 3 of an hour | 544 | The export page | 1.52x, and above 1.3x in 68 of 3,043 looks | 2.4 s |
+| `b169757` | Seed 5101, unfinished | | None | 1.312x, in 1 of 484 looks | Under 1 s |
+
+At `346cc23`, 277 of 37,000 searches were incomplete or failed in 45 kills of a server, and kills or freezes of a zone.
+With one server killed or frozen, the slowest search took 1.6 s and the longest write stall 3.9 s.
+
+The hour at `b169757` was cut off after about 43 minutes, so it had no final reads. Until then it lost no write. Its look
+above 1.3x came when a bulk's wait for balance ran out just after a server's return, and 60 deletes took 10.2 s with a zone
+killed. Both led to [`15e4df3`](waiting-for-balance.md#what-went-wrong). Green took 157 s after a `storm`, and the router with relays gave
+4 incomplete answers under six one-way cuts at once.
+
+One failure under `bench`, on 12 machines of 2 cores with 24 servers, or 36 at `f6ce1ca`. No answer was incomplete but for 6 at `f1794ae`,
 in the accident above.
 
 | Commit | Fault | Searches/s | 429s | Slowest search ms | Slowest write ms |
@@ -120,5 +156,8 @@ in the accident above.
 | `433ea49` | A server killed or frozen, four times | 1,550 | 572 | 479 | 2,437 |
 | `433ea49` | It rejoins, twice | 1,550 | 0 | 268 | under 800 |
 | `433ea49` | A zone killed, and it rejoins | 1,110 | 667 | 651 | 2,635 |
+| `f6ce1ca` | A server killed or frozen, four times | 1,200 | 0 | 250 | 2,336 |
+| `f6ce1ca` | It rejoins, twice | 1,200 | 0 | 371 | 990 |
+| `f6ce1ca` | A zone killed; it rejoins | 860 | 0; 2,390 | 737; 1,778 | 2,607; 4,999 |
 
 At `3bca39b`, `bench` shared its two cores with two routers, which halved the peak.
