@@ -41,14 +41,15 @@ final class Routes {
     final int id;
     boolean owesReply;
     long askedNanos;
-    int detours;
+    int skipped;
+    int lastPlace;
     long detouredNanos;
 
     Destination(int id) {
       this.id = id;
     }
 
-    /** Notes a message to it, and gives how many of the answering forwarders to skip. */
+    /** Notes a message to it, and gives the place of the first forwarder to try. */
     int ask(long nowNanos) {
       if (!owesReply) {
         owesReply = true;
@@ -56,12 +57,12 @@ final class Routes {
       } else if (nowNanos - askedNanos > DETOUR_AFTER_NANOS) {
         askedNanos = nowNanos;
         detouredNanos = nowNanos;
-        detours = (detours + 1) % Ranges.RELAYS;
+        skipped = lastPlace + 1;
       }
       if (nowNanos - detouredNanos > DETOUR_LIFE_NANOS) {
-        detours = 0;
+        skipped = 0;
       }
-      return detours;
+      return skipped;
     }
   }
 
@@ -106,8 +107,10 @@ final class Routes {
     int skip = destination.ask(now);
     for (long patience : new long[] {LATE_NANOS, LOST_NANOS}) {
       for (int i = 0; i < few.size(); i++) {
-        Address forwarder = few.get((skip + i) % few.size());
+        int place = (skip + i) % few.size();
+        Address forwarder = few.get(place);
         if (!forwarder.equals(node) && check(forwarder, now) < patience) {
+          destination.lastPlace = place;
           return forwarder;
         }
       }

@@ -101,6 +101,17 @@ class ForwardingTest {
   }
 
   @Test
+  void aDetourLeavesTheForwarderThatWasUsedAndNotOneThatWasPassedOver() {
+    servers.get(relays.getFirst()).pause();
+    world.cut(address(relays.get(1)), address(plain));
+    assertThat(ask(plain)).isEqualTo(CallException.Kind.TIMED_OUT);
+    assertThat(ask(plain)).isEqualTo(CallException.Kind.TIMED_OUT);
+    world.runFor(Duration.ofMillis(400));
+
+    assertThat(ask(plain)).isEqualTo(address(plain));
+  }
+
+  @Test
   void withEveryForwarderSilentMessagesGoDirectly() {
     relays.stream().limit(Ranges.RELAYS).forEach(id -> servers.get(id).crash(true));
     for (int i = 0; i < 15; i++) {
