@@ -33,7 +33,11 @@ tracking. What was left was a second or so after uneven deletes, which now [wait
 | Turn health yellow above 1.3x | Refused: the promise would be true by definition. |
 | Judge only how long an excess lasts | Refused: that is a weaker promise than the one made. |
 | Exit with 1 for each excess | Tried, in `bd78943`. Nearly every run failed, which would hide a wrong answer. |
-| Count each as a violation with its own exit code, and fail on a spell over 15 s | Kept. The 15 s was set before any spell was timed. The process test accepts that code. |
+| Count each as a violation with its own exit code, and fail on a spell over 15 s | Kept. The 15 s was set before any spell was timed. The process test accepted that code until `eb399fb`, where its command exited with 0 twelve times in twelve. |
+
+The first option came back in part. At `15e4df3`, every spell above 1.3x was the first green second after a fault, with moves
+already under way. So since `eb399fb` a returning server stays filling, and the cluster yellow, while the worst word is above
+1.29x and falling. That shrinks the time in which the promise applies, and levels no word. A ratio still never turns a green cluster yellow.
 
 ## Planted bugs
 
@@ -107,7 +111,7 @@ Promises that no test follows on real processes, on six local servers at `cd166e
 | Without coordinators, writes go on, and a new field is refused | 40 of each, as documented. |
 | A server dies as well | Its groups' servers were named within 12 s, in counts too. The manual said that their writes are refused, but 18 of 25 got a 504 after 20 s. It now says so. |
 | Two or all members of a group die | As documented. No acknowledged write was absent afterwards, and no refused one present. |
-| A rolling restart of three machines, under `verify --url` | No violation and no incomplete answer. But one election took 14 s, and writes waited 16 s. |
+| A rolling restart of three machines, under `verify --url` | No violation and no incomplete answer. But one election took 14 s, and writes waited 16 s. On an idle machine at `eb399fb`, it took 1 s and no write waited over 1.1 s. |
 | A leaked key is replaced | The cluster came back with all its listings, and the old passwords and authority no longer worked. |
 
 ## Earlier runs
@@ -134,6 +138,7 @@ Random faults on one machine each, but for the hours at `346cc23`, which shared 
 | `f6ce1ca` | 8 of 12 to 15 minutes | 311 | None | 1.74x | 9.8 s |
 | `346cc23` | 3 of an hour | 544 | The export page | 1.52x, and above 1.3x in 68 of 3,043 looks | 2.4 s |
 | `b169757` | Seed 5101, unfinished | | None | 1.312x, in 1 of 484 looks | Under 1 s |
+| `15e4df3` | Seeds 5101 and 5102, an hour each | 302 | None | 1.50x, and above 1.3x in 8 of 1,870 looks | 1.1 s |
 
 At `346cc23`, 277 of 37,000 searches were incomplete or failed in 45 kills of a server, and kills or freezes of a zone.
 With one server killed or frozen, the slowest search took 1.6 s and the longest write stall 3.9 s.
@@ -142,6 +147,9 @@ The hour at `b169757` was cut off after about 43 minutes, so it had no final rea
 above 1.3x came when a bulk's wait for balance ran out just after a server's return, and 60 deletes took 10.2 s with a zone
 killed. Both led to [`15e4df3`](waiting-for-balance.md#what-went-wrong). Green took 157 s after a `storm`, and the router with relays gave
 4 incomplete answers under six one-way cuts at once.
+
+The same `storm` took 165 s at `15e4df3`. It had left groups with one copy, whose members were replaced at once. Handing those
+groups back, four at a time, took the rest.
 
 One failure under `bench`, on 12 machines of 2 cores with 24 servers, or 36 at `f6ce1ca`. No answer was incomplete but for 6 at `f1794ae`,
 in the accident above.

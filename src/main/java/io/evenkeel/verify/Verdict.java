@@ -16,10 +16,10 @@ import java.util.List;
 
 /** Checks history files and prints one report on them all. */
 final class Verdict {
-  static final int BROKEN = 1;
+  private static final int BROKEN = 1;
 
-  /** Uneven deletes can cause this at any time, and it must not hide a wrong answer. */
-  static final int BRIEFLY_UNBALANCED = 3;
+  /** A failure too. Long runs still meet it, so it must not hide a wrong answer. */
+  private static final int BRIEFLY_UNBALANCED = 3;
 
   private static final int EXAMPLES = 3;
   private static final int EVIDENCE_CHARACTERS = 900;

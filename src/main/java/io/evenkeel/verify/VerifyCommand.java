@@ -140,7 +140,7 @@ public final class VerifyCommand implements Callable<Integer> {
     }
     recordLocally(folder, history);
     int exit = Verdict.print(List.of(history), List.of(), out());
-    if (exit != Verdict.BROKEN) {
+    if (exit == 0) {
       IOUtils.rm(folder.resolve("nodes"));
     }
     return exit;

@@ -28,9 +28,8 @@ class VerifyIT {
             "--recreate-seconds=1",
             "--dir=" + dir);
 
-    // The product is known to pass 1.3x for moments after uneven deletes: see docs/guarantees.md.
-    assertThat(outcome.exit()).as("%s", outcome).isIn(0, Verdict.BRIEFLY_UNBALANCED);
-    assertThat(outcome.out()).contains("empty-disk", "cut-off-leader", "promise held.");
+    assertThat(outcome.exit()).as("%s", outcome).isZero();
+    assertThat(outcome.out()).contains("empty-disk", "cut-off-leader", "Every promise held.");
     var findings = new Findings();
     Checker.check(Recorder.read(dir.resolve("history.jsonl.gz")), findings);
     for (Promise promise : Promise.values()) {
