@@ -16,13 +16,15 @@ enum Neighbourhood {
   HEALTHY;
 
   static Neighbourhood of(ClusterMap map, List<Group> groups) {
-    if (!groups.stream().allMatch(map::allMembersServe)) {
+    // A group that is being handed over keeps all its copies, and moves go on between them.
+    if (groups.stream().anyMatch(group -> map.serving(group).size() < group.members().size())) {
       return OUT_OF_SYNC;
     }
     boolean filling =
-        groups.stream()
-            .flatMap(group -> group.members().stream())
-            .anyMatch(id -> map.server(id).filling());
+        !groups.stream().allMatch(map::allMembersServe)
+            || groups.stream()
+                .flatMap(group -> group.members().stream())
+                .anyMatch(id -> map.server(id).filling());
     return filling ? FILLING : HEALTHY;
   }
 

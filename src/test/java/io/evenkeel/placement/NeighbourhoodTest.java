@@ -36,6 +36,17 @@ class NeighbourhoodTest {
     assertThat(patienceOfSmallAndBulk()).containsExactly(Patience.SOME, Patience.BULK);
   }
 
+  @Test
+  void bulksStillWaitWhileAGroupIsCopiedToTheMemberThatTakesItOver() {
+    coordinator.apply(Layout.exampleServer(3));
+    coordinator.apply(new Command.Filled(coordinator.current().server(3).replica()));
+    List<Integer> members = coordinator.current().group(0).members();
+    coordinator.apply(
+        new Command.SetMembers(0, members, List.of(members.get(0), members.get(1), 3)));
+
+    assertThat(patienceOfSmallAndBulk()).containsExactly(Patience.NONE, Patience.BULK);
+  }
+
   private List<Patience> patienceOfSmallAndBulk() {
     ClusterMap map = coordinator.current();
     var neighbourhood = Neighbourhood.of(map, map.groups());
