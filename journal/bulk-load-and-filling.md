@@ -74,4 +74,8 @@ Three first loads on real local servers, on two busy cores:
 
 It is not enough on a cold, saturated cluster, which loads in fits: a pause of 15 s brings the floor
 down, and the next 16,000 listings land at once. On 108 servers tracked words reached 1.50x, and were
-above 1.3x for 6 s of 343. With the floor at 32 it was 1.80x and 49 s.
+above 1.3x for 6 s of 343. With the floor at 32 it was 1.80x and 49 s. That was at 001d629, on slow virtual machines;
+[Placement](../docs/placement.md#balance) has later loads.
+
+One of those slowed from about 10,000 listings a second to under 3,000 for 40 s, a little past half way, while 2,800
+listings moved. The worst word was at 1.15x then, so the trigger had probably dropped from its bulk-load level. It was not traced.
