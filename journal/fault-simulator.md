@@ -85,3 +85,14 @@ reading the code found two more ways to a stale answer while it ran. A report of
 the moment of proposing a recovery, cleared the wait for a lost holder's lease. And a scan, which the random
 runs do not make, could show a write that only the leader knew to be committed. Each now has a directed test
 that fails without its fix (e0b0730).
+
+## Slow answers after a last failure
+
+Each seed now ends by failing one server of the recovered cluster, with a time limit on every search and read. Three long
+runs each had one seed miss that limit, and no wrong answer. A fix changes the course of many seeds, so each has a directed test too.
+
+| Commit | Seed | Cause | Fix |
+|---|---|---|---|
+| `15e4df3` | 36705 | One lost frame kept a healthy server set aside for 30 s, and its shares went to the frozen one. | An answer to a later frame clears older debts. |
+| `eb399fb` | 63642 | A detour counted places from the start of the list, and landed on the same cut-off forwarder. | It starts after the forwarder that was used. |
+| `2c8bbbe` | 37710 | One cut-off relay had both ranges. One came back after 950 ms, and as the median it excused the other for 9.5 s. | Of few ranges, any is hedged at 1 s. |

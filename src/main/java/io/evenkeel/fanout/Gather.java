@@ -42,7 +42,7 @@ final class Gather {
   private final List<Integer> missing = new ArrayList<>();
   private final long startMillis;
 
-  /** One relay can then hold up most of a cheap frame, and leave no median to judge it by. */
+  /** One relay can then hold up most of a cheap frame, and leave no fair median to judge it by. */
   private final boolean hasFewRelays;
 
   private long medianMillis = -1;
@@ -86,7 +86,8 @@ final class Gather {
       if (late) {
         race.hedgeWithin(budget);
         race.rescue(elapsedMillis / Math.max(OVERDUE_MILLIS, OVERDUE_FACTOR * medianMillis));
-      } else if (hasFewRelays && medianMillis < 0 && elapsedMillis >= GENERAL_PATIENCE_MILLIS) {
+      }
+      if (hasFewRelays && elapsedMillis >= GENERAL_PATIENCE_MILLIS) {
         race.rescue(1);
       }
     }

@@ -81,6 +81,15 @@ class RelaysTest {
     rig.assertComplete(rig.search(Duration.ofMillis(1_200)));
   }
 
+  @Test
+  void aRelayIsHedgedThoughTheOnlyOtherRangeWasSlowToo() {
+    var rig = new FanOutRig(1, 8, RELAYED);
+    IntStream.range(4, 8).forEach(id -> rig.searchTimes.put(id, Duration.ofMillis(350)));
+    cutOffTheRelay(rig);
+
+    rig.assertComplete(rig.search(Duration.ofMillis(1_600)));
+  }
+
   /** It loses its leases too, or it could answer for its own groups. */
   private static void cutOffTheRelay(FanOutRig rig) {
     int relay = Ranges.of(rig.map).relays(rig.map, 0, rig.router.self()).getFirst();
