@@ -134,3 +134,33 @@ At `457aa13`, with seed 93, in single 16 s runs on a busy machine. The peak was 
 Against a stub that answers at once with no hits, the search client sent 20,000 searches/s on 2.2
 cores with a p99 of 2 ms, and the loader averaged 72,000 listings/s. Checking ten hits adds about
 0.1 ms to a search, estimated from the time to make a listing.
+
+## A quiet machine and a busy one
+
+The comparison ran at `346cc23` on a machine that did nothing else, and at `eb399fb` with its other 16 cores busy. The second
+looked like a loss of a quarter to two fifths. Medians of three, in searches a second with p99 under 100 ms:
+
+| | Quiet, `346cc23` | OpenSearch | Busy, `eb399fb` | OpenSearch |
+|---|---|---|---|---|
+| Job mix | 3,317 | 104 | 2,564 | 78 |
+| No search repeated | 3,009 | 97 | 1,792 | 64 |
+| 4 writes per 3 searches | 1,235 | 123 | 843 | 76 |
+| A server's µs per search, job and simple | 166, 173 | | 233, 303 | |
+| Load, listings a second | 9,054, 10,983 | 6,188 (12 shards) | 9,588 | 8,405 (3 shards) |
+
+We suspected the waits for balance, which look at every write, and the collector's new options. So the two commits took turns
+on three cores, with three servers of 80,000 listings, at 512 searches a second. A server's µs per search:
+
+| Round | Job, new | Job, old | Write-heavy, new | Write-heavy, old |
+|---|---|---|---|---|
+| 1 | 552 | 597 | 1,599 | 1,586 |
+| 2 | 626 | 451 | 1,370 | 979 |
+| 3 | 413 | 556 | 927 | 1,184 |
+
+The same build varies by half, and neither is ahead. OpenSearch's rates in the first table fell by as much, so the machine
+probably explains most of the loss. This is too noisy to rule out a smaller one, and there are two signs of it. The collector's share rose from 6% to 11%, which is the price of
+[a smaller heap](server-memory.md). And flat out, the ratio fell from 13x to 11x on the job mix, and from 9.0x to 6.5x under heavy writes.
+
+A comparison with the first version at 800,000 listings broke off in its second round, because one of that version's servers had
+exited. Its log was deleted with its data, and the disk had been nearly full. Before that, this build held 1,793 and 889 searches
+a second, and the first version 134.

@@ -65,7 +65,7 @@ slow and frozen servers, but never many that each stalled for a moment.
 
 ## The rebuild starves searches
 
-This is the next bottleneck, and it is not fixed.
+This was the next bottleneck. [Yielding](yielding.md) came of it, and has not run at this size.
 
 | | 48 servers, 2 a machine, 4 lost | 2,000 servers, 4 a machine, 20 lost |
 |---|---|---|
