@@ -18,4 +18,17 @@ public final class Hashes {
   public static long of(byte[] bytes, int offset, int length) {
     return HASHER.hashBytesToLong(bytes, offset, length);
   }
+
+  /**
+   * Orders listings that tie on everything else: the lower signed value comes first.
+   *
+   * <p>The id's own hash must never do that, because it also picks the listing's group. A page of
+   * ties would then come from one group, and whoever edited that page would put a word on three
+   * servers, from which no move could take it.
+   *
+   * @param idHash {@link #of} the listing's id
+   */
+  public static long tieBreak(long idHash) {
+    return HASHER.hashLongToLong(idHash);
+  }
 }

@@ -7,6 +7,7 @@ import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.store.Listing;
+import io.evenkeel.wire.Hashes;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -116,7 +117,7 @@ class PlanAnswersTest {
     String id = listing.id();
     return new Hit(
         id,
-        listing.hash(),
+        Hashes.tieBreak(listing.hash()),
         listing.seqNo(),
         listing.owner().server(),
         plan.scored() ? score : Float.NaN,

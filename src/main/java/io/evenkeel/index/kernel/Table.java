@@ -140,7 +140,8 @@ final class Table {
 
   /** The slot with that id among the live ones. No other row is read, as it may be half written. */
   int slotOfId(String id, IntPredicate live) {
-    return byHash.find(Hashes.of(id), slot -> live.test(slot) && id(slot).equals(id));
+    return byHash.find(
+        Hashes.tieBreak(Hashes.of(id)), slot -> live.test(slot) && id(slot).equals(id));
   }
 
   /** The servers that a word's listings have or had, each as the bit of its id modulo 64. */

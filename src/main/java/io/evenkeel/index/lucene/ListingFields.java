@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
+import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -19,7 +20,7 @@ import org.apache.lucene.util.BytesRef;
 /** The Lucene document of a listing: its mapping's fields, and those that the index keeps. */
 public final class ListingFields {
   /** Changes whenever documents written before could be misread. Such an index is rebuilt. */
-  public static final int FORMAT = 3;
+  public static final int FORMAT = 4;
 
   /** A term and a sorted doc value. */
   public static final String ID = LuceneLayout.ID;
@@ -44,7 +45,7 @@ public final class ListingFields {
     fields.add(new StringField(ID, id, Field.Store.NO));
     fields.add(new SortedDocValuesField(ID, id));
     fields.add(new SortedDocValuesField(ROLE, new Role(group, listing.owner()).bytes()));
-    fields.add(new NumericDocValuesField(HASH, listing.hash()));
+    fields.add(new NumericDocValuesField(HASH, Hashes.tieBreak(listing.hash())));
     fields.add(new NumericDocValuesField(SEQ_NO, listing.seqNo()));
     fields.add(new NumericDocValuesField(STAMP, stamp(listing)));
     return fields;

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * One matching listing.
  *
- * @param hash the hash of the id
+ * @param hash the id's {@code Hashes.tieBreak}
  * @param seqNo the version of the listing that was indexed
  * @param server the owner of the listing's share
  * @param score NaN unless the plan is scored
