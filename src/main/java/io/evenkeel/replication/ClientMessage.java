@@ -92,8 +92,8 @@ sealed interface ClientMessage extends Message {
   /** One finding for each id asked for. */
   record ReadReply(long number, long mapVersion, List<Finding> findings) implements ClientMessage {}
 
-  /** Asks for a page of one group, from a hash on. The page's next hash is null at its end. */
-  record ScanGroup(int group, long indexId, long fromHash, int limit)
+  /** Asks for a page of a range of unsigned hashes within one group. */
+  record ScanGroup(int group, long indexId, long fromHash, long lastHash, int limit)
       implements ClientMessage, Request<ScanPage> {
     @Override
     public boolean bulky() {

@@ -28,11 +28,10 @@ public interface DocumentClient {
   }
 
   /**
-   * Reads about {@code limit} listings in order of hash, from 0 at first and then from the last
-   * page's {@code next}. A listing that exists throughout is on exactly one page. It fails with a
-   * 503 if no member of a group answers.
+   * Reads about {@code limit} listings in order of unsigned hash, from a range within one group. It
+   * fails with a 503 if no member of the group answers.
    */
-  CompletableFuture<ScanPage> scan(long indexId, long fromHash, int limit);
+  CompletableFuture<ScanPage> scan(long indexId, long fromHash, long lastHash, int limit);
 
   /**
    * Waits until every acknowledged write to these ids is searchable at every in-sync member.

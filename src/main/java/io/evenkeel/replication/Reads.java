@@ -108,7 +108,7 @@ final class Reads implements ShareGuard {
           scan.position() >= position
               && before.witnesses().mayShowAllUpTo(scan.position())
               && confirmed(request.group(), before);
-      return current ? Optional.of(page(scan, request.limit())) : Optional.empty();
+      return current ? Optional.of(page(scan, request)) : Optional.empty();
     }
   }
 
@@ -123,12 +123,15 @@ final class Reads implements ShareGuard {
   }
 
   /** A page ends between two hashes, so that the next can start at one. */
-  private static ScanPage page(RecordReader.Scan scan, int limit) {
+  private static ScanPage page(RecordReader.Scan scan, ScanGroup request) {
     var listings = new ArrayList<Listing>();
     long bytes = 0;
     long lastHash = 0;
     for (Listing listing; (listing = scan.next()) != null; lastHash = listing.hash()) {
-      boolean full = listings.size() >= Math.max(1, limit) || bytes >= REPLY_BYTES;
+      if (Long.compareUnsigned(listing.hash(), request.lastHash()) > 0) {
+        break;
+      }
+      boolean full = listings.size() >= Math.max(1, request.limit()) || bytes >= REPLY_BYTES;
       if (full && listing.hash() != lastHash) {
         return new ScanPage(listings, listing.hash());
       }

@@ -77,18 +77,15 @@ public final class RemoteDocuments implements DocumentClient {
   }
 
   @Override
-  public CompletableFuture<ScanPage> scan(long indexId, long fromHash, int limit) {
+  public CompletableFuture<ScanPage> scan(long indexId, long fromHash, long lastHash, int limit) {
     ClusterMap map = maps.current();
     if (!map.laidOut()) {
       return CompletableFuture.failedFuture(notLaidOut().toException());
     }
     int group = map.groupOf(fromHash).id();
-    int count = map.groups().size();
-    Long nextGroup = group + 1 < count ? ClusterMap.firstHash(group + 1, count) : null;
     var page = new CompletableFuture<ScanPage>();
-    scan(new ScanGroup(group, indexId, fromHash, limit), 0, page);
-    return page.thenApply(
-        found -> found.next() != null ? found : new ScanPage(found.listings(), nextGroup));
+    scan(new ScanGroup(group, indexId, fromHash, lastHash, limit), 0, page);
+    return page;
   }
 
   private void scan(ScanGroup request, int tries, CompletableFuture<ScanPage> page) {

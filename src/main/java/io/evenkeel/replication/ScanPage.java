@@ -7,6 +7,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * Some of an index's listings, without tombstones. It may be empty although more follow.
  *
- * @param next the hash at which to go on, or null at the end of the index
+ * @param next the hash at which to go on, or null at the end of the range
  */
 public record ScanPage(List<Listing> listings, @Nullable Long next) {}

@@ -104,7 +104,7 @@ public final class RouterNode implements AutoCloseable {
             new Analyze(indexes).routes(),
             new Writes(indexes, documents, refresher, writes).routes(),
             new Reads(indexes, documents, refresher).routes(),
-            new Export(indexes, documents).routes(),
+            new Export(indexes, documents, cluster.groups()).routes(),
             new Searches(searcher, searches).routes(),
             DeleteByQuery.routes(searcher, refresher),
             new ClusterHealth(coordination).routes(),

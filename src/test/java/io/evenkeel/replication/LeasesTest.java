@@ -166,7 +166,7 @@ class LeasesTest {
     rig.run(0.02);
     assertThat(rig.get("a")).isEqualTo("2");
 
-    var request = new ClientMessage.ScanGroup(0, rig.indexId(), 0, 10);
+    var request = new ClientMessage.ScanGroup(0, rig.indexId(), 0, -1, 10);
     ScanPage page = rig.await(behind.calls().call(behind.self(), request, Duration.ofSeconds(1)));
 
     assertThat(Rig.text(new ReadResult.Found(page.listings().getFirst()))).isEqualTo("2");
@@ -179,7 +179,7 @@ class LeasesTest {
         (_, _, message) -> message instanceof Append append && append.entries().isEmpty());
     rig.send(rig.op("a", "2"));
     rig.run(0.1);
-    ScanPage page = rig.await(rig.router.scan(rig.indexId(), 0, 10));
+    ScanPage page = rig.await(rig.router.scan(rig.indexId(), 0, -1, 10));
 
     rig.server(rig.leader()).node().pause();
 

@@ -1,4 +1,5 @@
 package io.evenkeel.replication;
+import io.evenkeel.map.ClusterMap;
 
 import static io.evenkeel.replication.Rig.status;
 import static io.evenkeel.replication.Rig.written;
@@ -294,10 +295,14 @@ class WritesTest {
     wide.kill(1);
 
     var found = new ArrayList<String>();
-    for (Long from = 0L; from != null; ) {
-      ScanPage page = wide.await(wide.router.scan(wide.indexId(), from, 6));
-      page.listings().forEach(listing -> found.add(listing.id()));
-      from = page.next();
+    int groups = wide.map().groups().size();
+    for (int group = 0; group < groups; group++) {
+      long last = ClusterMap.lastHash(group, groups);
+      for (Long from = ClusterMap.firstHash(group, groups); from != null; ) {
+        ScanPage page = wide.await(wide.router.scan(wide.indexId(), from, last, 6));
+        page.listings().forEach(listing -> found.add(listing.id()));
+        from = page.next();
+      }
     }
 
     assertThat(found).containsExactlyInAnyOrderElementsOf(ids.subList(1, 100));

@@ -141,7 +141,7 @@ class SearchTest {
     }
 
     @Override
-    public CompletableFuture<ScanPage> scan(long indexId, long fromHash, int limit) {
+    public CompletableFuture<ScanPage> scan(long indexId, long fromHash, long lastHash, int limit) {
       throw new UnsupportedOperationException();
     }
 

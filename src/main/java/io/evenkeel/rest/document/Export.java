@@ -1,4 +1,6 @@
 package io.evenkeel.rest.document;
+import io.evenkeel.rest.document.ExportPager.Cursor;
+import java.nio.ByteBuffer;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.evenkeel.http.Params;
@@ -25,12 +27,13 @@ import java.util.Objects;
 public final class Export {
   private static final int DEFAULT_SIZE = 1_000;
   private static final int MAX_SIZE = 10_000;
-  private static final int HASH_DIGITS = 16;
 
   private final Indexes indexes;
   private final DocumentClient documents;
+  private final int groups;
 
-  public Export(Indexes indexes, DocumentClient documents) {
+  public Export(Indexes indexes, DocumentClient documents, int groups) {
+    this.groups = groups;
     this.indexes = indexes;
     this.documents = documents;
   }
@@ -46,12 +49,13 @@ public final class Export {
     Params params = request.params();
     OpenIndex index = indexes.named(params.require("index")).join();
     String prefix = index.id() + "-";
-    long fromHash = params.has("cursor") ? hashOf(params.require("cursor"), prefix) : 0;
-    ScanPage page =
-        documents
-            .scan(index.id(), fromHash, Math.max(1, params.count("size", DEFAULT_SIZE, MAX_SIZE)))
-            .join();
-    Long next = page.next();
+    ExportPager.Page page =
+        ExportPager.page(
+            (from, last, limit) -> documents.scan(index.id(), from, last, limit),
+            groups,
+            params.has("cursor") ? parse(params.require("cursor"), prefix) : Cursor.START,
+            Math.max(1, params.count("size", DEFAULT_SIZE, MAX_SIZE)));
+    Cursor next = page.next();
     return RestResponse.object(
         200,
         json -> {
@@ -61,18 +65,23 @@ public final class Export {
           }
           json.writeEndArray();
           json.writeStringField(
-              "next", next == null ? null : prefix + HexFormat.of().toHexDigits(next));
+              "next", next == null ? null : prefix + format(next));
         });
   }
 
-  private static long hashOf(String cursor, String prefix) {
-    if (!cursor.matches(prefix + "[0-9a-f]{" + HASH_DIGITS + "}")) {
+  private static String format(Cursor cursor) {
+    return "%016x%016x%016x".formatted(cursor.sliceStart(), cursor.sliceLast(), cursor.hash());
+  }
+
+  private static Cursor parse(String cursor, String prefix) {
+    if (!cursor.matches(prefix + "[0-9a-f]{48}")) {
       throw ApiException.badRequest(
           "cursor ["
               + cursor
               + "] is not from an export of this index, which may have been deleted and created again");
     }
-    return HexFormat.fromHexDigitsToLong(cursor.substring(prefix.length()));
+    var numbers = ByteBuffer.wrap(HexFormat.of().parseHex(cursor, prefix.length(), cursor.length()));
+    return new Cursor(numbers.getLong(), numbers.getLong(), numbers.getLong());
   }
 
   private static void write(JsonGenerator json, Listing listing) throws IOException {
