@@ -1,6 +1,4 @@
 package io.evenkeel.rest.document;
-import io.evenkeel.rest.document.ExportPager.Cursor;
-import java.nio.ByteBuffer;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.evenkeel.http.Params;
@@ -9,13 +7,14 @@ import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
 import io.evenkeel.replication.DocumentClient;
-import io.evenkeel.replication.ScanPage;
 import io.evenkeel.rest.RawJson;
+import io.evenkeel.rest.document.ExportPager.Cursor;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.store.Listing;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -64,8 +63,7 @@ public final class Export {
             write(json, listing);
           }
           json.writeEndArray();
-          json.writeStringField(
-              "next", next == null ? null : prefix + format(next));
+          json.writeStringField("next", next == null ? null : prefix + format(next));
         });
   }
 
@@ -80,7 +78,8 @@ public final class Export {
               + cursor
               + "] is not from an export of this index, which may have been deleted and created again");
     }
-    var numbers = ByteBuffer.wrap(HexFormat.of().parseHex(cursor, prefix.length(), cursor.length()));
+    var numbers =
+        ByteBuffer.wrap(HexFormat.of().parseHex(cursor, prefix.length(), cursor.length()));
     return new Cursor(numbers.getLong(), numbers.getLong(), numbers.getLong());
   }
 
