@@ -72,7 +72,7 @@ public final class BenchCommand implements Callable<Integer> {
           new Result(
               Result.FORMAT,
               target.engine(),
-              loading.corpus(),
+              Result.Listings.of(loading.corpus()),
               cores,
               List.of(part),
               loaded,

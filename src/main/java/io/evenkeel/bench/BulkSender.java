@@ -73,7 +73,7 @@ record BulkSender(Target target, Corpus corpus) {
   }
 
   private byte[] lines(List<Write> writes) {
-    var out = new ByteArrayOutputStream(writes.size() * (400 + 8 * corpus.words()));
+    var out = new ByteArrayOutputStream(writes.size() * (400 + 8 * Corpus.USUAL_WORDS));
     for (Write write : writes) {
       String header =
           ("{\"" + action(write) + "\":{\"_id\":\"" + Job.id(write.number()))

@@ -21,13 +21,20 @@ import org.jspecify.annotations.Nullable;
 record Result(
     int format,
     String engine,
-    Corpus corpus,
+    Listings corpus,
     int cores,
     List<Part> parts,
     Loader.@Nullable Loaded load,
     List<Measurement> measurements) {
 
   static final int FORMAT = 1;
+
+  /** What a corpus was made from. Descriptions have {@code words} words on average. */
+  record Listings(long seed, long size, int words) {
+    static Listings of(Corpus corpus) {
+      return new Listings(corpus.seed(), corpus.size(), corpus.author().words());
+    }
+  }
 
   /**
    * One workload.

@@ -7,26 +7,26 @@ import java.time.Instant;
 /**
  * Seeded job listings. Listings 0 to {@code size - 1} were posted over the 60 days before a fixed
  * day, roughly in order; higher numbers are those that {@link Writes} adds later.
- *
- * @param words the mean length of a description
  */
-public record Corpus(long seed, long size, int words) {
+public record Corpus(long seed, long size, Author author) {
   public static final int USUAL_WORDS = 400;
 
   static final long TODAY_MILLIS = Instant.parse("2026-06-01T00:00:00Z").toEpochMilli();
   static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
   static final long OLDEST_MILLIS = TODAY_MILLIS - 60 * DAY_MILLIS;
 
-  private static final int UPLOAD_SIZE = 50;
-  private static final int UPLOAD_PERCENT = 15;
   private static final Zipf EMPLOYERS = new Zipf(Keyword.EMPLOYER.names().size(), 0.8);
   private static final Zipf JOB_TYPES = new Zipf(Keyword.JOB_TYPE.names().size(), 1.8);
 
   public Corpus {
-    if (size < 1 || words < 10 || words > 10_000) {
-      throw new IllegalArgumentException(
-          "a corpus needs at least 1 listing, and 10 to 10,000 words in each");
+    if (size < 1) {
+      throw new IllegalArgumentException("a corpus needs at least 1 listing");
     }
+  }
+
+  /** Made-up texts, whose descriptions have this many words on average. */
+  public Corpus(long seed, long size, int words) {
+    this(seed, size, new MadeUpTexts(words));
   }
 
   public Corpus(long seed, long size) {
@@ -38,6 +38,10 @@ public record Corpus(long seed, long size, int words) {
     return Resources.text("mapping.json");
   }
 
+  public Spelling spelling() {
+    return author.spelling();
+  }
+
   /** A listing as first posted. */
   public Job job(long number) {
     return job(number, 0);
@@ -46,25 +50,21 @@ public record Corpus(long seed, long size, int words) {
   /** A listing as write number {@code revision} leaves it: retouched, and at times re-posted. */
   public Job job(long number, long revision) {
     var own = new Dice(seed, Purpose.LISTING, number);
-    var upload = new Dice(seed, Purpose.UPLOAD, number / UPLOAD_SIZE);
-    Dice text = upload.percent(UPLOAD_PERCENT) ? upload : new Dice(seed, Purpose.TEXT, number);
-    Dice edit = new Dice(seed + revision, Purpose.EDIT, number);
-
-    int employer = drawEmployer(text);
-    var house = new Dice(seed, Purpose.EMPLOYER, employer);
-    int houseCategory = Topic.drawCategory(house);
-    Topic topic = text.percent(70) ? Topic.drawIn(houseCategory, text) : Topic.draw(text);
-    int[] title = Prose.title(topic, text);
-    int[] description = describe(topic, employer, around(words / 3, house), text, edit);
+    var edit = new Dice(seed + revision, Purpose.EDIT, number);
+    Author.Draft draft = author.draft(seed, number, revision);
+    Topic topic = draft.topic;
+    Dice text = draft.rest;
     int city = Place.draw(own);
     boolean reposted = revision > 0 && edit.percent(25);
     return new Job(
+        spelling(),
         number,
         revision,
-        title,
-        description,
-        employer,
+        draft.title,
+        draft.description,
+        draft.employer,
         topic.category,
+        topic.drawSpecialty(text),
         drawJobType(text),
         city,
         near(Place.ALL.get(city), own),
@@ -79,19 +79,6 @@ public record Corpus(long seed, long size, int words) {
 
   static int drawJobType(Dice dice) {
     return JOB_TYPES.draw(dice);
-  }
-
-  private int[] describe(Topic topic, int employer, int boilerplateWords, Dice text, Dice edit) {
-    int bodyWords = around(words - words / 3, text);
-    int[] description = new int[bodyWords + boilerplateWords];
-    Prose.body(description, bodyWords, topic, text);
-    Prose.retouch(description, bodyWords, edit);
-    Prose.boilerplate(description, bodyWords, new Dice(seed, Purpose.BOILERPLATE, employer));
-    return description;
-  }
-
-  private static int around(int mean, Dice dice) {
-    return (int) Math.round(mean * (1 + 0.3 * dice.bell()));
   }
 
   private static Point near(Place place, Dice dice) {

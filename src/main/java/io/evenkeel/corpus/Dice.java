@@ -17,7 +17,8 @@ final class Dice {
     BOILERPLATE(8),
     EDIT(9),
     WRITE(10),
-    SEARCH(11);
+    SEARCH(11),
+    RETOUCH(12);
 
     private final int salt;
 
@@ -55,6 +56,10 @@ final class Dice {
   /** Bell-shaped around 0, with a standard deviation of 1 and no value beyond 3. */
   double bell() {
     return 2 * (random.nextDouble() + random.nextDouble() + random.nextDouble()) - 3;
+  }
+
+  int oneOf(int[] choices) {
+    return choices[below(choices.length)];
   }
 
   <T> T oneOf(List<T> choices) {

@@ -6,16 +6,18 @@ import java.time.Instant;
 import java.util.Arrays;
 
 /**
- * One revision of one listing. Texts are ranks in the {@link Vocabulary}, and {@link Keyword} names
- * the four keyword values. A salary of 0 stands for none stated.
+ * One revision of one listing. Texts are ranks in its {@link Spelling}, and {@link Keyword} names
+ * the keyword values. A salary of 0 stands for none stated.
  */
 public record Job(
+    Spelling spelling,
     long number,
     long revision,
     int[] title,
     int[] description,
     int employer,
     int category,
+    int specialty,
     int jobType,
     int city,
     Point location,
@@ -25,7 +27,7 @@ public record Job(
 
   private static final String ID_PREFIX = "job-";
   private static final int SENTENCE_WORDS = 16;
-  private static final int MAX_OTHER_BYTES = 400;
+  private static final int MAX_OTHER_BYTES = 500;
 
   public static String id(long number) {
     return ID_PREFIX + number;
@@ -46,7 +48,8 @@ public record Job(
   /** The listing as one line of JSON. No generated value needs escaping. */
   public byte[] json() {
     int words = title.length + description.length;
-    byte[] out = new byte[MAX_OTHER_BYTES + (Vocabulary.SLOT_BYTES + 1) * words];
+    byte[] out =
+        new byte[MAX_OTHER_BYTES + spelling.bytes(title) + spelling.bytes(description) + 2 * words];
     int at = put("{\"title\":\"", out, 0);
     at = putSentences(title, 1, " ", out, at);
     at = put(attributes(), out, at);
@@ -71,15 +74,17 @@ public record Job(
         .toString();
   }
 
-  private static int putSentences(int[] words, int length, String between, byte[] out, int from) {
+  private int putSentences(int[] words, int length, String between, byte[] out, int from) {
     int at = from;
     for (int first = 0; first < words.length; first += length) {
       int start = first == 0 ? at : put(between, out, at);
-      at = Vocabulary.put(words[first], out, start);
-      out[start] = (byte) Character.toUpperCase(out[start]);
+      at = spelling.put(words[first], out, start);
+      if (out[start] >= 'a') { // A byte of a letter outside ASCII is negative.
+        out[start] = (byte) Character.toUpperCase(out[start]);
+      }
       for (int i = first + 1; i < Math.min(words.length, first + length); i++) {
         out[at] = ' ';
-        at = Vocabulary.put(words[i], out, at + 1);
+        at = spelling.put(words[i], out, at + 1);
       }
     }
     return at;

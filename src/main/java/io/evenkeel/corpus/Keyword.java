@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 public enum Keyword {
   EMPLOYER("employer", employers()),
   CATEGORY("category", Topic.CATEGORIES),
+  SPECIALTY("specialty", Topic.SPECIALTIES),
   JOB_TYPE("job_type", List.of("Full-time", "Part-time", "Contract", "Temporary", "Internship")),
   CITY("city", Place.ALL.stream().map(Place::name).toList());
 
@@ -31,6 +32,7 @@ public enum Keyword {
     return switch (this) {
       case EMPLOYER -> job.employer();
       case CATEGORY -> job.category();
+      case SPECIALTY -> job.specialty();
       case JOB_TYPE -> job.jobType();
       case CITY -> job.city();
     };

@@ -2,6 +2,7 @@ package io.evenkeel.corpus;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
 /** Writes titles and descriptions. */
@@ -16,11 +17,11 @@ final class Prose {
 
   private Prose() {}
 
-  static int[] drawPhrase(Dice dice) {
+  private static int[] drawPhrase(Dice dice) {
     return PHRASES.get(PHRASE_SHARES.draw(dice));
   }
 
-  static int drawGrade(Dice dice) {
+  private static int drawGrade(Dice dice) {
     return GRADES[GRADE_SHARES.draw(dice)];
   }
 
@@ -74,9 +75,9 @@ final class Prose {
   }
 
   /** Replaces a few of the first {@code end} words. */
-  static void retouch(int[] text, int end, Dice dice) {
+  static void retouch(int[] text, int end, Dice dice, ToIntFunction<Dice> anyWord) {
     for (int i = 0; i <= end / 50; i++) {
-      text[dice.below(end)] = Vocabulary.draw(dice);
+      text[dice.below(end)] = anyWord.applyAsInt(dice);
     }
   }
 

@@ -1,15 +1,21 @@
 package io.evenkeel.corpus;
 
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a job seeker asks for, in a form that a checker can evaluate without parsing a query.
  *
+ * @param must scored clauses, all of which a listing must match
+ * @param should scored clauses that only add to a score; with no {@code must}, one has to match
  * @param postedBefore a paging cursor in date order, which narrows the hits but not the total
  */
 public record Search(
-    @Nullable Text text,
+    Spelling spelling,
+    List<Text> must,
+    List<Text> should,
     List<Filter> filters,
     Order order,
     int from,
@@ -24,7 +30,34 @@ public record Search(
     return SearchJson.of(this);
   }
 
-  /** The scored words. Over both fields, the better field gives the score. */
+  /** The clauses that give a listing its score, which is the sum of theirs. */
+  public List<Text> scored() {
+    return should.isEmpty() ? must : Stream.concat(must.stream(), should.stream()).toList();
+  }
+
+  /** The kind of its words, such as "ALL", "ALL+should PHRASE" or "no words". */
+  public String shape() {
+    String shape =
+        Stream.concat(
+                must.stream().map(text -> text.match().name()),
+                should.stream().map(text -> "should " + text.match()))
+            .collect(Collectors.joining("+"));
+    return shape.isEmpty() ? "no words" : shape;
+  }
+
+  Search countOnly() {
+    return new Search(spelling, must, should, filters, order, 0, 0, null, facets);
+  }
+
+  Search after(long cursor) {
+    return new Search(spelling, must, should, filters, order, 0, size, cursor, facets);
+  }
+
+  Search filteredBy(List<Filter> others) {
+    return new Search(spelling, must, should, others, order, from, size, postedBefore, facets);
+  }
+
+  /** Scored words. Over both fields, the better field gives the score. */
   public record Text(int[] words, Match match, Fields fields) {}
 
   public enum Match {
@@ -60,6 +93,9 @@ public record Search(
     record Remote() implements Filter {}
 
     record Saved(List<Long> numbers) implements Filter {}
+
+    /** Listings that the seeker has dismissed. */
+    record Hidden(List<Long> numbers) implements Filter {}
 
     record TitleLacks(int word) implements Filter {}
   }

@@ -45,19 +45,26 @@ final class SearchJson {
   }
 
   private static String query(Search search) {
-    Text text = search.text();
-    if (search.filters().isEmpty()) {
-      return text == null ? "{'match_all':{}}" : text(text);
+    Spelling spelling = search.spelling();
+    List<String> must = search.must().stream().map(text -> text(text, spelling)).toList();
+    List<String> should = search.should().stream().map(text -> text(text, spelling)).toList();
+    if (search.filters().isEmpty() && should.isEmpty() && must.size() <= 1) {
+      return must.isEmpty() ? "{'match_all':{}}" : must.getFirst();
     }
     var required = new ArrayList<String>();
     var excluded = new ArrayList<String>();
     for (Filter filter : search.filters()) {
-      (filter instanceof Filter.TitleLacks ? excluded : required).add(clause(filter));
+      boolean excludes = filter instanceof Filter.TitleLacks || filter instanceof Filter.Hidden;
+      (excludes ? excluded : required).add(clause(filter, spelling));
     }
     var bool = new StringJoiner(",", "{'bool':{", "}}");
-    addClauses(bool, "must", text == null ? List.of() : List.of(text(text)));
+    addClauses(bool, "must", must);
+    addClauses(bool, "should", should);
     addClauses(bool, "filter", required);
     addClauses(bool, "must_not", excluded);
+    if (must.isEmpty() && !should.isEmpty()) {
+      bool.add("'minimum_should_match':1");
+    }
     return bool.toString();
   }
 
@@ -67,9 +74,9 @@ final class SearchJson {
     }
   }
 
-  private static String text(Text text) {
+  private static String text(Text text, Spelling spelling) {
     boolean phrase = text.match() == Match.PHRASE;
-    String words = "'query':'" + Vocabulary.text(text.words()) + "'";
+    String words = "'query':'" + spelling.text(text.words()) + "'";
     String options = text.match() == Match.ALL ? words + ",'operator':'and'" : words;
     String oneField = phrase ? "{'match_phrase':" : "{'match':";
     return switch (text.fields()) {
@@ -82,7 +89,7 @@ final class SearchJson {
     };
   }
 
-  private static String clause(Filter filter) {
+  private static String clause(Filter filter, Spelling spelling) {
     return switch (filter) {
       case Filter.Within(Point centre, int kilometres) ->
           "{'geo_distance':{'distance':'" + kilometres + "km','location':" + centre.json() + "}}";
@@ -99,10 +106,14 @@ final class SearchJson {
       case Filter.PostedSince(long millis) ->
           "{'range':{'posted':{'gte':'" + Instant.ofEpochMilli(millis) + "'}}}";
       case Filter.Remote _ -> "{'term':{'remote':true}}";
-      case Filter.Saved(List<Long> numbers) ->
-          "{'ids':{'values':" + list(numbers.stream().map(number -> Job.id(number))) + "}}";
-      case Filter.TitleLacks(int word) -> "{'match':{'title':'" + Vocabulary.word(word) + "'}}";
+      case Filter.Saved(List<Long> numbers) -> ids(numbers);
+      case Filter.Hidden(List<Long> numbers) -> ids(numbers);
+      case Filter.TitleLacks(int word) -> "{'match':{'title':'" + spelling.word(word) + "'}}";
     };
+  }
+
+  private static String ids(List<Long> numbers) {
+    return "{'ids':{'values':" + list(numbers.stream().map(number -> Job.id(number))) + "}}";
   }
 
   private static String list(Stream<String> values) {

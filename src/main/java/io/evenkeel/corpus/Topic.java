@@ -8,6 +8,7 @@ import java.util.List;
 final class Topic {
   private static final int PER_CATEGORY = 8;
   private static final int WORDS = 400;
+  private static final List<String> LEVELS = List.of(" I", " II", " III");
   private static final List<String[]> TRADES =
       Resources.text("trades.txt").lines().map(line -> line.split(": ", -1)).toList();
   private static final Zipf CATEGORY_SHARES = new Zipf(TRADES.size(), 0.6);
@@ -17,14 +18,23 @@ final class Topic {
 
   static final List<String> CATEGORIES = TRADES.stream().map(trade -> trade[0]).toList();
 
+  static final List<String> SPECIALTIES =
+      ALL.stream()
+          .flatMap(
+              topic ->
+                  LEVELS.stream().map(level -> Vocabulary.SPELLING.text(topic.occupation) + level))
+          .toList();
+
   final int category;
   final int[] occupation;
   final int typicalSalary;
   private final int[] words = new int[WORDS];
   private final int skillCount;
+  private final int number;
 
-  private Topic(int category, int[] occupation, int[] skills, Dice dice) {
-    this.category = category;
+  private Topic(int number, int[] occupation, int[] skills, Dice dice) {
+    this.number = number;
+    category = number / PER_CATEGORY;
     this.occupation = occupation;
     typicalSalary = 30_000 + dice.below(40_000) + (dice.percent(25) ? dice.below(90_000) : 0);
     skillCount = skills.length;
@@ -37,7 +47,7 @@ final class Topic {
       int[] skills = Vocabulary.ranks(TRADES.get(category)[2]);
       for (String occupation : TRADES.get(category)[1].split(", ", -1)) {
         var dice = new Dice(0, Dice.Purpose.TOPIC, topics.size());
-        topics.add(new Topic(category, Vocabulary.ranks(occupation), skills, dice));
+        topics.add(new Topic(topics.size(), Vocabulary.ranks(occupation), skills, dice));
       }
     }
     return List.copyOf(topics);
@@ -53,6 +63,10 @@ final class Topic {
 
   static Topic drawIn(int category, Dice dice) {
     return ALL.get(category * PER_CATEGORY + OCCUPATION_SHARES.draw(dice));
+  }
+
+  int drawSpecialty(Dice dice) {
+    return number * LEVELS.size() + dice.below(LEVELS.size());
   }
 
   int drawWord(Dice dice) {

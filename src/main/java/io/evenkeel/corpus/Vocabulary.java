@@ -1,8 +1,5 @@
 package io.evenkeel.corpus;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,7 +8,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /**
  * 200,000 words by rank: everyday words of job adverts first, trade words scattered over the next
@@ -20,9 +16,6 @@ import java.util.stream.Collectors;
  */
 public final class Vocabulary {
   public static final int SIZE = 200_000;
-
-  /** Each word's letters start a slot, with its length in the last byte. */
-  static final int SLOT_BYTES = 17;
 
   private static final int FIRST_TRADE_RANK = 1_000;
   private static final int TRADE_RANK_STEP = 12;
@@ -33,8 +26,9 @@ public final class Vocabulary {
 
   private static final Map<String, Integer> RANKS = new HashMap<>();
   private static final String[] WORDS = rankWords();
-  private static final byte[] SLOTS = packSlots();
   private static final Zipf FREQUENCIES = new Zipf(SIZE, 1.0);
+
+  public static final Spelling SPELLING = new Spelling(List.of(WORDS));
 
   private Vocabulary() {}
 
@@ -42,20 +36,9 @@ public final class Vocabulary {
     return WORDS[rank];
   }
 
-  /** The words with a space between each two. */
-  public static String text(int[] words) {
-    return Arrays.stream(words).mapToObj(Vocabulary::word).collect(Collectors.joining(" "));
-  }
-
   /** The ranks of the words in a text, all of which must be in the vocabulary. */
   public static int[] ranks(String text) {
     return split(text).stream().mapToInt(Vocabulary::rank).toArray();
-  }
-
-  /** Writes a whole slot, which is quicker than its exact length. Returns where the word ends. */
-  static int put(int rank, byte[] out, int at) {
-    System.arraycopy(SLOTS, rank * SLOT_BYTES, out, at, SLOT_BYTES);
-    return at + SLOTS[rank * SLOT_BYTES + SLOT_BYTES - 1];
   }
 
   static String capitalized(int rank) {
@@ -101,19 +84,6 @@ public final class Vocabulary {
       RANKS.put(words[rank], rank);
     }
     return words;
-  }
-
-  private static byte[] packSlots() {
-    byte[] slots = new byte[SIZE * SLOT_BYTES];
-    for (int rank = 0; rank < SIZE; rank++) {
-      byte[] letters = WORDS[rank].getBytes(US_ASCII);
-      if (letters.length >= SLOT_BYTES) {
-        throw new IllegalStateException("too long for a slot: " + WORDS[rank]);
-      }
-      System.arraycopy(letters, 0, slots, rank * SLOT_BYTES, letters.length);
-      slots[rank * SLOT_BYTES + SLOT_BYTES - 1] = (byte) letters.length;
-    }
-    return slots;
   }
 
   private static String invent(Dice dice, int syllables, Set<String> taken) {

@@ -47,7 +47,7 @@ record Tour(Target target, Corpus corpus, int servers, Page page) {
     Loader.Loaded loaded = new Loader(target, corpus, Part.WHOLE, LOAD_CONNECTIONS).load(_ -> {});
     page.say(
         "%,d listings of about %d words in %.0f s, each on disk before it was acknowledged.",
-        loaded.listings(), corpus.words(), loaded.seconds());
+        loaded.listings(), corpus.author().words(), loaded.seconds());
   }
 
   private void search() {

@@ -1,5 +1,6 @@
 package io.evenkeel.corpus;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 
 class CorpusTest {
@@ -72,7 +74,63 @@ class CorpusTest {
   @Test
   void onlyTheUnrepeatedMixNeverRepeats() {
     assertThat(distinctOf(Mix.UNREPEATED, 50_000)).isEqualTo(50_000);
-    assertThat(distinctOf(Mix.FULL, 50_000)).isBetween(25_000L, 48_000L);
+    assertThat(distinctOf(Mix.FULL, 50_000)).isBetween(45_000L, 49_900L);
+  }
+
+  @Test
+  void aTenthOfSearchesHavePhrasesOfTwoToSixWordsThatAreMostlyNew() {
+    var searches = new Searches(corpus, Mix.FULL, 1);
+    List<Search> withPhrases =
+        LongStream.range(0, 20_000)
+            .mapToObj(searches::search)
+            .filter(search -> search.shape().contains("PHRASE"))
+            .toList();
+    List<String> phrases =
+        withPhrases.stream()
+            .flatMap(search -> search.scored().stream())
+            .filter(text -> text.match() == Search.Match.PHRASE)
+            .map(text -> corpus.spelling().text(text.words()))
+            .toList();
+
+    assertThat(withPhrases).hasSizeBetween(1_800, 2_200).anyMatch(each -> !each.should().isEmpty());
+    assertThat(phrases.stream().map(phrase -> phrase.split(" ", -1).length))
+        .containsOnly(2, 3, 4, 5, 6);
+    assertThat(new HashSet<>(phrases)).hasSizeGreaterThan(phrases.size() * 8 / 10);
+  }
+
+  @Test
+  void realTextsKeepTheirWordsAndLaterCopiesDifferALittle() throws IOException {
+    var texts =
+        new RealTexts(
+            List.of(
+                new RealTexts.Original(
+                    "Infirmière (nuit)", "A driver's \"licence\", 調理 and 3.5 years."),
+                new RealTexts.Original("No words", "…"),
+                new RealTexts.Original("Cook", "Soup and bread and more. ".repeat(40))));
+    var real = new Corpus(7, 100, texts);
+
+    var first = new ObjectMapper().readTree(real.job(0).json());
+    assertThat(first.get("title").asText()).isEqualTo("Infirmière Nuit");
+    assertThat(first.get("description").asText()).isEqualTo("A drivers licence 調 理 and 35 years.");
+    assertThat(real.spelling().word(0)).isEqualTo("and");
+    assertThat(real.job(3).title()).isEqualTo(real.job(1).title());
+    assertThat(real.job(3).description()).hasSize(200).isNotEqualTo(real.job(1).description());
+    for (int number = 0; number < 500; number++) {
+      String search = new Searches(real, Mix.FULL, 1).search(number).json();
+      assertThat(new ObjectMapper().readTree(search).has("query")).isTrue();
+    }
+  }
+
+  /** Figures from different releases compare only while this holds. */
+  @Test
+  void theBenchmarkIsFrozen() {
+    var searches = new Searches(corpus, Mix.FULL, 1);
+    var checksum = new CRC32();
+    for (int number = 0; number < 2_000; number++) {
+      checksum.update(corpus.job(number, number % 3).json());
+      checksum.update(searches.search(number).json().getBytes(UTF_8));
+    }
+    assertThat(checksum.getValue()).isEqualTo(3_941_681_646L);
   }
 
   private long distinctOf(Mix mix, int count) {

@@ -224,7 +224,7 @@ public final class IndexBenchmark implements Callable<Integer> {
     boolean radius = search.filters().stream().anyMatch(Search.Filter.Within.class::isInstance);
     return "%s %s %s facets:%d %s"
         .formatted(
-            search.text() == null ? "no-words" : search.text().match(),
+            search.shape(),
             radius ? "radius" : "anywhere",
             search.order(),
             search.facets().size(),

@@ -48,8 +48,17 @@ record Candidate(Job job, Words title, Words description) {
         return false;
       }
     }
-    Text text = search.text();
-    return text == null || titleMatches(text) || descriptionMatches(text);
+    for (Text text : search.must()) {
+      if (!matches(text)) {
+        return false;
+      }
+    }
+    boolean needsAShould = search.must().isEmpty() && !search.should().isEmpty();
+    return !needsAShould || search.should().stream().anyMatch(this::matches);
+  }
+
+  private boolean matches(Text text) {
+    return titleMatches(text) || descriptionMatches(text);
   }
 
   private boolean passes(Filter filter, double marginMetres) {
@@ -61,6 +70,7 @@ record Candidate(Job job, Words title, Words description) {
       case Filter.PostedSince(long millis) -> job.postedMillis() >= millis;
       case Filter.Remote _ -> job.remote();
       case Filter.Saved(List<Long> numbers) -> numbers.contains(job.number());
+      case Filter.Hidden(List<Long> numbers) -> !numbers.contains(job.number());
       case Filter.TitleLacks(int word) -> title.countPhrase(word) == 0;
     };
   }

@@ -5,7 +5,6 @@ import io.evenkeel.bench.oracle.Verdict.Outcome;
 import io.evenkeel.corpus.Corpus;
 import io.evenkeel.corpus.Job;
 import io.evenkeel.corpus.Search;
-import io.evenkeel.corpus.Vocabulary;
 import io.evenkeel.corpus.Write;
 import io.evenkeel.corpus.Writes;
 import java.util.HashSet;
@@ -99,7 +98,7 @@ public final class Oracle {
     }
     Job job = corpus.job(number, revision);
     boolean same =
-        source.path("title").asText().equalsIgnoreCase(Vocabulary.text(job.title()))
+        source.path("title").asText().equalsIgnoreCase(job.spelling().text(job.title()))
             && source.path("salary").asInt() == job.salary();
     return same ? job : null;
   }

@@ -6,7 +6,6 @@ import io.evenkeel.corpus.Search;
 import io.evenkeel.corpus.Search.Fields;
 import io.evenkeel.corpus.Search.Match;
 import io.evenkeel.corpus.Search.Text;
-import io.evenkeel.corpus.Vocabulary;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -25,16 +24,19 @@ final class Ranking {
   /** A word that nearly every listing holds weighs almost nothing, and that little is noise. */
   private static final double NEGLIGIBLE_SCORE = 0.02;
 
-  private final Field title = new Field();
-  private final Field description = new Field();
+  private final Field title;
+  private final Field description;
 
-  private Ranking() {}
+  private Ranking(int ranks) {
+    title = new Field(ranks);
+    description = new Field(ranks);
+  }
 
   static Ranking of(Corpus corpus) {
     return LongStream.range(0, corpus.size())
         .parallel()
         .mapToObj(corpus::job)
-        .collect(Ranking::new, Ranking::add, Ranking::addAll);
+        .collect(() -> new Ranking(corpus.spelling().size()), Ranking::add, Ranking::addAll);
   }
 
   /** Higher comes first. */
@@ -42,27 +44,30 @@ final class Ranking {
     return switch (search.order()) {
       case NEWEST -> (double) candidate.job().postedMillis();
       case SALARY -> candidate.job().salary();
-      case RELEVANCE -> search.text() == null ? 0 : score(search.text(), candidate);
+      case RELEVANCE -> search.scored().stream().mapToDouble(text -> score(text, candidate)).sum();
     };
   }
 
   /** Whether a hit with the first key could rightly come before one with the second. */
   boolean mayPrecede(Search search, double first, double second) {
-    Text text = search.text();
-    if (search.order() != Search.Order.RELEVANCE || text == null) {
+    if (search.order() != Search.Order.RELEVANCE) {
       return first >= second;
     }
-    boolean rare =
-        (text.fields() != Fields.DESCRIPTION && title.hasRare(text))
-            || (text.fields() != Fields.TITLE && description.hasRare(text));
+    boolean rare = search.scored().stream().anyMatch(this::hasRare);
     return first + NEGLIGIBLE_SCORE >= second * (1 - (rare ? RARE_WORD_TOLERANCE : TOLERANCE));
+  }
+
+  private boolean hasRare(Text text) {
+    return (text.fields() != Fields.DESCRIPTION && title.hasRare(text))
+        || (text.fields() != Fields.TITLE && description.hasRare(text));
   }
 
   private double score(Text text, Candidate candidate) {
     double inTitle = candidate.titleMatches(text) ? title.score(text, candidate.title()) : 0;
     double inDescription =
         candidate.descriptionMatches(text) ? description.score(text, candidate.description()) : 0;
-    return Math.max(Search.TITLE_BOOST * inTitle, inDescription);
+    return Math.max(
+        (text.fields() == Fields.BOTH ? Search.TITLE_BOOST : 1) * inTitle, inDescription);
   }
 
   private void add(Job job) {
@@ -76,10 +81,15 @@ final class Ranking {
   }
 
   private static final class Field {
-    private final int[] listingsWith = new int[Vocabulary.SIZE];
-    private final int[] lastSeenIn = new int[Vocabulary.SIZE];
+    private final int[] listingsWith;
+    private final int[] lastSeenIn;
     private int listings;
     private long words;
+
+    Field(int ranks) {
+      listingsWith = new int[ranks];
+      lastSeenIn = new int[ranks];
+    }
 
     void add(int[] text) {
       listings++;

@@ -208,6 +208,7 @@ class OracleTest {
   private static Search nurses(Order order) {
     var text = new Search.Text(new int[] {NURSE}, Search.Match.ALL, Search.Fields.BOTH);
     List<Search.Facet> facets = List.of(new Search.Facet.Top(Keyword.CATEGORY, 25));
-    return new Search(text, List.of(), order, 0, 10, null, facets);
+    return new Search(
+        CORPUS.spelling(), List.of(text), List.of(), List.of(), order, 0, 10, null, facets);
   }
 }
