@@ -109,6 +109,18 @@
       <classifier>linux-x86_64</classifier>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport-native-epoll</artifactId>
+      <classifier>linux-aarch_64</classifier>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport-native-epoll</artifactId>
+      <classifier>linux-riscv64</classifier>
+      <scope>runtime</scope>
+    </dependency>
     <!-- Netty uses this for TLS wherever it loads, and the JDK's own elsewhere. -->
     <dependency>
       <groupId>io.netty</groupId>

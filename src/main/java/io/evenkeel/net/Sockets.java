@@ -12,9 +12,19 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import org.slf4j.LoggerFactory;
 
 /** Picks Netty's transport: epoll where it loads, and Java's own elsewhere. */
 public final class Sockets {
+  static {
+    if (!Epoll.isAvailable()) {
+      LoggerFactory.getLogger(Sockets.class)
+          .warn(
+              "Without epoll, a link can stay silent for minutes after a partition heals: {}",
+              Epoll.unavailabilityCause().toString());
+    }
+  }
+
   private Sockets() {}
 
   public static EventLoopGroup threads(String name, int count) {

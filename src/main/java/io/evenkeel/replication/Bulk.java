@@ -75,10 +75,11 @@ final class Bulk {
     if (rest.isEmpty()) {
       return;
     }
-    // Waiting as long again for each later part would hold up the whole bulk for minutes.
+    // Waiting as long again for each later part would hold up the whole bulk for minutes. And
+    // a client that resends the failed writes would put them after later ones to the same ids.
     if (some.getFirst() instanceof WriteResult.Failed failed && failed.status() > 409) {
       WriteResult refused =
-          failed.status() == 504 ? WriteErrors.refused(group, Obstacle.NOT_LEADER) : failed;
+          failed.isUnknown() ? WriteErrors.refused(group, Obstacle.NOT_LEADER) : failed;
       record(rest, Collections.nCopies(rest.size(), refused));
     } else {
       sendNext(group, rest, Math.max(LEAST_WRITES, 4 * some.size()));

@@ -5,6 +5,7 @@ import io.evenkeel.replication.ClientMessage.Obstacle;
 /** The ways in which a write can fail without being logged, or without a known outcome. */
 final class WriteErrors {
   static final String OLD_MAPPING = "mapping_changed_exception";
+  static final String UNKNOWN = "write_outcome_unknown_exception";
   static final String NO_INDEX = "index_not_found_exception";
 
   private WriteErrors() {}
@@ -29,10 +30,15 @@ final class WriteErrors {
     };
   }
 
+  /**
+   * A 500, because OpenSearch's clients send a request again after a 502, 503 or 504, and report
+   * only the last reply. That would store a generated id twice, or report an applied write as
+   * refused.
+   */
   static WriteResult.Failed unknown(int group) {
     return new WriteResult.Failed(
-        504,
-        "write_outcome_unknown_exception",
+        500,
+        UNKNOWN,
         "group " + group + " did not confirm the write in time; it may or may not be applied");
   }
 }

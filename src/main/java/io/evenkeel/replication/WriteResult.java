@@ -13,7 +13,7 @@ public sealed interface WriteResult {
       implements WriteResult {}
 
   /**
-   * The write was not acknowledged. With status 504 it may have been applied, but never after a
+   * The write was not acknowledged. With status 500 it may have been applied, but never after a
    * write sent later. With any other it was not and never will be: 409 for a version conflict, 404
    * for a deleted index, 429 for overload, and 503 when too few replicas can be reached.
    */
@@ -21,6 +21,11 @@ public sealed interface WriteResult {
     /** Whether it was refused because the index is no longer as the write's check found it. */
     public boolean isIndexChange() {
       return type.equals(WriteErrors.OLD_MAPPING) || type.equals(WriteErrors.NO_INDEX);
+    }
+
+    /** Whether it may have been applied all the same. */
+    public boolean isUnknown() {
+      return type.equals(WriteErrors.UNKNOWN);
     }
 
     public ApiException toException() {

@@ -30,6 +30,9 @@ public final class Coordination {
   public static final List<String> TIMEOUT_PARAMETERS =
       List.of("cluster_manager_timeout", "master_timeout");
 
+  /** The type of the error for a change to the map that may or may not have been made. */
+  public static final String CHANGE_UNKNOWN = "change_outcome_unknown_exception";
+
   private static final String UNCOORDINATED =
       "No majority of the coordinators answers this router. Searches and writes go on, but a failed server is neither reported here nor replaced, and the index cannot be changed.";
 
@@ -165,7 +168,7 @@ public final class Coordination {
         .exceptionally(_ -> false);
   }
 
-  /** Blocks until the command is applied or rejected. Throws a 504 if neither is known. */
+  /** Blocks until the command is applied or rejected. Throws a 500 if neither is known. */
   public Optional<Outcome.Rejected> submit(Command command) {
     return switch (coordinators.submit(command).join()) {
       case Outcome.Applied(long version) -> {
@@ -177,10 +180,7 @@ public final class Coordination {
         yield Optional.of(rejected);
       }
       case Outcome.Unknown _ ->
-          throw new ApiException(
-              504,
-              "cluster_manager_not_discovered_exception",
-              "no majority of the coordinators answered; the change may yet be applied");
+          throw unknown("no majority of the coordinators answered; the change may yet be applied");
     };
   }
 
@@ -221,6 +221,14 @@ public final class Coordination {
   }
 
   private void awaitVersion(long version) {
-    maps.atLeast(version).copy().orTimeout(MAP_WAIT.toMillis(), TimeUnit.MILLISECONDS).join();
+    var arrived = maps.atLeast(version).thenApply(_ -> true);
+    if (!arrived.completeOnTimeout(false, MAP_WAIT.toMillis(), TimeUnit.MILLISECONDS).join()) {
+      throw unknown("the coordinators decided on the change, but their map has not arrived");
+    }
+  }
+
+  /** Not a 504, which clients would answer by making the change again. */
+  private static ApiException unknown(String reason) {
+    return new ApiException(500, CHANGE_UNKNOWN, reason);
   }
 }

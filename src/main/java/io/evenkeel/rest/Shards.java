@@ -9,8 +9,12 @@ import java.io.IOException;
 import java.util.List;
 
 /** A response's {@code _shards}, which counts servers and names those that did not answer. */
-public record Shards(int total, List<Failure> failures) {
+public record Shards(int total, int successful, List<Failure> failures) {
   public static final Shards NONE = new Shards(0, List.of());
+
+  public Shards(int total, List<Failure> failures) {
+    this(total, Math.max(0, total - failures.size()), failures);
+  }
 
   /** A server that did not answer. Its id stands in for OpenSearch's shard number. */
   public record Failure(int server, String name, String reason) {}
@@ -50,7 +54,7 @@ public record Shards(int total, List<Failure> failures) {
   public void write(JsonGenerator json, String index, boolean search) throws IOException {
     json.writeObjectFieldStart("_shards");
     json.writeNumberField("total", total);
-    json.writeNumberField("successful", Math.max(0, total - failures.size()));
+    json.writeNumberField("successful", successful);
     if (search) {
       json.writeNumberField("skipped", 0);
     }

@@ -167,7 +167,7 @@ class RejoinTest {
     ALL.stream().filter(server -> server != current).forEach(rig::start);
     rig.run(20);
     assertThat(rig.get("a")).as("until the last holder is back").isEqualTo("unconfirmed");
-    assertThat(status(rig.write(rig.op("b", "one")))).isIn(503, 504);
+    assertThat(status(rig.write(rig.op("b", "one")))).isIn(503, 500);
 
     rig.start(current);
     rig.settle();

@@ -151,7 +151,7 @@ class WritesTest {
     rig.kill(rig.follower(0));
     rig.kill(rig.follower(1));
 
-    assertThat(status(rig.write(rig.op("a", "two")))).isEqualTo(504);
+    assertThat(status(rig.write(rig.op("a", "two")))).isEqualTo(500);
     assertThat(rig.get("a")).as("on one machine, it is not shown").isEqualTo("one");
   }
 
@@ -161,7 +161,7 @@ class WritesTest {
     var held = new ArrayList<Message>();
     rig.world.filter(
         (from, _, message) -> from.equals(ROUTER) && message.bulky() && held.add(message));
-    assertThat(status(rig.write(rig.op("a", "timed out")))).isEqualTo(504);
+    assertThat(status(rig.write(rig.op("a", "timed out")))).isEqualTo(500);
     rig.heal();
 
     written(rig.await(rig.otherRouter.write(List.of(rig.op("a", "later")))).getFirst());

@@ -2,6 +2,7 @@ package io.evenkeel.rest;
 
 import java.io.IOException;
 import java.net.URI;
+import java.util.stream.Stream;
 import org.apache.hc.core5.http.HttpHost;
 import org.opensearch.client.json.jackson.JacksonJsonpMapper;
 import org.opensearch.client.opensearch.OpenSearchClient;
@@ -9,10 +10,11 @@ import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBui
 
 /** OpenSearch's official Java client, set up as its guide shows. */
 record OfficialClient(OpenSearchClient api) implements AutoCloseable {
-  static OfficialClient of(URI url) {
+  static OfficialClient of(URI... urls) {
     return new OfficialClient(
         new OpenSearchClient(
-            ApacheHttpClient5TransportBuilder.builder(HttpHost.create(url))
+            ApacheHttpClient5TransportBuilder.builder(
+                    Stream.of(urls).map(HttpHost::create).toArray(HttpHost[]::new))
                 .setMapper(new JacksonJsonpMapper())
                 .setCompressionEnabled(true)
                 .build()));

@@ -152,7 +152,7 @@ class TwoRoutersIT {
                 .status())
         .isEqualTo(503);
     assertThat(get.join().status()).isEqualTo(503);
-    assertThat(write.join().status()).isIn(503, 504);
+    assertThat(write.join().status()).isIn(503, 500);
     assertThat(healthOnceDoubted())
         .contains("No majority of the coordinators")
         .doesNotContain("green");

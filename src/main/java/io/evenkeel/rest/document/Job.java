@@ -10,6 +10,7 @@ import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.Bytes;
+import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Limits;
 import io.evenkeel.rest.index.OpenIndex;
@@ -104,7 +105,7 @@ final class Job {
         step.run();
       }
     } catch (RuntimeException e) {
-      outcome = new Outcome.Failed(Errors.explain(e));
+      fail(e);
     }
   }
 
@@ -184,8 +185,25 @@ final class Job {
     }
   }
 
-  void fail(ApiException error) {
-    outcome = new Outcome.Failed(error);
+  /** Ends a job that was never sent, so whatever else is in doubt, the write was not applied. */
+  void fail(RuntimeException cause) {
+    ApiException error = Errors.explain(cause);
+    boolean inDoubt = error.status() == 504 || error.type().equals(Coordination.CHANGE_UNKNOWN);
+    outcome = new Outcome.Failed(inDoubt ? uncoordinated() : error);
+  }
+
+  static ApiException uncoordinated() {
+    return new ApiException(
+        503,
+        "cluster_manager_not_discovered_exception",
+        "the listing was not written: this router has no index or mapping that it fits, and the coordinators did not answer");
+  }
+
+  /**
+   * The status of a failure that is no fault of the action, so a client may send it again; or 0.
+   */
+  int passingFailure() {
+    return outcome instanceof Outcome.Failed failed && failed.status() >= 429 ? failed.status() : 0;
   }
 
   /** Whether it has ended in a way that a later mapping, or a later index, might not bear out. */

@@ -71,7 +71,9 @@ record Receipt(
     if (forcedRefresh && wrote && unrefreshed.isEmpty()) {
       json.writeBooleanField("forced_refresh", true);
     }
-    new Shards(done.copies(), wrote ? unrefreshed : List.of()).write(json, action.index(), false);
+    // Every copy has the write, whatever became of the refresh.
+    new Shards(done.copies(), done.copies(), wrote ? unrefreshed : List.of())
+        .write(json, action.index(), false);
     Reads.writePosition(json, done.seqNo(), done.term());
     byte[] source = done.source();
     if (source != null) {

@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Carries out actions, with the same result as one after another. It blocks. */
+/** Carries out one request's actions, with the same result as one after another. It blocks. */
 final class Writer {
   /** A large bulk goes in slices, so that its copies and word lists never all exist at once. */
   private static final int SLICE_BYTES = 4 << 20;
@@ -30,6 +30,8 @@ final class Writer {
 
   private final Indexes indexes;
   private final DocumentClient documents;
+  private final List<Job> slice = new ArrayList<>();
+  private final Setbacks setbacks = new Setbacks();
 
   Writer(Indexes indexes, DocumentClient documents) {
     this.indexes = indexes;
@@ -39,7 +41,6 @@ final class Writer {
   /** Returns one outcome per action, in order. */
   List<Outcome> apply(List<Action> actions, @Nullable SourceFilter shown) {
     var outcomes = new ArrayList<Outcome>(actions.size());
-    var slice = new ArrayList<Job>();
     long sliceBytes = 0;
     for (Action action : actions) {
       slice.add(new Job(action, shown));
@@ -50,6 +51,7 @@ final class Writer {
           || outcomes.size() + slice.size() == actions.size()) {
         byIndex(slice).forEach(this::applyToIndex);
         slice.forEach(job -> outcomes.add(job.outcome()));
+        setbacks.remember(slice);
         slice.clear();
         sliceBytes = 0;
       }
@@ -76,6 +78,7 @@ final class Writer {
         pass(name, stillOpen(jobs), false);
       }
     } catch (RuntimeException e) {
+      setbacks.holdBack(slice);
       ApiException error = Errors.explain(e);
       stillOpen(jobs).forEach(job -> job.fail(error));
     }
@@ -121,13 +124,16 @@ final class Writer {
   }
 
   private boolean attempt(OpenIndex index, List<Job> jobs, boolean first) {
-    readForUpdates(index, jobs.stream().filter(Job::isUpdate).toList());
+    setbacks.holdBack(
+        slice); // Before an update is judged by a listing that lacks the failed write.
+    readForUpdates(index, jobs.stream().filter(job -> job.isUpdate() && job.isOpen()).toList());
     (jobs.size() >= PARALLEL_FROM_JOBS ? jobs.parallelStream() : jobs.stream())
         .forEach(job -> job.step(() -> job.check(index)));
     jobs.forEach(job -> job.step(() -> mapNewFields(index, job)));
     if (first && !confirmRefusals(index, jobs)) {
       return false;
     }
+    setbacks.holdBack(slice);
     List<Job> ready = stillOpen(jobs);
     if (ready.isEmpty()) {
       return true;
@@ -156,7 +162,7 @@ final class Writer {
       refused.forEach(Job::reopen);
       return false;
     } else if (!caughtUp) {
-      refused.forEach(job -> job.fail(notApplied()));
+      refused.forEach(job -> job.fail(Job.uncoordinated()));
     }
     return true;
   }
@@ -183,20 +189,9 @@ final class Writer {
     OpenIndex index = indexes.reopen(checkedAgainst);
     job.check(index);
     for (JsonNode fields = job.newFields(); fields != null; fields = job.newFields()) {
-      try {
-        index = indexes.proposeMappings(index, fields);
-      } catch (ApiException e) {
-        throw e.status() == 504 ? notApplied() : e;
-      }
+      index = indexes.proposeMappings(index, fields);
       job.check(index);
     }
-  }
-
-  private static ApiException notApplied() {
-    return new ApiException(
-        503,
-        "cluster_manager_not_discovered_exception",
-        "the listing was not written: it does not fit the mapping that this router has, and the coordinators did not answer");
   }
 
   private static List<Job> stillOpen(List<Job> jobs) {

@@ -24,13 +24,15 @@ public final class Writes {
   private static final List<String> CONDITIONS =
       List.of("if_seq_no", "if_primary_term", "version", "version_type");
 
-  private final Writer writer;
+  private final Indexes indexes;
+  private final DocumentClient documents;
 
   private final Refresher refresher;
   private final Traffic traffic;
 
   public Writes(Indexes indexes, DocumentClient documents, Refresher refresher, Traffic traffic) {
-    this.writer = new Writer(indexes, documents);
+    this.indexes = indexes;
+    this.documents = documents;
 
     this.refresher = refresher;
     this.traffic = traffic;
@@ -90,7 +92,7 @@ public final class Writes {
             ? SourceFilter.fromParameters(params.values())
             : null;
 
-    List<Outcome> outcomes = writer.apply(actions, shown);
+    List<Outcome> outcomes = new Writer(indexes, documents).apply(actions, shown);
     List<String> done = idsDone(actions, outcomes);
     traffic.record(done.size(), actions.size() - done.size(), request.startNanos());
     if (refresh.equals("false") || done.isEmpty()) {

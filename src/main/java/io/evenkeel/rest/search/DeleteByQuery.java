@@ -51,6 +51,7 @@ public final class DeleteByQuery {
   private long deleted;
   private long conflicts;
   private int batches;
+  private boolean inDoubt;
 
   public static List<Route> routes(Searcher searcher, Refresher refresher) {
     return List.of(
@@ -104,7 +105,20 @@ public final class DeleteByQuery {
               missing ->
                   fail("", ApiException.unanswered(missing.name() + ": " + missing.reason())));
     }
-    return RestResponse.json(status, report());
+    return status == 200 || status == 409 || (deleted == 0 && !inDoubt)
+        ? RestResponse.json(status, report())
+        : RestResponse.json(500, appliedInPart());
+  }
+
+  /** A 429 or 503 would say that nothing was deleted, and clients would resend the latter. */
+  private ObjectNode appliedInPart() {
+    ObjectNode report = report().put("status", 500);
+    ObjectNode cause =
+        Json.object()
+            .put("type", "partially_applied_exception")
+            .put("reason", "stopped after deleting " + deleted + " listings; see [failures]");
+    report.putObject("error").<ObjectNode>setAll(cause).putArray("root_cause").add(cause);
+    return report;
   }
 
   private void deleteMatches(OpenIndex index) {
@@ -157,6 +171,7 @@ public final class DeleteByQuery {
         deleted++;
         continue;
       }
+      inDoubt |= failed.isUnknown();
       conflicts += failed.status() == 409 ? 1 : 0;
       if (failed.status() != 409 || !proceedsOnConflict) {
         fail(index.name(), failed.toException()).put("id", page.get(i).id());

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The only writer of some blocks. It waits for each reply, so revisions can apply only in order.
- * That holds after a 504 too. It does not hold when no reply comes, since a frozen router may pass
- * the write on later: an id without external versions is then never written again.
+ * That holds after an unknown outcome too. It does not hold when no reply comes, since a frozen
+ * router may pass the write on later: an id without external versions is then never written again.
  */
 final class Editor {
   private static final int BLOCKS = 12;

@@ -11,6 +11,7 @@ import io.evenkeel.verify.history.Event;
 import io.evenkeel.verify.history.Event.Call;
 import io.evenkeel.verify.history.Recorder;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Times requests to a chosen router. A failure is a status, not an exception. Thread-safe. */
@@ -21,6 +22,12 @@ public final class Routers implements AutoCloseable {
       return call.status() / 100 == 2;
     }
   }
+
+  private static final Set<String> UNKNOWN_OUTCOMES =
+      Set.of(
+          "write_outcome_unknown_exception",
+          "change_outcome_unknown_exception",
+          "partially_applied_exception");
 
   private final List<ClusterClient> clients;
   private final Recorder clock;
@@ -46,11 +53,19 @@ public final class Routers implements AutoCloseable {
     long start = clock.now();
     try {
       Response response = clients.get(router).send(request);
-      return new Reply(new Call(router, start, clock.now(), response.status()), response.json());
+      long end = clock.now();
+      JsonNode body = response.json();
+      return new Reply(new Call(router, start, end, statusOf(response.status(), body)), body);
     } catch (CommandException failure) {
       int status = ClusterClient.neverSent(failure) ? Event.NOT_SENT : Event.NO_REPLY;
       return new Reply(new Call(router, start, clock.now(), status), MissingNode.getInstance());
     }
+  }
+
+  /** The status to record for a reply or a bulk item. A 500 is told apart by its error's type. */
+  static int statusOf(int status, JsonNode body) {
+    boolean explained = UNKNOWN_OUTCOMES.contains(body.at("/error/type").asText());
+    return status == Event.UNKNOWN && !explained ? Event.BROKEN : status;
   }
 
   @Override

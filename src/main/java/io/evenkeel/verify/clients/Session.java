@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.Request;
 import io.evenkeel.verify.clients.Routers.Reply;
 import io.evenkeel.verify.history.Change;
+import io.evenkeel.verify.history.Event;
 import io.evenkeel.verify.history.Event.Call;
 import io.evenkeel.verify.history.Event.Census;
 import io.evenkeel.verify.history.Event.Coverage;
@@ -186,7 +187,8 @@ public final class Session {
 
   /** A bulk's 200 says nothing of an item that it lacks, so that gets a status that is an error. */
   private static Call ofItem(Call bulk, JsonNode item) {
-    return bulk.status() == 200 ? withStatus(bulk, item.path("status").asInt(500)) : bulk;
+    int status = Routers.statusOf(item.path("status").asInt(Event.BROKEN), item);
+    return bulk.status() == 200 ? withStatus(bulk, status) : bulk;
   }
 
   private static Call withStatus(Call call, int status) {

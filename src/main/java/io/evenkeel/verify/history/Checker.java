@@ -25,8 +25,7 @@ import java.util.Set;
 
 /** Checks one history against every promise. */
 public final class Checker {
-  private static final Set<Integer> FAILURES =
-      Set.of(Event.NO_REPLY, Event.NOT_SENT, 429, 503, 504);
+  private static final Set<Integer> FAILURES = Set.of(Event.NO_REPLY, Event.NOT_SENT, 429, 503);
 
   private record Answer(long total, List<Integer> hits, Map<String, Long> facet) {}
 
@@ -130,8 +129,11 @@ public final class Checker {
   }
 
   private void checkFailure(Call call, Event event) {
-    findings.check(
-        Promise.CLEAR_ERRORS, FAILURES.contains(call.status()), call.end(), event::toString);
+    // Clients resend a 504 unasked, which only a request that changes nothing can bear.
+    boolean changes = event instanceof Write || event instanceof Sweep || event instanceof Drop;
+    boolean clear =
+        FAILURES.contains(call.status()) || call.status() == (changes ? Event.UNKNOWN : 504);
+    findings.check(Promise.CLEAR_ERRORS, clear, call.end(), event::toString);
   }
 
   private void checkCoverage(Query query) {

@@ -13,6 +13,12 @@ public sealed interface Event {
   /** The status of a request that no router took. */
   int NOT_SENT = -1;
 
+  /** The status of a 500 that says that its request may have been applied, wholly or in part. */
+  int UNKNOWN = 500;
+
+  /** The status of any other 500, and of a bulk item that is missing from its reply. */
+  int BROKEN = -2;
+
   /** When and where a request went, and the HTTP status of its reply or of its bulk item. */
   record Call(int router, long start, long end, int status) {
     public boolean refused() {

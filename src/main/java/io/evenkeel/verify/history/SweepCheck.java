@@ -20,7 +20,8 @@ final class SweepCheck {
   static void check(Sweep sweep, ReadCheck reads, Findings findings) {
     Call call = sweep.call();
     boolean counted = sweep.deleted() != Sweep.NO_COUNT;
-    if (!counted && call.refused()) {
+    if (call.refused()) {
+      findings.check(Promise.SWEPT, sweep.deleted() <= 0, call.end(), () -> sweep + " was refused");
       return;
     }
     int must = 0;
@@ -57,7 +58,7 @@ final class SweepCheck {
   private static Write delete(
       Call call, String id, long revision, boolean sure, boolean refreshed) {
     return new Write(
-        new Call(call.router(), call.start(), call.end(), sure ? 200 : 504),
+        new Call(call.router(), call.start(), call.end(), sure ? 200 : Event.UNKNOWN),
         new Change(id, revision, Verb.SWEEP, Condition.NONE, 0),
         new Receipt(0, 0, 0, 0, sure && refreshed));
   }

@@ -102,7 +102,7 @@ final class IdHistory {
     busy = false;
     switch (result) {
       case WriteResult.Written written -> acknowledged(write, written, nowNanos);
-      case WriteResult.Failed failed when failed.status() == 504 -> {}
+      case WriteResult.Failed failed when failed.isUnknown() -> {}
       case WriteResult.Failed failed -> {
         require(!write.seen, "a write that was read is refused: " + failed);
         require(

@@ -48,7 +48,7 @@ class CheckerTest {
 
   @Test
   void anUnknownWriteMayApplyLateButIsNeverUndone() {
-    Write unknown = put(200, 2, 504);
+    Write unknown = put(200, 2, 500);
 
     assertThat(broken(FIRST, unknown, get(300, 1), get(400, 2))).isEmpty();
     assertThat(broken(FIRST, unknown, search(300, 1, 2), get(400, 1)))
@@ -59,7 +59,7 @@ class CheckerTest {
 
   @Test
   void aDeletedListingThatReappearsIsCaught() {
-    Write unknown = write(200, Change.delete(ID, 2, NONE), 504, 0);
+    Write unknown = write(200, Change.delete(ID, 2, NONE), 500, 0);
 
     assertThat(broken(FIRST, DELETED, search(300, 1, 1))).containsExactly(Promise.STAYS_DELETED);
     assertThat(broken(FIRST, unknown, get(300), get(400, 1)))
@@ -102,7 +102,7 @@ class CheckerTest {
     assertThat(broken(first, delete, write(300, old, 409, 0))).isEmpty();
     assertThat(broken(first, delete, write(300, old, 201, 1))).containsExactly(Promise.VERSIONS);
     assertThat(broken(write(100, old, 409, 0))).containsExactly(Promise.VERSIONS);
-    assertThat(broken(write(100, old, 504, 0), write(200, old, 409, 0))).isEmpty();
+    assertThat(broken(write(100, old, 500, 0), write(200, old, 409, 0))).isEmpty();
   }
 
   @Test
@@ -149,7 +149,19 @@ class CheckerTest {
 
   @Test
   void anUndocumentedStatusIsCaught() {
-    assertThat(broken(put(100, 1, 500))).containsExactly(Promise.CLEAR_ERRORS);
+    assertThat(broken(put(100, 1, Event.BROKEN))).containsExactly(Promise.CLEAR_ERRORS);
+  }
+
+  @Test
+  void aWriteMayNotGetTheStatusThatClientsResendUnasked() {
+    assertThat(broken(put(100, 1, 504))).containsExactly(Promise.CLEAR_ERRORS);
+  }
+
+  @Test
+  void aDeleteByQueryThatIsRefusedHasDeletedNothing() {
+    assertThat(broken(FIRST, sweep(3000, 1, 500, 1), get(3100))).isEmpty();
+    assertThat(broken(FIRST, sweep(3000, 1, 503, 1))).containsExactly(Promise.SWEPT);
+    assertThat(broken(FIRST, sweep(3000, 1, 503, 0), get(3100))).containsExactly(Promise.DURABLE);
   }
 
   @Test
@@ -165,7 +177,7 @@ class CheckerTest {
 
     assertThat(broken(FIRST, write(300, update, 200, 2))).isEmpty();
     assertThat(broken(FIRST, DELETED, write(300, update, 404, 0))).isEmpty();
-    assertThat(broken(FIRST, put(200, 2, 504), write(300, update, 409, 0))).isEmpty();
+    assertThat(broken(FIRST, put(200, 2, 500), write(300, update, 409, 0))).isEmpty();
     assertThat(broken(FIRST, DELETED, write(300, update, 200, 3)))
         .containsExactly(Promise.VERSIONS);
     assertThat(broken(FIRST, write(300, update, 404, 0))).containsExactly(Promise.VERSIONS);
@@ -237,7 +249,7 @@ class CheckerTest {
     Write posted = create(100, block, 1, 201);
 
     assertThat(broken(posted, search(3000, block, 1, 1))).isEmpty();
-    assertThat(broken(create(100, block, 1, 504), search(3000, block, 1, 1))).isEmpty();
+    assertThat(broken(create(100, block, 1, 500), search(3000, block, 1, 1))).isEmpty();
     assertThat(
             List.of(
                 broken(posted, search(3000, block, 2, 1, 1)),

@@ -1,0 +1,102 @@
+package io.evenkeel.rest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.client.Request;
+import io.evenkeel.client.Response;
+import io.evenkeel.local.NodeFolder;
+import io.evenkeel.local.Wait;
+import io.evenkeel.testing.TestCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.opensearch.client.opensearch._types.OpenSearchException;
+import org.opensearch.client.transport.httpclient5.ResponseException;
+
+/** What the official client, with its default retries, reports while two of three servers hang. */
+class FrozenServersIT {
+  private static final int WRITES = 10;
+  private static final int OLD_LISTINGS = 2000;
+
+  @Test
+  void aRefusalMeansThatNothingWasAppliedAndNothingIsAppliedTwice() throws IOException {
+    try (var cluster = TestCluster.start(3, 2);
+        var client = OfficialClient.of(cluster.local().endpoint().urls().toArray(URI[]::new))) {
+      String old = "{\"index\": {}}\n{\"n\": -1}\n".repeat(OLD_LISTINGS);
+      for (int router = 0; router < 2; router++) {
+        cluster.client().send(Request.ndjson("/jobs/_bulk?refresh", old)).orThrow();
+      }
+      var sweep =
+          cluster
+              .client()
+              .sendAsync(Request.post("/jobs/_delete_by_query?scroll_size=1", having(-1)));
+      assertThat(Wait.until(Duration.ofSeconds(30), () -> count(cluster, -1) < 2 * OLD_LISTINGS))
+          .isTrue();
+
+      List<NodeFolder> frozen =
+          List.of(cluster.local().node("server-1"), cluster.local().node("server-2"));
+      frozen.forEach(NodeFolder::pause);
+      List<CompletableFuture<Integer>> writes =
+          IntStream.range(0, WRITES)
+              .mapToObj(
+                  n ->
+                      CompletableFuture.supplyAsync(
+                          () -> write(client, n), Thread::startVirtualThread))
+              .toList();
+      // A client that retried would now be waiting on its second router.
+      CompletableFuture.allOf(writes.toArray(CompletableFuture[]::new))
+          .completeOnTimeout(null, 24, TimeUnit.SECONDS)
+          .join();
+      Response swept = sweep.join();
+      frozen.forEach(NodeFolder::resume);
+      List<Integer> statuses = writes.stream().map(CompletableFuture::join).toList();
+      cluster.local().awaitHealth("green", Duration.ofSeconds(90));
+      cluster.send("POST", "/jobs/_refresh", "").orThrow();
+
+      assertThat(statuses).contains(500).isSubsetOf(500, 503);
+      for (int n = 0; n < WRITES; n++) {
+        assertThat(count(cluster, n)).isBetween(0L, statuses.get(n) == 500 ? 1L : 0L);
+      }
+      JsonNode report = swept.json();
+      assertThat(swept.status()).isEqualTo(500);
+      assertThat(report.at("/error/type").asText()).isEqualTo("partially_applied_exception");
+      assertThat(2 * OLD_LISTINGS - count(cluster, -1) - report.get("deleted").asLong())
+          .as("deletes that the reply gave as unknown")
+          .isBetween(0L, (long) report.get("failures").size());
+    }
+  }
+
+  /** Every other listing gets its id from the cluster. */
+  private static int write(OfficialClient client, int n) {
+    try {
+      String id = n % 2 == 0 ? null : "id" + n;
+      client.api().index(write -> write.index("jobs").id(id).document(Map.of("n", n)));
+      return 201;
+    } catch (OpenSearchException e) {
+      return e.status();
+    } catch (IOException e) {
+      for (Throwable cause = e; cause != null; cause = cause.getCause()) {
+        if (cause instanceof ResponseException refusal) {
+          return refusal.status();
+        }
+      }
+      throw new AssertionError(e);
+    }
+  }
+
+  private static String having(int n) {
+    return "{\"query\": {\"term\": {\"n\": " + n + "}}}";
+  }
+
+  private static long count(TestCluster cluster, int n) {
+    String path = "/jobs/_count?allow_partial_search_results=false";
+    return cluster.send("POST", path, having(n)).orThrow().json().get("count").asLong();
+  }
+}

@@ -1,0 +1,107 @@
+package io.evenkeel.rest.document;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.replication.Condition;
+import io.evenkeel.replication.DocumentClient;
+import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.WriteOp;
+import io.evenkeel.replication.WriteResult;
+import io.evenkeel.rest.Bytes;
+import io.evenkeel.rest.Coordination;
+import io.evenkeel.rest.index.Indexes;
+import io.evenkeel.schema.Schema;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The servers are played by this test, which fails the first write to X and takes all others. */
+class WriterTest {
+  private final List<String> sent = Collections.synchronizedList(new ArrayList<>());
+  private int firstStatus = 429;
+  private ReadResult stored = new ReadResult.Absent();
+
+  @ParameterizedTest
+  @CsvSource({"429, 429", "503, 503", "500, 503", "409, 200"})
+  void aDeleteFarLaterInABulkDoesNotOvertakeAWriteThatTheClientWillResend(int first, int second) {
+    firstStatus = first;
+    var actions = new ArrayList<>(List.of(action(Action.Type.INDEX, "X", "{}")));
+    for (int i = 0; i < 12_000; i++) {
+      actions.add(action(Action.Type.INDEX, "other" + i, "{}"));
+    }
+    actions.add(action(Action.Type.DELETE, "X", ""));
+
+    List<Integer> statuses = apply(actions);
+
+    assertThat(statuses).startsWith(first).endsWith(second);
+    assertThat(statuses.subList(1, 12_001)).containsOnly(200);
+    assertThat(Collections.frequency(sent, "X")).isEqualTo(second == 200 ? 2 : 1);
+  }
+
+  @Test
+  void anUpdateIsNotJudgedByAListingThatLacksTheRefusedWriteBeforeIt() {
+    assertThat(
+            apply(
+                List.of(
+                    action(Action.Type.INDEX, "X", "{}"),
+                    action(Action.Type.UPDATE, "X", "{\"doc\": {}}"),
+                    action(Action.Type.INDEX, "X", "not JSON"),
+                    action(Action.Type.DELETE, "X", ""))))
+        .containsExactly(429, 429, 400, 429);
+  }
+
+  @Test
+  void aWriteDoesNotOvertakeAnUpdateWhoseReadFailed() {
+    stored = ReadResult.UNCONFIRMED;
+
+    assertThat(
+            apply(
+                List.of(
+                    action(Action.Type.UPDATE, "Y", "{\"doc\": {}, \"upsert\": {}}"),
+                    action(Action.Type.DELETE, "Y", ""))))
+        .containsExactly(503, 503);
+    assertThat(sent).isEmpty();
+  }
+
+  private List<Integer> apply(List<Action> actions) {
+    var index = new IndexInfo(1, "jobs", Schema.define(new byte[0]), 1, 0);
+    var map = new ClusterMap(1, List.of(), List.of(), index, List.of());
+    var coordination = new Coordination(null, fake(MapSource.class, (_, _, _) -> map), null, null);
+    DocumentClient documents =
+        fake(
+            DocumentClient.class,
+            (_, method, arguments) ->
+                completedFuture(
+                    method.getName().equals("write")
+                        ? ((List<?>) arguments[0]).stream().map(op -> write((WriteOp) op)).toList()
+                        : Collections.nCopies(((List<?>) arguments[1]).size(), stored)));
+    return new Writer(new Indexes(coordination, InstantSource.system()), documents)
+        .apply(actions, null).stream().map(Outcome::status).toList();
+  }
+
+  private WriteResult write(WriteOp op) {
+    sent.add(op.id());
+    return op.id().equals("X") && Collections.frequency(sent, "X") == 1
+        ? new WriteResult.Failed(firstStatus, "some_exception", "some reason")
+        : new WriteResult.Written(WriteResult.Effect.UPDATED, 1, 1, 1, 3);
+  }
+
+  private static <T> T fake(Class<T> type, InvocationHandler answers) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, answers));
+  }
+
+  private static Action action(Action.Type type, String id, String body) {
+    return new Action(type, "jobs", id, Condition.NONE, Bytes.of(body.getBytes(UTF_8)), 0);
+  }
+}
