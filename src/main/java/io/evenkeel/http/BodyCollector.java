@@ -16,7 +16,7 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
-/** Gathers one request's body within its route's limit and the body budget. */
+/** Gathers one request's body within its route's limit and the memory budget. */
 final class BodyCollector {
   /** None of these can be sent by an HTML form, or by a script without the server's consent. */
   private static final Pattern JSON_TYPE =
@@ -31,12 +31,12 @@ final class BodyCollector {
   private final long declaredBytes;
   private final @Nullable String contentType;
   private final String encoding;
-  private final BodyBudget.Claim claim;
+  private final MemoryBudget.Claim claim;
   private byte[] bytes = EMPTY;
   private int size;
 
   /** Throws if the headers alone show that the body will be refused. */
-  BodyCollector(HttpRequest head, int maxBytes, BodyBudget.Claim claim) {
+  BodyCollector(HttpRequest head, int maxBytes, MemoryBudget.Claim claim) {
     this.maxBytes = maxBytes;
     this.claim = claim;
     declaredBytes = HttpUtil.getContentLength(head, -1L);

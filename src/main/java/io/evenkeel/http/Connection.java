@@ -6,7 +6,6 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -14,8 +13,8 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -25,31 +24,67 @@ import org.slf4j.LoggerFactory;
 /**
  * One client's connection. Responses leave in the order of their requests. Pipelined reads run side
  * by side; anything else runs alone, so a pipeline's writes take effect in order.
+ *
+ * <p>Its memory is bounded because it takes no request while its pipeline or its socket is full,
+ * and its time because every wait for the client has a stopwatch.
  */
 final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final int MAX_PIPELINED = 64;
-  private static final int BODY_DEADLINE_SECONDS = 300;
+
+  /** The stopwatches are read this many times in the time of {@link HttpLimits#patience}. */
+  private static final int CHECKS = 10;
 
   private final RouteTable routes;
-  private final BodyBudget budget;
+  private final HttpLimits limits;
   private final Gate gate;
-  private final Executor workers;
+  private final Exchange.Threads threads;
   private final ArrayDeque<Exchange> unanswered = new ArrayDeque<>();
+
+  private final Stopwatch forCredentials = new Stopwatch();
+  private final Stopwatch forRequest = new Stopwatch();
+  private final Stopwatch forHeaders = new Stopwatch();
+  private final Stopwatch forBody = new Stopwatch();
+  private final Stopwatch forAnyReading = new Stopwatch();
+  private final Stopwatch forWholeResponse = new Stopwatch();
 
   /** The exchange whose body is arriving. It may have been refused and answered already. */
   private @Nullable Exchange arriving;
 
-  private @Nullable Future<?> bodyDeadline;
+  private @Nullable Future<?> checks;
   private boolean owesContinue;
   private boolean advancing;
+  private boolean socketFull;
+  private boolean paused;
   private boolean closing;
 
-  Connection(RouteTable routes, BodyBudget budget, Gate gate, Executor workers) {
+  Connection(RouteTable routes, HttpLimits limits, Gate gate, Exchange.Threads threads) {
     this.routes = routes;
-    this.budget = budget;
+    this.limits = limits;
     this.gate = gate;
-    this.workers = workers;
+    this.threads = threads;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    forCredentials.start();
+    long period = limits.patience().toNanos() / CHECKS;
+    checks =
+        context
+            .executor()
+            .scheduleWithFixedDelay(
+                () -> checkWaits(context), period, period, TimeUnit.NANOSECONDS);
+  }
+
+  /** Whether to decode the bytes that are waiting. If not, the decoder is told when to go on. */
+  boolean wantsInput() {
+    paused = !hasRoom();
+    forHeaders.runWhile(!paused && arriving == null);
+    return !paused;
+  }
+
+  private boolean hasRoom() {
+    return arriving != null || (unanswered.size() < MAX_PIPELINED && !socketFull);
   }
 
   @Override
@@ -75,12 +110,15 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void begin(ChannelHandlerContext context, HttpRequest head) {
-    var exchange = new Exchange(head, budget.new Claim(), context.alloc());
+    var exchange = new Exchange(head, limits, context.alloc());
     unanswered.add(exchange);
     arriving = exchange;
+    forHeaders.reset();
+    forRequest.reset();
     if (head.decoderResult().isSuccess()) {
-      exchange.admit(gate, routes);
+      exchange.admit(head, gate, routes);
       owesContinue = HttpUtil.is100ContinueExpected(head);
+      forCredentials.runWhile(!gate.hasAdmitted());
     }
     if (owesContinue && exchange.phase() == Phase.ANSWERED) {
       // The client may or may not send the body now, so the next request's start is unknown.
@@ -99,41 +137,45 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     closing |= arriving != null && !arriving.keepsAlive();
     arriving = null;
     owesContinue = false;
-    if (bodyDeadline != null) {
-      bodyDeadline.cancel(false);
-      bodyDeadline = null;
-    }
+    forBody.reset();
   }
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    Exchange exchange = arriving;
-    if (exchange != null && bodyDeadline == null) {
-      bodyDeadline =
-          context
-              .executor()
-              .schedule(
-                  () -> bodyIsLate(context, exchange), BODY_DEADLINE_SECONDS, TimeUnit.SECONDS);
-    }
+    forBody.runWhile(arriving != null);
     advance(context);
   }
 
-  private void bodyIsLate(ChannelHandlerContext context, Exchange exchange) {
-    giveUp(
-        exchange,
-        new ApiException(
-            408,
-            "timeout_exception",
-            "the body did not arrive within " + BODY_DEADLINE_SECONDS + " seconds"));
-    advance(context);
+  private void checkWaits(ChannelHandlerContext context) {
+    forRequest.runWhile(unanswered.isEmpty() && arriving == null);
+    forAnyReading.runWhile(socketFull || (closing && unanswered.isEmpty()));
+    forWholeResponse.runWhile(!unanswered.isEmpty() && unanswered.getFirst().isBeingSent());
+    // A client that does not read must not keep memory from those that do.
+    Duration readingPatience = limits.patience().dividedBy(limits.memory().isTight() ? CHECKS : 1);
+    if (forCredentials.exceeds(limits.patience())
+        || forHeaders.exceeds(limits.patience())
+        || forRequest.exceeds(limits.idle())
+        || forAnyReading.exceeds(readingPatience)
+        || forWholeResponse.exceeds(limits.transfer())) {
+      context.close();
+    } else if (arriving != null && forBody.exceeds(limits.transfer())) {
+      String reason =
+          "the body did not arrive within " + limits.transfer().toSeconds() + " seconds";
+      giveUp(arriving, new ApiException(408, "timeout_exception", reason));
+      advance(context);
+    }
   }
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    advance(context);
+    socketFull = !context.channel().isWritable();
+    if (!socketFull) {
+      forAnyReading.reset();
+      advance(context);
+    }
   }
 
-  /** Sends what is answered, starts what may run, and reads on only if there is room. */
+  /** Sends what is answered, starts what may run, and reads on if there is room. */
   private void advance(ChannelHandlerContext context) {
     if (advancing) {
       context.executor().execute(() -> advance(context)); // Writing can call back into here.
@@ -142,19 +184,33 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     advancing = true;
     try {
       sendAnswered(context);
-      if (context.channel().isWritable()) {
+      if (!socketFull) {
         startReady(context);
       }
-      context.channel().config().setAutoRead(unanswered.size() <= MAX_PIPELINED);
     } finally {
       advancing = false;
+    }
+    if (paused && hasRoom()) {
+      paused = false;
+      context
+          .executor()
+          .execute(() -> context.pipeline().fireUserEventTriggered(RequestDecoder.Signal.RESUME));
     }
   }
 
   private void sendAnswered(ChannelHandlerContext context) {
     boolean wrote = false;
-    while (!unanswered.isEmpty() && unanswered.getFirst().phase() == Phase.ANSWERED) {
-      context.write(unanswered.removeFirst().takeResponse(), context.voidPromise());
+    while (!socketFull && !unanswered.isEmpty()) {
+      Exchange first = unanswered.getFirst();
+      if (first.phase() != Phase.ANSWERED) {
+        break;
+      }
+      HttpObject message = first.nextMessage();
+      if (!first.isBeingSent()) {
+        unanswered.removeFirst();
+        forWholeResponse.reset();
+      }
+      context.write(message, context.voidPromise());
       wrote = true;
     }
     if (owesContinue && unanswered.size() == 1) {
@@ -172,29 +228,24 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void startReady(ChannelHandlerContext context) {
-    int ahead = 0;
+    boolean first = true;
     for (Exchange exchange : unanswered) {
-      if (ahead == MAX_PIPELINED || (ahead > 0 && !exchange.isReadOnly())) {
+      if (!first && !exchange.isReadOnly()) {
         return;
       }
       if (exchange.phase() == Phase.READY) {
-        exchange
-            .run(context.executor(), workers)
-            .thenAccept(response -> finish(context, exchange, response));
+        exchange.run(
+            threads, reply -> context.executor().execute(() -> finish(context, exchange, reply)));
       }
       if (!exchange.isReadOnly()) {
         return;
       }
-      ahead++;
+      first = false;
     }
   }
 
-  private void finish(ChannelHandlerContext context, Exchange exchange, FullHttpResponse response) {
-    if (!context.executor().inEventLoop() || advancing) {
-      context.executor().execute(() -> finish(context, exchange, response));
-      return;
-    }
-    exchange.answer(response);
+  private void finish(ChannelHandlerContext context, Exchange exchange, Reply reply) {
+    exchange.answer(reply);
     if (context.channel().isActive()) {
       advance(context);
     } else {
@@ -205,8 +256,12 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     endBody();
+    closing = true;
     unanswered.forEach(Exchange::abandon);
     unanswered.clear();
+    if (checks != null) {
+      checks.cancel(false);
+    }
   }
 
   @Override

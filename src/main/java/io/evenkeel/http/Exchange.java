@@ -3,13 +3,13 @@ package io.evenkeel.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Futures;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,30 +40,61 @@ final class Exchange {
 
   private static final int MAX_PARAMS = 1024;
 
-  private record Accepted(Route route, Params params, BodyCollector body) {}
+  /** What a waiting request holds besides its URL and body. */
+  private static final int OVERHEAD_BYTES = 1024;
+
+  /**
+   * Where work leaves the I/O thread.
+   *
+   * @param quick renders small responses, and does nothing that could hold them up
+   * @param workers virtual threads, for all that blocks or may take long
+   */
+  record Threads(EventExecutor quick, Executor workers) {
+    void runQuickly(Runnable task) {
+      if (quick.inEventLoop()) {
+        task.run();
+      } else {
+        quick.execute(task);
+      }
+    }
+
+    void runOnWorker(Runnable task) {
+      if (Thread.currentThread().isVirtual()) {
+        task.run();
+      } else {
+        workers.execute(task);
+      }
+    }
+  }
+
+  private record Accepted(Route route, Params params, BodyCollector body, Allowance allowance) {}
 
   private final long startNanos = System.nanoTime();
-  private final HttpRequest head;
-  private final BodyBudget.Claim claim;
+  private final HttpLimits limits;
+  private final MemoryBudget.Claim claim;
   private final ByteBufAllocator allocator;
+  private final boolean wantsBody;
+  private final boolean oldProtocol;
   private Phase phase = Phase.READING;
   private boolean keepAlive;
   private String routeName = "none";
   private Renderer renderer = Renderer.PLAIN;
   private @Nullable Accepted accepted;
-  private @Nullable FullHttpResponse response;
+  private @Nullable Reply reply;
 
-  Exchange(HttpRequest head, BodyBudget.Claim claim, ByteBufAllocator allocator) {
-    this.head = head;
-    this.claim = claim;
+  Exchange(HttpRequest head, HttpLimits limits, ByteBufAllocator allocator) {
+    this.limits = limits;
     this.allocator = allocator;
+    claim = limits.memory().new Claim();
+    wantsBody = !head.method().equals(HttpMethod.HEAD);
+    oldProtocol = head.protocolVersion().equals(HttpVersion.HTTP_1_0);
     keepAlive = HttpUtil.isKeepAlive(head);
   }
 
   /** Checks everything that the headers decide, before any of the body is kept. */
-  void admit(Gate gate, RouteTable routes) {
+  void admit(HttpRequest head, Gate gate, RouteTable routes) {
     try {
-      accepted = accept(gate.admit(head.headers()), routes);
+      accepted = accept(head, gate.admit(head.headers()), routes);
     } catch (ApiException e) {
       refuse(e);
     } catch (IllegalArgumentException e) {
@@ -70,7 +102,7 @@ final class Exchange {
     }
   }
 
-  private Accepted accept(Role role, RouteTable routes) {
+  private Accepted accept(HttpRequest head, Role role, RouteTable routes) {
     var url = new QueryStringDecoder(head.uri(), UTF_8, true, MAX_PARAMS, true);
     Map<String, String> values = new HashMap<>();
     url.parameters().forEach((name, given) -> values.put(name, given.getLast()));
@@ -86,7 +118,12 @@ final class Exchange {
     }
     route.refuseUnknown(url.rawPath(), values.keySet());
     values.putAll(match.placeholders());
-    return new Accepted(route, params, new BodyCollector(head, route.maxBodyBytes(), claim));
+    claim.add(OVERHEAD_BYTES + head.uri().length());
+    return new Accepted(
+        route,
+        params,
+        new BodyCollector(head, route.maxBodyBytes(), claim),
+        new Allowance(claim, limits.rendering(), route.role() == Role.READ));
   }
 
   /** Takes a piece of the body. After a refusal the rest is dropped. */
@@ -105,88 +142,101 @@ final class Exchange {
   /** Answers with an error, unless there is an answer already. */
   void refuse(ApiException error) {
     if (phase == Phase.READING) {
-      answer(renderError(error));
+      claim.release();
+      answer(renderer.render(error));
     }
   }
 
-  /** Runs the handler. The future never fails, and completes on the I/O thread or a worker. */
-  CompletableFuture<FullHttpResponse> run(EventExecutor ioThread, Executor workers) {
+  /** Runs the handler and renders its answer. {@code done} is called once, on any thread. */
+  void run(Threads threads, Consumer<Reply> done) {
     phase = Phase.RUNNING;
     Accepted request = Objects.requireNonNull(accepted);
-    boolean offload =
-        request.route().isBlocking()
-            || request.body().isCompressed()
-            || request.body().size() > INLINE_BODY_BYTES;
-    Executor home = request.route().isBlocking() ? workers : task -> runOn(ioThread, task);
-    return CompletableFuture.completedFuture(request)
-        .thenComposeAsync(ready -> handle(ready, home), offload ? workers : home)
-        .handleAsync(this::render, home);
-  }
-
-  private static void runOn(EventExecutor thread, Runnable task) {
-    if (thread.inEventLoop()) {
-      task.run();
+    if (request.route().isBlocking()
+        || request.body().isCompressed()
+        || request.body().size() > INLINE_BODY_BYTES) {
+      threads.workers().execute(() -> handle(request, threads, done));
     } else {
-      thread.execute(task);
+      handle(request, threads, done);
     }
   }
 
-  private CompletableFuture<RestResponse> handle(Accepted request, Executor home) {
-    return request
-        .route()
-        .handler()
-        .handle(
-            new RestRequest(request.params(), request.body().take(), startNanos, claim::add, home));
+  private void handle(Accepted request, Threads threads, Consumer<Reply> done) {
+    Executor home = request.route().isBlocking() ? threads.workers() : threads::runQuickly;
+    Futures.attempt(() -> callHandler(request, home))
+        .whenComplete(
+            (answer, failure) -> {
+              if (failure != null) {
+                done.accept(renderer.render(Errors.explain(failure)));
+              } else if (renderer.isQuick(answer)) {
+                threads.runQuickly(() -> done.accept(render(request, answer)));
+              } else {
+                threads.runOnWorker(() -> done.accept(render(request, answer)));
+              }
+            });
   }
 
-  private FullHttpResponse render(@Nullable RestResponse answer, @Nullable Throwable failure) {
-    if (failure != null) {
-      return renderError(Errors.explain(failure));
-    }
+  private CompletableFuture<RestResponse> callHandler(Accepted request, Executor home) {
     try {
-      return renderer.render(Objects.requireNonNull(answer), allocator);
-    } catch (RuntimeException | OutOfMemoryError e) {
-      // Netty throws the latter when its buffers are used up.
-      return renderError(Errors.explain(e));
+      return request
+          .route()
+          .handler()
+          .handle(
+              new RestRequest(
+                  request.params(), request.body().take(), startNanos, claim::add, home));
+    } catch (Error e) {
+      return CompletableFuture.failedFuture(e); // A stack overflow must still get an answer.
     }
   }
 
-  private FullHttpResponse renderError(ApiException error) {
-    return renderer.forErrors().render(Errors.response(error), allocator);
+  private Reply render(Accepted request, RestResponse answer) {
+    try {
+      return renderer.render(answer, allocator, request.allowance());
+    } catch (RuntimeException | Error e) {
+      return renderer.render(Errors.explain(e));
+    }
   }
 
-  void answer(FullHttpResponse rendered) {
+  void answer(Reply rendered) {
     phase = Phase.ANSWERED;
-    response = rendered;
+    reply = rendered;
     accepted = null;
-    claim.release();
-    RequestMetrics.record(routeName, rendered.status().code(), System.nanoTime() - startNanos);
+    if (!wantsBody) {
+      rendered.dropBody();
+    }
+    RequestMetrics.record(routeName, rendered.status(), System.nanoTime() - startNanos);
   }
 
-  /** Hands the response over for sending. */
-  FullHttpResponse takeResponse() {
-    FullHttpResponse message = Objects.requireNonNull(response);
-    response = null;
-    if (!keepAlive) {
-      message.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-    } else if (head.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
-      message.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+  /** The next part of the response. With the last, the request's memory is given back. */
+  HttpObject nextMessage() {
+    Reply sending = Objects.requireNonNull(reply);
+    if (!sending.isBegun() && (!keepAlive || oldProtocol)) {
+      sending
+          .headers()
+          .set(
+              HttpHeaderNames.CONNECTION,
+              keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
     }
-    if (!head.method().equals(HttpMethod.HEAD)) {
-      return message;
+    HttpObject message = sending.next();
+    if (sending.isSent()) {
+      claim.release();
     }
-    message.release();
-    return message.replace(Unpooled.EMPTY_BUFFER);
+    return message;
+  }
+
+  /** Whether some of the response has left, but not all. */
+  boolean isBeingSent() {
+    return reply != null && reply.isBegun() && !reply.isSent();
   }
 
   /** Frees what is held, because the connection has closed. A running handler keeps its claim. */
   void abandon() {
-    if (phase != Phase.RUNNING) {
+    if (phase == Phase.RUNNING) {
+      Objects.requireNonNull(accepted).allowance().cancel();
+    } else {
       claim.release();
     }
-    if (response != null) {
-      response.release();
-      response = null;
+    if (reply != null) {
+      reply.dropBody();
     }
   }
 

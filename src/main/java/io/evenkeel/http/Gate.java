@@ -38,6 +38,11 @@ final class Gate {
     return admittedRole;
   }
 
+  /** Whether any request so far came from someone who is let in. */
+  boolean hasAdmitted() {
+    return admittedHeader != null;
+  }
+
   private void refuseOtherOrigins(@Nullable String origin, String host) {
     if (origin != null
         && !origin.equalsIgnoreCase((credentials == null ? "http://" : "https://") + host)) {

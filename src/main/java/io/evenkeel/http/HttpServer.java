@@ -7,42 +7,47 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.DefaultEventExecutorGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutorGroup;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Listens for HTTP or HTTPS and hands requests to their routes. */
 public final class HttpServer implements AutoCloseable {
-  private static final int MAX_LINE_BYTES = 16 * 1024;
-  private static final int MAX_HEADER_BYTES = 16 * 1024;
-  private static final int CHUNK_BYTES = 64 * 1024;
+  /** A connection stops writing at the second figure, and goes on at the first. */
+  private static final WriteBufferWaterMark UNSENT_BYTES =
+      new WriteBufferWaterMark(16 * 1024, 48 * 1024);
 
   private final EventLoopGroup ioThreads;
+  private final EventExecutorGroup renderThreads;
   private final Channel listener;
 
-  private HttpServer(EventLoopGroup ioThreads, Channel listener) {
+  private HttpServer(EventLoopGroup ioThreads, EventExecutorGroup renderThreads, Channel listener) {
     this.ioThreads = ioThreads;
+    this.renderThreads = renderThreads;
     this.listener = listener;
   }
 
-  /** Starts listening. Request bodies may fill a quarter of the heap. */
+  /** Starts listening, within limits that suit the heap. {@code workers} are virtual threads. */
   public static HttpServer start(HttpSettings settings, List<Route> routes, Executor workers)
       throws IOException {
-    return start(settings, routes, workers, new BodyBudget(Runtime.getRuntime().maxMemory() / 4));
+    return start(settings, routes, workers, HttpLimits.forHeap(Runtime.getRuntime().maxMemory()));
   }
 
   static HttpServer start(
-      HttpSettings settings, List<Route> routes, Executor workers, BodyBudget budget)
+      HttpSettings settings, List<Route> routes, Executor workers, HttpLimits limits)
       throws IOException {
     InetAddress host = InetAddress.getByName(settings.host());
     HttpSecurity security = settings.security();
@@ -54,11 +59,20 @@ public final class HttpServer implements AutoCloseable {
     }
     Credentials credentials = security == null ? null : Credentials.read(security.credentials());
     var table = new RouteTable(routes);
+    var renderThreads =
+        new DefaultEventExecutorGroup(ioThreadCount(), new DefaultThreadFactory("render", true));
     return bind(
         new InetSocketAddress(host, settings.port()),
+        renderThreads,
         pipeline(
             security == null ? null : tls(security),
-            () -> new Connection(table, budget, new Gate(credentials), workers)));
+            new Semaphore(limits.connections()),
+            () ->
+                new Connection(
+                    table,
+                    limits,
+                    new Gate(credentials),
+                    new Exchange.Threads(renderThreads.next(), workers))));
   }
 
   private static SslContext tls(HttpSecurity security) throws IOException {
@@ -72,26 +86,31 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private static ChannelInitializer<Channel> pipeline(
-      @Nullable SslContext tls, Supplier<Connection> connections) {
-    var limits =
-        new HttpDecoderConfig()
-            .setMaxInitialLineLength(MAX_LINE_BYTES)
-            .setMaxHeaderSize(MAX_HEADER_BYTES)
-            .setMaxChunkSize(CHUNK_BYTES);
+      @Nullable SslContext tls, Semaphore places, Supplier<Connection> connections) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
+        if (!places.tryAcquire()) {
+          channel.close();
+          return;
+        }
+        channel.closeFuture().addListener(_ -> places.release());
         if (tls != null) {
           channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
+        Connection connection = connections.get();
         channel
             .pipeline()
-            .addLast(new HttpRequestDecoder(limits), new HttpResponseEncoder(), connections.get());
+            .addLast(
+                new RequestDecoder(connection::wantsInput), new HttpResponseEncoder(), connection);
       }
     };
   }
 
-  private static HttpServer bind(InetSocketAddress address, ChannelInitializer<Channel> pipeline)
+  private static HttpServer bind(
+      InetSocketAddress address,
+      EventExecutorGroup renderThreads,
+      ChannelInitializer<Channel> pipeline)
       throws IOException {
     EventLoopGroup ioThreads = Sockets.threads("http", ioThreadCount());
     ChannelFuture bound =
@@ -100,6 +119,7 @@ public final class HttpServer implements AutoCloseable {
             .channel(Sockets.serverChannel())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_BYTES)
             .childHandler(pipeline)
             .bind(address)
             .awaitUninterruptibly();
@@ -114,7 +134,7 @@ public final class HttpServer implements AutoCloseable {
               + bound.cause().getMessage(),
           bound.cause());
     }
-    return new HttpServer(ioThreads, bound.channel());
+    return new HttpServer(ioThreads, renderThreads, bound.channel());
   }
 
   /**
@@ -132,6 +152,7 @@ public final class HttpServer implements AutoCloseable {
 
   @Override
   public void close() {
+    renderThreads.shutdownGracefully(0, 2, TimeUnit.SECONDS);
     ioThreads.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 }

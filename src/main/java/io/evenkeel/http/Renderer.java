@@ -3,160 +3,174 @@ package io.evenkeel.http;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.util.DefaultIndenter;
 import com.fasterxml.jackson.core.util.DefaultPrettyPrinter;
+import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import io.evenkeel.runtime.ApiException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.List;
 
 /**
  * Turns a handler's response into bytes. {@code pretty} and {@code filter_path} are a second pass
  * over the rendered JSON, so that the first can splice stored listings without parsing them.
  */
-record Renderer(boolean pretty, List<String> filterPath) {
-  static final Renderer PLAIN = new Renderer(false, List.of());
+record Renderer(boolean pretty, FilterPath filterPath) {
+  static final Renderer PLAIN = new Renderer(false, FilterPath.NONE);
 
-  private static final JsonFactory FACTORY = new JsonFactory();
+  /** The default pool is by thread, which would give every virtual thread new buffers. */
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .recyclerPool(JsonRecyclerPools.newBoundedPool(64))
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
+          .build();
+
   private static final AsciiString JSON_TYPE =
       AsciiString.cached("application/json; charset=UTF-8");
-  private static final int FIRST_BUFFER_BYTES = 2048;
-  private static final int MAX_RESPONSE_BYTES = 200 << 20;
+  private static final int TOKENS_PER_CHECK = 64;
 
   static Renderer of(Params params) {
     if (!params.has("pretty") && !params.has("filter_path")) {
       return PLAIN;
     }
-    return new Renderer(params.flag("pretty", false), params.list("filter_path"));
+    return new Renderer(params.flag("pretty", false), FilterPath.of(params.list("filter_path")));
   }
 
-  /** Errors are never filtered: a filter written for the answer would hide them. */
-  Renderer forErrors() {
-    return new Renderer(pretty, List.of());
+  /** Whether the response takes about as long as copying a small page does. */
+  boolean isQuick(RestResponse response) {
+    return response instanceof RestResponse.OfJson json && json.quick() && !reshapes();
   }
 
-  FullHttpResponse render(RestResponse response, ByteBufAllocator allocator) {
+  private boolean reshapes() {
+    return pretty || !filterPath.isEmpty();
+  }
+
+  Reply render(RestResponse response, ByteBufAllocator allocator, Allowance allowance) {
+    allowance.start();
     return switch (response) {
-      case RestResponse.OfJson(int status, JsonBody body) ->
-          message(status, JSON_TYPE, json(body, allocator));
+      case RestResponse.OfJson(int status, JsonBody body, boolean _) ->
+          new Reply(status, JSON_TYPE, json(body, allocator, allowance).pieces());
       case RestResponse.OfBytes(int status, String type, byte[] body) ->
-          confined(message(status, type, Unpooled.wrappedBuffer(body)));
+          confined(
+              new Reply(status, type, fill(allocator, allowance, out -> out.write(body)).pieces()));
     };
   }
 
-  private ByteBuf json(JsonBody body, ByteBufAllocator allocator) {
-    ByteBuf plain = write(body, allocator);
-    if (!pretty && filterPath.isEmpty()) {
+  /**
+   * An error is small and must get through, so it needs no allowance. It is never filtered: a
+   * filter written for the answer would hide it.
+   */
+  Reply render(ApiException error) {
+    var bytes = new ByteArrayOutputStream(256);
+    try {
+      generate(json -> Errors.write(indented(json), error), bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (pretty) {
+      bytes.write('\n');
+    }
+    return new Reply(
+        error.status(), JSON_TYPE, List.of(Unpooled.wrappedBuffer(bytes.toByteArray())));
+  }
+
+  private Output json(JsonBody body, ByteBufAllocator allocator, Allowance allowance) {
+    Output plain = fill(allocator, allowance, out -> generate(body, out));
+    if (!reshapes()) {
       return plain;
     }
     try {
-      ByteBuf reshaped = write(json -> reshape(plain, json), allocator);
-      if (!reshaped.isReadable()) {
-        reshaped.writeByte('{').writeByte('}');
-      }
-      return pretty ? reshaped.writeByte('\n') : reshaped;
+      return fill(
+          allocator,
+          allowance,
+          out -> {
+            generate(json -> reshape(plain.pieces(), json, allowance), out);
+            if (out.isEmpty()) {
+              out.write(new byte[] {'{', '}'});
+            }
+            if (pretty) {
+              out.write('\n');
+            }
+          });
     } finally {
-      plain.release();
+      plain.discard();
     }
   }
 
-  private void reshape(ByteBuf plain, JsonGenerator target) throws IOException {
-    if (pretty) {
-      target.setPrettyPrinter(
-          new DefaultPrettyPrinter().withArrayIndenter(new DefaultIndenter("  ", "\n")));
-    }
-    JsonGenerator filtered = PathFilter.wrap(target, filterPath);
-    try (JsonParser parser = FACTORY.createParser((InputStream) new ByteBufInputStream(plain))) {
-      while (parser.nextToken() != null) {
+  private void reshape(List<ByteBuf> plain, JsonGenerator target, Allowance allowance)
+      throws IOException {
+    JsonGenerator filtered = filterPath.wrap(indented(target));
+    List<InputStream> pieces = plain.stream().<InputStream>map(ByteBufInputStream::new).toList();
+    try (JsonParser parser =
+        FACTORY.createParser(new SequenceInputStream(Collections.enumeration(pieces)))) {
+      for (int tokens = 1; parser.nextToken() != null; tokens++) {
         if (parser.currentToken().isNumeric()) {
           filtered.writeNumber(parser.getText());
         } else {
           filtered.copyCurrentEvent(parser);
         }
+        if (tokens % TOKENS_PER_CHECK == 0) {
+          allowance.checkTime();
+        }
       }
     }
   }
 
-  private static ByteBuf write(JsonBody body, ByteBufAllocator allocator) {
-    ByteBuf buffer = allocator.ioBuffer(FIRST_BUFFER_BYTES, MAX_RESPONSE_BYTES);
-    boolean written = false;
+  private JsonGenerator indented(JsonGenerator json) {
+    return pretty
+        ? json.setPrettyPrinter(
+            new DefaultPrettyPrinter().withArrayIndenter(new DefaultIndenter("  ", "\n")))
+        : json;
+  }
+
+  private static void generate(JsonBody body, OutputStream out) throws IOException {
+    JsonGenerator json = FACTORY.createGenerator(out).setCodec(Json.MAPPER);
+    body.writeTo(json);
+    json.close(); // Not after a failure: closing writes, which could fail again.
+  }
+
+  private interface Filler {
+    void fill(Output out) throws IOException;
+  }
+
+  private static Output fill(ByteBufAllocator allocator, Allowance allowance, Filler filler) {
+    var out = new Output(allocator, allowance);
+    boolean filled = false;
     try {
-      try (JsonGenerator json = FACTORY.createGenerator(new Bounded(buffer))) {
-        json.setCodec(Json.MAPPER);
-        body.writeTo(json);
-      }
-      written = true;
-      return buffer;
+      filler.fill(out);
+      filled = true;
+      return out;
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      // Jackson wraps whatever is thrown while it writes a tree.
+      throw e.getCause() instanceof ApiException refusal ? refusal : new UncheckedIOException(e);
     } finally {
-      if (!written) {
-        buffer.release();
+      if (!filled) {
+        out.discard();
       }
     }
-  }
-
-  private static FullHttpResponse message(int status, CharSequence contentType, ByteBuf content) {
-    var message =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), content);
-    message
-        .headers()
-        .add(HttpHeaderNames.CONTENT_TYPE, contentType)
-        .addInt(HttpHeaderNames.CONTENT_LENGTH, content.readableBytes());
-    if (status == HttpResponseStatus.UNAUTHORIZED.code()) {
-      message
-          .headers()
-          .add(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Evenkeel\", charset=\"UTF-8\"");
-    }
-    return message;
   }
 
   /** A browser may show this as a page: it loads nothing from elsewhere and cannot be framed. */
-  private static FullHttpResponse confined(FullHttpResponse message) {
-    message
+  private static Reply confined(Reply reply) {
+    reply
         .headers()
         .add(
             HttpHeaderNames.CONTENT_SECURITY_POLICY,
             "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'")
         .add("x-content-type-options", "nosniff");
-    return message;
-  }
-
-  /** Fills a buffer, and refuses the request when it is full. */
-  private static final class Bounded extends OutputStream {
-    private final ByteBuf buffer;
-
-    Bounded(ByteBuf buffer) {
-      this.buffer = buffer;
-    }
-
-    @Override
-    public void write(int value) {
-      write(new byte[] {(byte) value}, 0, 1);
-    }
-
-    @Override
-    public void write(byte[] bytes, int offset, int length) {
-      if (length > buffer.maxWritableBytes()) {
-        throw ApiException.badRequest(
-            "the response would be larger than "
-                + MAX_RESPONSE_BYTES
-                + " bytes; ask for fewer listings or fields");
-      }
-      buffer.writeBytes(bytes, offset, length);
-    }
+    return reply;
   }
 }

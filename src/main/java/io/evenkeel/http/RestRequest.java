@@ -11,8 +11,9 @@ import java.util.function.LongConsumer;
  * @param params the URL's parameters and the path's placeholders
  * @param body whole and decompressed; empty if there was none
  * @param startNanos when its first line was read, on {@link System#nanoTime}
- * @param memory charges more bytes to the body budget until the response is sent, or throws a 429
- * @param home where the response will be rendered. Completing there saves a change of thread
+ * @param memory charges more bytes to the memory budget until the response is sent, or gives some
+ *     back if the number is negative. It throws a 429 or 413, which must end the request
+ * @param home where to go on after waiting, which is never a network thread
  */
 public record RestRequest(
     Params params, byte[] body, long startNanos, LongConsumer memory, Executor home) {

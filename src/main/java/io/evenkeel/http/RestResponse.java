@@ -8,29 +8,40 @@ import com.fasterxml.jackson.databind.JsonNode;
 public sealed interface RestResponse {
   int status();
 
-  /** JSON, to which {@code pretty} and {@code filter_path} apply. */
-  record OfJson(int status, JsonBody body) implements RestResponse {}
+  /**
+   * JSON, to which {@code pretty} and {@code filter_path} apply.
+   *
+   * @param quick whether writing it takes well under a millisecond. Such responses are rendered on
+   *     threads of their own, where no long one can hold them up
+   */
+  record OfJson(int status, JsonBody body, boolean quick) implements RestResponse {}
 
   /** Anything else, sent as it is. */
   record OfBytes(int status, String contentType, byte[] body) implements RestResponse {}
 
   static RestResponse json(int status, JsonBody body) {
-    return new OfJson(status, body);
+    return new OfJson(status, body, false);
   }
 
   static RestResponse json(int status, JsonNode tree) {
-    return new OfJson(status, json -> Json.MAPPER.writeTree(json, tree));
+    return new OfJson(status, json -> Json.MAPPER.writeTree(json, tree), false);
   }
 
   /** An object, of which the body writes the fields. */
   static RestResponse object(int status, JsonBody fields) {
+    return object(status, false, fields);
+  }
+
+  /** As {@link #object(int, JsonBody)}, and says whether it is {@link OfJson#quick}. */
+  static RestResponse object(int status, boolean quick, JsonBody fields) {
     return new OfJson(
         status,
         json -> {
           json.writeStartObject();
           fields.writeTo(json);
           json.writeEndObject();
-        });
+        },
+        quick);
   }
 
   static RestResponse ok(JsonNode tree) {

@@ -3,12 +3,14 @@
  * filter_path}) but none of its endpoints.
  *
  * <p>A <b>route</b> is one endpoint: its paths, the parameters it takes, the role it needs and its
- * handler. An <b>exchange</b> is one request and its response on a connection. The <b>body
- * budget</b> bounds the bytes of all request bodies that are being read or handled.
+ * handler. An <b>exchange</b> is one request and its response on a connection. The <b>memory
+ * budget</b> bounds the bytes of all requests in flight, from their bodies to their responses.
  *
- * <p>A connection and its exchanges are confined to one I/O thread. Handlers run there too and must
- * not block, unless the body is large or compressed or the route is a blocking one: then they run
- * on the worker pool. They may complete on any thread.
+ * <p>A connection and its exchanges are confined to one I/O thread. Handlers start there too and
+ * must not block, unless the body is large or compressed or the route is a blocking one: then they
+ * run on a <b>worker</b>, which is a virtual thread. They may complete on any thread. An I/O thread
+ * renders nothing but refusals: small responses go to a <b>render thread</b>, and others to a
+ * worker.
  */
 @NullMarked
 package io.evenkeel.http;

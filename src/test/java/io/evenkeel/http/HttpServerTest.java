@@ -8,6 +8,8 @@ import io.evenkeel.http.RawClient.Reply;
 import io.evenkeel.rest.RawJson;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.GZIPOutputStream;
+import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,17 +29,24 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(60)
 class HttpServerTest {
   private static final int LIMIT = 300_000;
+  private static final int CONNECTIONS = 8;
+  private static final Duration SHORT = Duration.ofMillis(300);
+  private static final Duration LONG = Duration.ofMinutes(5);
 
   private final BlockingQueue<CompletableFuture<RestResponse>> held = new LinkedBlockingQueue<>();
-  private final BodyBudget budget = new BodyBudget(400_000);
+  private final MemoryBudget budget = new MemoryBudget(700_000);
   private final ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor();
+  private List<Route> routes;
   private HttpServer server;
   private RawClient client;
 
   @BeforeEach
   void start() throws IOException {
-    List<Route> routes =
+    routes =
         List.of(
+            Route.immediate("large", Role.READ, HttpServerTest::large).on("GET", "/_large/{mib}"),
+            Route.immediate("report", Role.WRITE, HttpServerTest::large)
+                .on("POST", "/_large/{mib}"),
             Route.immediate(
                     "echo",
                     Role.READ,
@@ -57,8 +67,28 @@ class HttpServerTest {
                       throw new IllegalStateException("secret");
                     })
                 .on("GET", "/_broken"));
-    server = HttpServer.start(new HttpSettings("127.0.0.1", 0, null), routes, workers, budget);
+    listen(budget, LONG, LONG);
+  }
+
+  private void listen(MemoryBudget memory, Duration patience, Duration other) throws IOException {
+    if (server != null) {
+      client.close();
+      server.close();
+    }
+    var limits = new HttpLimits(memory, CONNECTIONS, patience, other, other, other);
+    server = HttpServer.start(new HttpSettings("127.0.0.1", 0, null), routes, workers, limits);
     client = new RawClient(server.port());
+  }
+
+  private static RestResponse large(RestRequest request) {
+    long mib = request.params().number("mib", 0);
+    return RestResponse.object(
+        200,
+        json -> {
+          for (long i = 0; i < mib; i++) {
+            json.writeStringField("text", "x".repeat(1 << 20));
+          }
+        });
   }
 
   @AfterEach
@@ -92,6 +122,7 @@ class HttpServerTest {
 
   @Test
   void aPipelineDeeperThanTheLimitIsAnsweredWhole() throws IOException {
+    listen(new MemoryBudget(2 << 20), LONG, LONG); // Room for 64 responses, but not for 1,000.
     for (int i = 0; i < 1000; i++) {
       client.head("GET /jobs/_doc/" + i);
     }
@@ -137,14 +168,19 @@ class HttpServerTest {
 
   @Test
   void aFullBudgetRefusesLargeBodiesButNotSmallOnes() throws Exception {
-    try (var other = new RawClient(server.port())) {
+    try (var other = new RawClient(server.port());
+        var third = new RawClient(server.port())) {
       other.post("/_slow", " ".repeat(LIMIT));
       var holder = held.take();
+      third.post("/_slow", " ".repeat(LIMIT));
+      var secondHolder = held.take();
 
       assertThat(client.post("/_echo", "1".repeat(LIMIT)).reply().status()).isEqualTo(429);
       assertThat(client.post("/_echo", "1").reply().status()).isEqualTo(200);
       holder.complete(RestResponse.text(200, ""));
       other.reply();
+      secondHolder.complete(RestResponse.text(200, ""));
+      third.reply();
     }
     assertThat(client.post("/_echo", "1".repeat(LIMIT)).reply().status()).isEqualTo(200);
   }
@@ -154,7 +190,9 @@ class HttpServerTest {
     client
         .head("POST /_echo", "Content-Type: application/json", "Content-Length: 2000")
         .send(new byte[1000]);
-    awaitUsed(1000);
+    while (budget.usedBytes() < 2000) {
+      Thread.sleep(5);
+    }
     client.close();
     awaitUsed(0);
     assertThat(budget.usedBytes()).isZero();
@@ -252,6 +290,9 @@ class HttpServerTest {
       h*.list.doc,-**.n   | {"hits":{"list":[{"doc":{"m":null}}]}}
       -hits               | {"took":1.50}
       nothing             | {}
+      **.**.**._id        | {"hits":{"list":[{"_id":"a"},{"_id":"b"}]}}
+      hits.**.list.**.m   | {"hits":{"list":[{"doc":{"m":null}}]}}
+      took,-hits.**       | {"took":1.50}
       """)
   void filterPathKeepsWhatItNames(String filter, String expected) throws IOException {
     String body =
@@ -259,6 +300,117 @@ class HttpServerTest {
         {"took": 1.50, "hits": {"list": [{"_id": "a", "doc": {"n": [1, 2], "m": null}}, {"_id": "b"}]}}""";
     assertThat(client.post("/_echo?filter_path=" + filter, body).reply().body())
         .isEqualTo(expected);
+  }
+
+  @Test
+  void overlappingWildcardsInFilterPathAreCheapAndTheirNumberIsLimited() throws IOException {
+    String deep = "{\"a\":".repeat(90) + "{\"n\":1}" + "}".repeat(90);
+
+    assertThat(client.post("/_echo?filter_path=" + "**.".repeat(1000) + "n", deep).reply().body())
+        .isEqualTo(deep);
+    assertThat(client.post("/_echo?filter_path=" + "**.".repeat(2000), deep).reply().body())
+        .contains("limited to 1024 names");
+  }
+
+  @Test
+  void aResponseCountsAgainstTheBudgetUnlessItReportsAWrite() throws IOException {
+    assertThat(client.head("GET /_large/1").reply().status()).isEqualTo(413);
+    assertThat(client.head("POST /_large/1").reply().body()).hasSizeGreaterThan(1 << 20);
+    assertThat(budget.usedBytes()).isZero();
+  }
+
+  @Test
+  void clientsThatDoNotReadHoldOnlyTheBudgetAndAreCutOff() throws Exception {
+    var memory = new MemoryBudget(50 << 20);
+    listen(memory, SHORT.multipliedBy(10), LONG);
+    client.head("GET /_large/30").replyWithoutBody();
+    try (var other = new RawClient(server.port())) {
+      assertThat(other.head("GET /_large/30").reply().status()).isEqualTo(429);
+      while (memory.usedBytes() > 0) {
+        Thread.sleep(5);
+      }
+      assertThat(other.head("GET /_large/30").reply().body()).hasSizeGreaterThan(30 << 20);
+    }
+  }
+
+  @Test
+  void aPipelineOfRefusalsThatNobodyReadsIsStoppedAndCutOff() throws IOException {
+    listen(budget, SHORT, LONG);
+    String refused = "GET /_nowhere HTTP/1.1\r\n\r\n".repeat(1000);
+
+    assertThatThrownBy(
+            () -> {
+              for (long sent = 0; sent < 64 << 20; sent += refused.length()) {
+                client.send(refused);
+              }
+            })
+        .isInstanceOf(IOException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"''", "GET /jobs/_doc/1 HT", "'GET / HTTP/1.1\r\nHost: localhost\r\n'"})
+  void aClientThatNeverFinishesItsHeadersIsCutOff(String begun) throws IOException {
+    listen(budget, SHORT, LONG);
+    if (!begun.isEmpty()) {
+      client.head("GET /jobs/_doc/1").reply();
+    }
+    assertThat(client.send(begun).isClosedByServer()).isTrue();
+  }
+
+  @Test
+  void anIdleConnectionIsClosedButNotOneThatWaitsForItsAnswer() throws Exception {
+    listen(budget, SHORT, SHORT);
+    client.head("GET /_slow");
+    var slow = held.take();
+    Thread.sleep(SHORT.multipliedBy(3));
+    slow.complete(RestResponse.text(200, "late"));
+
+    assertThat(client.reply().body()).isEqualTo("late");
+    assertThat(client.isClosedByServer()).isTrue();
+  }
+
+  @Test
+  void aLateBodyGetsA408() throws IOException {
+    listen(budget, SHORT, SHORT);
+    client.head("POST /_echo", "Content-Type: application/json", "Content-Length: 2").send("1");
+
+    assertThat(client.reply().status()).isEqualTo(408);
+    assertThat(client.isClosedByServer()).isTrue();
+  }
+
+  @Test
+  void renderingStopsAtItsTimeLimit() throws IOException {
+    routes =
+        List.of(
+            Route.immediate(
+                    "endless",
+                    Role.READ,
+                    _ ->
+                        RestResponse.json(
+                            200,
+                            json -> {
+                              while (true) {
+                                json.flush();
+                              }
+                            }))
+                .on("GET", "/"));
+    listen(budget, LONG, SHORT);
+
+    assertThat(client.head("GET /").reply().body()).contains("was not ready within");
+  }
+
+  @Test
+  void aConnectionPastTheLimitIsClosed() throws IOException {
+    client.head("GET /jobs/_doc/1").reply();
+    var others = new ArrayList<RawClient>();
+    for (int i = 1; i < CONNECTIONS; i++) {
+      others.add(new RawClient(server.port()));
+      assertThat(others.getLast().head("GET /jobs/_doc/1").reply().status()).isEqualTo(200);
+    }
+    try (var extra = new RawClient(server.port())) {
+      assertThat(extra.isClosedByServer()).isTrue();
+    }
+    IOUtils.close(others);
   }
 
   @Test

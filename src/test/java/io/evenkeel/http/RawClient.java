@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedInputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -13,7 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 
 /** Speaks HTTP over one socket, byte for byte as the test says. */
-final class RawClient implements AutoCloseable {
+final class RawClient implements Closeable {
   record Reply(int status, Map<String, String> headers, String body) {}
 
   private final Socket socket;

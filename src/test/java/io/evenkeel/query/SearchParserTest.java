@@ -39,9 +39,19 @@ class SearchParserTest {
     return parser.search(body.replace('\'', '"').getBytes(UTF_8), Map.of());
   }
 
+  private static String patterns(int count, String type, String pattern) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> "{'%s':{'city':'%d%s'}}".formatted(type, i, pattern))
+        .collect(Collectors.joining(",", "{'query':{'bool':{'should':[", "]}}}"));
+  }
+
   static Stream<Arguments> refusals() {
     String term = "{'term':{'city':'Austin'}}";
     return Stream.of(
+        Arguments.of(patterns(120, "wildcard", "*a??????????"), "8 MiB of automata"),
+        Arguments.of(patterns(1, "wildcard", "*a" + "?".repeat(30)), "8 MiB of automata"),
+        Arguments.of(patterns(1000, "prefix", "abcdefghij".repeat(49)), "8 MiB of automata"),
+        Arguments.of(patterns(100, "fuzzy", "abcdefghij".repeat(9)), "8 MiB of automata"),
         Arguments.of("{'collapse':{'field':'city'}}", "[collapse]"),
         Arguments.of("{'query':{'regexp':{'city':'A.*'}}}", "[regexp]"),
         Arguments.of("{'query':{'term':{'city':{'value':'a','_name':'b'}}}}", "[_name]"),

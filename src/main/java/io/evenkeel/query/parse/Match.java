@@ -102,7 +102,10 @@ final class Match {
     try {
       if (kind == Kind.WORDS_PREFIX || kind == Kind.PHRASE_PREFIX) {
         return Nodes.constant(
-            new Node.Prefix(field.path(), ValueQueries.pattern(field, text)), boost);
+            context
+                .automata()
+                .count(new Node.Prefix(field.path(), ValueQueries.pattern(field, text))),
+            boost);
       }
       return fuzziness.isOff()
           ? new ValueQueries(context).equalTo(field, text, boost)

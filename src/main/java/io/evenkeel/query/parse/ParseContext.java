@@ -1,6 +1,7 @@
 package io.evenkeel.query.parse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.query.lucene.AutomatonBudget;
 import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.FieldType;
@@ -28,6 +29,7 @@ public final class ParseContext {
   private static final float MAX_BOOST = 1e12f;
 
   private final Schema schema;
+  private final AutomatonBudget automata = new AutomatonBudget();
   private final Weights weights;
   private final long nowMillis;
   private int clauses;
@@ -35,7 +37,7 @@ public final class ParseContext {
 
   public ParseContext(Schema schema, TermStatistics statistics, long nowMillis) {
     this.schema = schema;
-    this.weights = new Weights(statistics, this::countAutomaton);
+    this.weights = new Weights(statistics, this::countAutomaton, automata);
     this.nowMillis = nowMillis;
   }
 
@@ -65,6 +67,11 @@ public final class ParseContext {
 
   public Schema schema() {
     return schema;
+  }
+
+  /** Every node that Lucene turns into an automaton must be counted here. */
+  AutomatonBudget automata() {
+    return automata;
   }
 
   Weights weights() {

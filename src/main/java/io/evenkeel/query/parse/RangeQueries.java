@@ -42,8 +42,15 @@ final class RangeQueries {
     return switch (field.type()) {
       case FieldType.Bool _ -> booleans(field, lower, upper);
       case FieldType.Text _, FieldType.Keyword _ ->
-          new Node.TermRange(
-              path, term(field, lower), lower.included(), term(field, upper), upper.included());
+          context
+              .automata()
+              .count(
+                  new Node.TermRange(
+                      path,
+                      term(field, lower),
+                      lower.included(),
+                      term(field, upper),
+                      upper.included()));
       case FieldType.Numeric type ->
           numbers(path, lower, upper, (value, up) -> number(type.kind(), value, !up));
       case FieldType.Date _ -> numbers(path, lower, upper, dates::parse);

@@ -83,7 +83,12 @@ class TextLeaves {
       case WORDS, PHRASE -> position(texts);
       case WORDS_PREFIX ->
           Nodes.anyOf(
-              prefixes.map(text -> Nodes.constant(new Node.Prefix(field, text), boost)).toList());
+              prefixes
+                  .map(
+                      text ->
+                          Nodes.constant(
+                              context.automata().count(new Node.Prefix(field, text)), boost))
+                  .toList());
       case PHRASE_PREFIX ->
           Nodes.anyOf(
               prefixes.map(text -> context.weights().completions(field, text, boost)).toList());

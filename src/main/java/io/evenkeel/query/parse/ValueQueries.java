@@ -3,7 +3,6 @@ package io.evenkeel.query.parse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.TextNode;
-import io.evenkeel.query.lucene.LuceneQueries;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.schema.FieldType;
@@ -16,7 +15,6 @@ import io.evenkeel.schema.value.NumberKind;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 
 /** Queries on values as they are indexed, without analysis. */
 final class ValueQueries {
@@ -135,7 +133,9 @@ final class ValueQueries {
     options.allowOnly("case_insensitive", "false");
     String value = options.text("value");
     Mapped.Leaf field = context.searchable(path);
-    return field == null ? Node.NONE : new Node.Prefix(path, pattern(field, value));
+    return field == null
+        ? Node.NONE
+        : context.automata().count(new Node.Prefix(path, pattern(field, value)));
   }
 
   Node wildcard(String path, Options options) {
@@ -146,13 +146,7 @@ final class ValueQueries {
       return Node.NONE;
     }
     context.countAutomaton();
-    var node = new Node.Wildcard(path, pattern(field, value));
-    try {
-      LuceneQueries.matching(node);
-    } catch (TooComplexToDeterminizeException _) {
-      throw options.error("has a pattern that is too complex");
-    }
-    return node;
+    return context.automata().count(new Node.Wildcard(path, pattern(field, value)));
   }
 
   Node fuzzy(String path, Options options, float outer) {

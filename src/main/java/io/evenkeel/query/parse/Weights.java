@@ -1,5 +1,6 @@
 package io.evenkeel.query.parse;
 
+import io.evenkeel.query.lucene.AutomatonBudget;
 import io.evenkeel.query.lucene.NearTerms;
 import io.evenkeel.query.plan.Bm25;
 import io.evenkeel.query.plan.Node;
@@ -21,9 +22,11 @@ final class Weights {
 
   private final TermStatistics statistics;
   private final Runnable countAutomaton;
+  private final AutomatonBudget automata;
   private int phrasePrefixes;
 
-  Weights(TermStatistics statistics, Runnable countAutomaton) {
+  Weights(TermStatistics statistics, Runnable countAutomaton, AutomatonBudget automata) {
+    this.automata = automata;
     this.countAutomaton = countAutomaton;
     this.statistics = statistics;
   }
@@ -95,7 +98,8 @@ final class Weights {
             .map(text -> term(field, text, boost))
             .toList();
     countAutomaton.run();
-    return Nodes.bool(List.of(), scoring, List.of(new Node.Prefix(field, prefix)), List.of(), 0);
+    return Nodes.bool(
+        List.of(), scoring, List.of(automata.count(new Node.Prefix(field, prefix))), List.of(), 0);
   }
 
   /** Every near term weighs as the commonest of them, so that a rare misspelling does not win. */
@@ -106,7 +110,8 @@ final class Weights {
     }
     countAutomaton.run();
     int prefix = fuzziness.prefixLength();
-    var automaton = new NearTerms(text, edits, prefix, fuzziness.transpositions()).automaton();
+    var automaton =
+        automata.count(new NearTerms(text, edits, prefix, fuzziness.transpositions())).automaton();
     List<String> near = new ArrayList<>(List.of(text));
     if (automaton.runAutomaton != null) {
       near.addAll(Dictionary.of(statistics, field).acceptedBy(automaton.runAutomaton));

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 record Answer(String index, @Nullable SearchResult result) {
   static final Answer NO_INDEX = new Answer("", null);
 
+  private static final int QUICK_HITS = 100;
+  private static final int QUICK_BYTES = 256 * 1024;
+
   /** The URL parameters that change only how an answer is written. */
   record Style(boolean typedKeys, boolean totalAsNumber) {
     static final List<String> PARAMETERS = List.of("typed_keys", "rest_total_hits_as_int");
@@ -36,6 +39,25 @@ record Answer(String index, @Nullable SearchResult result) {
 
   boolean isComplete() {
     return result == null || result.missing().isEmpty();
+  }
+
+  /** The size of the listings that it holds. */
+  long sourceBytes() {
+    long bytes = 0;
+    if (result != null) {
+      for (SearchResult.Shown shown : result.page()) {
+        bytes += Objects.requireNonNull(shown.listing().source()).length;
+      }
+    }
+    return bytes;
+  }
+
+  /** Whether writing it is little more than copying a small page. */
+  boolean isQuickToWrite() {
+    return result == null
+        || (result.request().highlighter() == null
+            && result.page().size() <= QUICK_HITS
+            && sourceBytes() <= QUICK_BYTES);
   }
 
   /** Writes the fields of a {@code _count} response. */

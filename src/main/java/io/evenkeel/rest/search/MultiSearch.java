@@ -1,32 +1,129 @@
 package io.evenkeel.rest.search;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Errors;
 import io.evenkeel.http.Params;
 import io.evenkeel.http.RestRequest;
+import io.evenkeel.query.SearchParser;
+import io.evenkeel.query.SearchRequest;
 import io.evenkeel.rest.Bytes;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Limits;
 import io.evenkeel.rest.Lines;
 import io.evenkeel.runtime.ApiException;
+import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Splits an {@code _msearch} into its searches: a header line and a body line each. */
+/**
+ * One {@code _msearch}: a header line and a body line for each search. It keeps a few of them
+ * running, and writes each answer out and lets go of it before it starts more. So it holds about as
+ * much as its largest search does, besides the response. For one thread, which it blocks.
+ */
 final class MultiSearch {
+  /** Starts one search. */
+  interface Runner {
+    CompletableFuture<Answer> run(Params params, Function<SearchParser, SearchRequest> parse);
+  }
+
   /** The {@code params} are the URL's, overridden by the header line's. */
-  record Item(Params params, Bytes body) {}
+  private record Item(Params params, Bytes body) {}
+
+  /** A search that has started, with the hits that it asks for and what it has been charged. */
+  private record Running(CompletableFuture<Answer> answer, int hits, long bytes) {}
+
+  /** So that one {@code _msearch} does not look like an overload. */
+  private static final int SEARCHES_AT_ONCE = 64;
+
+  private static final int HITS_AT_ONCE = 10 * SEARCHES_AT_ONCE;
 
   private static final Set<String> HEADER_FIELDS =
       Stream.concat(Searcher.PARAMETERS.stream(), Stream.of("index")).collect(Collectors.toSet());
 
-  private MultiSearch() {}
+  private final RestRequest request;
+  private final Runner runner;
+  private final Answer.Style style;
+  private final int atOnce;
+  private final List<Item> items;
+  private final ArrayDeque<Running> running = new ArrayDeque<>();
+  private int runningHits;
 
-  static List<Item> parse(RestRequest request) {
+  MultiSearch(RestRequest request, Runner runner) {
+    this.request = request;
+    this.runner = runner;
+    style = Answer.Style.of(request.params());
+    long asked = request.params().number("max_concurrent_searches", SEARCHES_AT_ONCE);
+    atOnce = Math.clamp(asked, 1, SEARCHES_AT_ONCE);
+    items = parse(request);
+  }
+
+  /** Writes the fields of the response. */
+  void runAndWrite(JsonGenerator json) throws IOException {
+    json.writeArrayFieldStart("responses");
+    for (Item item : items) {
+      while (running.size() >= atOnce || runningHits >= HITS_AT_ONCE) {
+        writeOldest(json);
+      }
+      start(item);
+    }
+    while (!running.isEmpty()) {
+      writeOldest(json);
+    }
+    json.writeEndArray();
+    json.writeNumberField("took", request.elapsedMillis());
+  }
+
+  private void start(Item item) {
+    long bytes = (long) Searches.PARSED_BYTES_PER_BYTE * item.body().length();
+    request.memory().accept(bytes);
+    var size = new AtomicInteger();
+    CompletableFuture<Answer> answer =
+        runner.run(
+            item.params(),
+            parser -> {
+              SearchRequest search = parser.search(item.body().toArray(), Map.of());
+              size.set(search.size());
+              return search;
+            });
+    var started = new Running(answer, size.get(), bytes);
+    running.add(started);
+    runningHits += started.hits();
+  }
+
+  private void writeOldest(JsonGenerator json) throws IOException {
+    Running oldest = running.removeFirst();
+    runningHits -= oldest.hits();
+    try {
+      write(json, oldest.answer().join());
+    } catch (CompletionException failure) {
+      Errors.write(json, Errors.explain(failure));
+    }
+    request.memory().accept(-oldest.bytes());
+    json.flush(); // This is where the response's limits are checked.
+  }
+
+  private void write(JsonGenerator json, Answer answer) throws IOException {
+    request.memory().accept(answer.sourceBytes());
+    json.writeStartObject();
+    answer.writeSearch(json, request.elapsedMillis(), style);
+    json.writeNumberField("status", 200);
+    json.writeEndObject();
+    request.memory().accept(-answer.sourceBytes());
+  }
+
+  private static List<Item> parse(RestRequest request) {
     var lines = new Lines(request.requiredBody(), "msearch");
     var items = new ArrayList<Item>();
     while (lines.hasNext()) {

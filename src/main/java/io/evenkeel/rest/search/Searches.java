@@ -1,8 +1,5 @@
 package io.evenkeel.rest.search;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import io.evenkeel.http.Errors;
-import io.evenkeel.http.JsonBody;
 import io.evenkeel.http.Params;
 import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
@@ -13,17 +10,14 @@ import io.evenkeel.query.SearchRequest;
 import io.evenkeel.rest.Limits;
 import io.evenkeel.rest.Traffic;
 import io.evenkeel.runtime.Futures;
-import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
 
 /** {@code _search}, {@code _count} and {@code _msearch}. */
 public final class Searches {
-  /** So that one {@code _msearch} does not look like an overload. */
-  private static final int SEARCHES_AT_ONCE = 64;
+  /** What a parsed search holds while it waits, at worst: each short value becomes a string. */
+  static final int PARSED_BYTES_PER_BYTE = 12;
 
   private final Searcher searcher;
   private final Traffic traffic;
@@ -58,64 +52,29 @@ public final class Searches {
   private CompletableFuture<RestResponse> search(RestRequest request) {
     Params params = request.params();
     Answer.Style style = Answer.Style.of(params);
+    request.memory().accept((long) PARSED_BYTES_PER_BYTE * request.body().length);
     return run(request, params, parser -> parser.search(request.body(), params.values()))
         .thenApply(
-            answer ->
-                RestResponse.object(
-                    200, json -> answer.writeSearch(json, request.elapsedMillis(), style)));
+            answer -> {
+              request.memory().accept(answer.sourceBytes());
+              return RestResponse.object(
+                  200,
+                  answer.isQuickToWrite(),
+                  json -> answer.writeSearch(json, request.elapsedMillis(), style));
+            });
   }
 
   private CompletableFuture<RestResponse> count(RestRequest request) {
     Params params = request.params();
+    request.memory().accept((long) PARSED_BYTES_PER_BYTE * request.body().length);
     return run(request, params, parser -> parser.count(request.body(), params.values()))
-        .thenApply(answer -> RestResponse.object(200, answer::writeCount));
+        .thenApply(answer -> RestResponse.object(200, true, answer::writeCount));
   }
 
+  /** The searches run as the response is written, so they stop when it runs out of room or time. */
   private RestResponse multiSearch(RestRequest request) {
-    Answer.Style style = Answer.Style.of(request.params());
-    int atOnce =
-        Math.clamp(
-            request.params().number("max_concurrent_searches", SEARCHES_AT_ONCE),
-            1,
-            SEARCHES_AT_ONCE);
-    List<JsonBody> items =
-        MultiSearch.parse(request).stream()
-            .gather(Gatherers.windowFixed(atOnce))
-            .flatMap(
-                window ->
-                    Futures.all(window.stream().map(item -> runItem(request, item, style)).toList())
-                        .join()
-                        .stream())
-            .toList();
-    return RestResponse.object(
-        200,
-        json -> {
-          json.writeNumberField("took", request.elapsedMillis());
-          json.writeArrayFieldStart("responses");
-          for (JsonBody item : items) {
-            item.writeTo(json);
-          }
-          json.writeEndArray();
-        });
-  }
-
-  private CompletableFuture<JsonBody> runItem(
-      RestRequest request, MultiSearch.Item item, Answer.Style style) {
-    return run(request, item.params(), parser -> parser.search(item.body().toArray(), Map.of()))
-        .<JsonBody>thenApply(
-            answer -> {
-              long tookMillis = request.elapsedMillis();
-              return json -> writeItem(json, answer, tookMillis, style);
-            })
-        .exceptionally(failure -> json -> Errors.write(json, Errors.explain(failure)));
-  }
-
-  private static void writeItem(
-      JsonGenerator json, Answer answer, long tookMillis, Answer.Style style) throws IOException {
-    json.writeStartObject();
-    answer.writeSearch(json, tookMillis, style);
-    json.writeNumberField("status", 200);
-    json.writeEndObject();
+    var searches = new MultiSearch(request, (params, parse) -> run(request, params, parse));
+    return RestResponse.object(200, searches::runAndWrite);
   }
 
   private CompletableFuture<Answer> run(

@@ -1,0 +1,72 @@
+package io.evenkeel.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A response's body, gathered in pooled pieces that are each charged before they are allocated.
+ * Nothing is copied as it grows, and it can be sent a piece at a time. For one thread.
+ */
+final class Output extends OutputStream {
+  /** The most that one TLS record holds. */
+  private static final int PIECE_BYTES = 16 * 1024;
+
+  private static final int MAX_BYTES = 200 << 20;
+
+  private final ByteBufAllocator allocator;
+  private final Allowance allowance;
+  private final List<ByteBuf> pieces = new ArrayList<>(4);
+  private int size;
+
+  Output(ByteBufAllocator allocator, Allowance allowance) {
+    this.allocator = allocator;
+    this.allowance = allowance;
+  }
+
+  @Override
+  public void write(int value) {
+    write(new byte[] {(byte) value}, 0, 1);
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) {
+    flush();
+    if (length > MAX_BYTES - size) {
+      throw allowance.tooLong(MAX_BYTES);
+    }
+    for (int done = 0; done < length; ) {
+      if (size % PIECE_BYTES == 0) {
+        allowance.takeBytes(PIECE_BYTES);
+        pieces.add(allocator.ioBuffer(PIECE_BYTES, PIECE_BYTES));
+      }
+      int count = Math.min(length - done, PIECE_BYTES - size % PIECE_BYTES);
+      pieces.getLast().writeBytes(bytes, offset + done, count);
+      done += count;
+      size += count;
+    }
+  }
+
+  /** Nothing is sent until the whole body is there, but a long step may call this to be timed. */
+  @Override
+  public void flush() {
+    allowance.checkTime();
+  }
+
+  boolean isEmpty() {
+    return size == 0;
+  }
+
+  /** Whoever takes them must release them, or call {@link #discard}. */
+  List<ByteBuf> pieces() {
+    return pieces;
+  }
+
+  void discard() {
+    pieces.forEach(ByteBuf::release);
+    allowance.takeBytes(-PIECE_BYTES * pieces.size());
+    pieces.clear();
+  }
+}

@@ -1,0 +1,56 @@
+package io.evenkeel.query.lucene;
+
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.runtime.ApiException;
+import java.util.HashSet;
+import java.util.Set;
+import org.apache.lucene.search.AutomatonQuery;
+import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
+
+/**
+ * Bounds the automata of one search, which every server will build and hold while it runs. A
+ * pattern's length says little: each {@code ?} after {@code *a} doubles its automaton. So the
+ * router builds each one and weighs it. Building takes time in step with size, so that is bounded
+ * too. For one thread.
+ */
+public final class AutomatonBudget {
+  /** Enough for about 70 fuzzy words of ten letters, or 500 ordinary wildcards. */
+  private static final int MAX_MIB = 8;
+
+  private final Set<NearTerms> nearTerms = new HashSet<>();
+  private long bytes;
+
+  /** Counts a prefix, a wildcard or a range of terms, and returns it. */
+  public Node count(Node pattern) {
+    try {
+      add(((AutomatonQuery) LuceneQueries.matching(pattern)).ramBytesUsed());
+      return pattern;
+    } catch (TooComplexToDeterminizeException _) {
+      throw tooComplex();
+    }
+  }
+
+  /** Counts a fuzzy term, and returns it. Fields that are searched for the same one share it. */
+  public NearTerms count(NearTerms near) {
+    if (nearTerms.add(near)) {
+      add(near.automaton().ramBytesUsed());
+    }
+    return near;
+  }
+
+  private void add(long more) {
+    bytes += more;
+    if (bytes > MAX_MIB << 20) {
+      throw tooComplex();
+    }
+  }
+
+  private static ApiException tooComplex() {
+    return new ApiException(
+        400,
+        "too_complex_to_determinize_exception",
+        "the search is too complex: its wildcards, prefixes, keyword ranges and fuzzy terms are limited to "
+            + MAX_MIB
+            + " MiB of automata; use fewer, or fewer [?] after a [*]");
+  }
+}

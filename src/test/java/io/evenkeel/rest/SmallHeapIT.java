@@ -1,0 +1,130 @@
+package io.evenkeel.rest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.client.ClusterClient;
+import io.evenkeel.client.Endpoint;
+import io.evenkeel.client.Request;
+import io.evenkeel.client.Response;
+import io.evenkeel.local.PortBlock;
+import io.evenkeel.testing.Launcher;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The costliest requests and the worst clients, against nodes with heaps of 160 MiB. */
+class SmallHeapIT {
+  private static final int LISTINGS = 600;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  static Path dir;
+
+  private static PortBlock ports;
+  private static ClusterClient client;
+
+  @BeforeAll
+  static void start() throws IOException {
+    ports = PortBlock.claim();
+    var heap = Map.of("EVENKEEL_JAVA_OPTS", "-Xmx160m");
+    Launcher.runWith(heap, "up", "--dir", dir, "--servers", 3, "--port", ports.port());
+    client =
+        new ClusterClient(Endpoint.of(List.of(URI.create("http://127.0.0.1:" + ports.port()))));
+    String listing =
+        "{\"index\":{}}\n{\"title\":\"staff nurse\",\"text\":\"%s\"}\n"
+            .formatted("caring for patients ".repeat(1000));
+    for (int i = 0; i < LISTINGS; i += 100) {
+      client.send(Request.ndjson("/jobs/_bulk?refresh", listing.repeat(100))).orThrow();
+    }
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    Launcher.run("down", "--dir", dir);
+    client.close();
+    ports.close();
+  }
+
+  @AfterEach
+  void everyNodeStillAnswers() throws IOException {
+    Response page = client.send(Request.get("/jobs/_search?q=nurse")).orThrow();
+    assertThat(page.json().at("/hits/total/value").asInt()).isEqualTo(LISTINGS);
+    try (Stream<Path> nodes = Files.list(dir.resolve("nodes"))) {
+      assertThat(nodes)
+          .allSatisfy(node -> assertThat(node.resolve("log")).content().doesNotContain("OutOf"));
+    }
+  }
+
+  @Test
+  void manyLargePatternsAreRefusedAndAFewAreAnswered() {
+    assertThat(atOnce(4, wildcards(120))).containsOnly(400);
+    assertThat(atOnce(16, wildcards(3))).contains(200).isSubsetOf(200, 429);
+  }
+
+  @Test
+  void aMultiSearchEndsWhenItsResponseOutgrowsTheMemory() {
+    Request request = Request.ndjson("/jobs/_msearch", "{}\n{\"size\":300}\n".repeat(1000));
+
+    assertThat(atOnce(1, request)).containsOnly(413);
+    assertThat(atOnce(4, request)).isSubsetOf(413, 429);
+  }
+
+  @Test
+  void clientsThatNeverReadALargePageDoNotStopSmallOnes() throws IOException {
+    var sockets = new ArrayList<Socket>();
+    try {
+      for (int i = 0; i < 75; i++) {
+        var socket = new Socket(InetAddress.getLoopbackAddress(), ports.port());
+        sockets.add(socket);
+        socket.getOutputStream().write("GET /_search?size=500 HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+        assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+            .isIn("HTTP/1.1 200", "HTTP/1.1 429");
+      }
+      assertThat(atOnce(1, Request.get("/_search?size=2"))).containsOnly(200);
+    } finally {
+      IOUtils.close(sockets);
+    }
+  }
+
+  @Test
+  void manyLargePagesAtOnceAreAnsweredOrRefused() {
+    assertThat(atOnce(75, Request.get("/_search?size=500"))).isSubsetOf(200, 429);
+    assertThat(atOnce(400, Request.get("/_search?size=45"))).isSubsetOf(200, 429);
+  }
+
+  private static Request wildcards(int count) {
+    return Request.post(
+        "/jobs/_search",
+        IntStream.range(0, count)
+            .mapToObj(i -> "{\"wildcard\":{\"text\":\"*%c??????????\"}}".formatted('a' + i % 26))
+            .collect(Collectors.joining(",", "{\"query\":{\"bool\":{\"should\":[", "]}}}")));
+  }
+
+  private static List<Integer> atOnce(int count, Request request) {
+    List<CompletableFuture<Integer>> statuses =
+        Stream.generate(
+                () ->
+                    CompletableFuture.supplyAsync(
+                        () -> client.send(request).status(), Thread::startVirtualThread))
+            .limit(count)
+            .toList();
+    return statuses.stream().map(CompletableFuture::join).toList();
+  }
+}
