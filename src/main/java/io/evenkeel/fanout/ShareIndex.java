@@ -1,8 +1,9 @@
 package io.evenkeel.fanout;
 
+import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.query.plan.Plan;
-import io.evenkeel.query.result.Partial;
+import io.evenkeel.query.result.AnswerWriter;
 import java.util.List;
 
 /** What a server can search. Thread-safe. */
@@ -12,12 +13,13 @@ public interface ShareIndex {
     /** The groups that were asked for and are left out. */
     List<Integer> refused();
 
-    Partial search(Plan plan);
+    /** Writes the answer over all the shares together. What it wrote is dropped if it throws. */
+    void search(Plan plan, AnswerWriter answer);
 
     @Override
     void close();
   }
 
-  /** Opens one owner's shares of the groups, as they are at that version of the map. */
-  Snapshot open(ClusterMap asOf, int owner, List<Integer> groups);
+  /** Opens the shares, which may be of several owners, as they are at that version of the map. */
+  Snapshot open(ClusterMap asOf, List<Share> shares);
 }

@@ -5,9 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.evenkeel.fanout.Protocol.AskShares;
 import io.evenkeel.fanout.Protocol.Probe;
 import io.evenkeel.fanout.Protocol.Reply;
+import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.AnswerWriter;
+import io.evenkeel.query.result.Glossary;
 import io.evenkeel.replication.ShareGuard;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
@@ -88,7 +91,8 @@ public final class ShareServer {
     List<Plan> plans = ask.frame().decodeJobs().stream().map(Job::ownersPlan).toList();
     List<Integer> groups = allowed(ask.groups(), asOf);
     while (!groups.isEmpty()) {
-      try (ShareIndex.Snapshot snapshot = index.open(asOf, ask.owner(), groups)) {
+      try (ShareIndex.Snapshot snapshot =
+          index.open(asOf, groups.stream().map(group -> new Share(group, ask.owner())).toList())) {
         List<Integer> searched = without(groups, snapshot.refused());
         List<Answer> answers = searched.isEmpty() ? List.of() : run(plans, snapshot);
         groups = allowed(searched, asOf);
@@ -104,7 +108,11 @@ public final class ShareServer {
     List<Answer> answers = new ArrayList<>(plans.size());
     for (Plan plan : plans) {
       try {
-        answers.add(Answer.of(plan, snapshot.search(plan)));
+        var writer = new AnswerWriter(new Glossary());
+        writer.begin(plan);
+        snapshot.search(plan, writer);
+        writer.end();
+        answers.add(Answer.of(plan, writer.finish().read(0, plan)));
       } catch (ApiException failure) {
         answers.add(Answer.failed(failure));
       } catch (UncheckedIOException damage) {

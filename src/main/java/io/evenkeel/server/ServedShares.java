@@ -6,7 +6,7 @@ import io.evenkeel.index.Share;
 import io.evenkeel.index.View;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.query.plan.Plan;
-import io.evenkeel.query.result.Partial;
+import io.evenkeel.query.result.AnswerWriter;
 import java.util.List;
 
 /** A server's indexes as the fan-out sees them. */
@@ -20,8 +20,8 @@ final class ServedShares implements ShareIndex {
     }
 
     @Override
-    public Partial search(Plan plan) {
-      return view.search(plan);
+    public void search(Plan plan, AnswerWriter answer) {
+      answer.write(view.search(plan));
     }
 
     @Override
@@ -35,8 +35,7 @@ final class ServedShares implements ShareIndex {
   }
 
   @Override
-  public Snapshot open(ClusterMap asOf, int owner, List<Integer> groups) {
-    List<Share> shares = groups.stream().map(group -> new Share(group, owner)).toList();
+  public Snapshot open(ClusterMap asOf, List<Share> shares) {
     return new Opened(index.open(asOf, shares));
   }
 }

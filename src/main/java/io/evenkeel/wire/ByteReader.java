@@ -25,29 +25,25 @@ public final class ByteReader {
   }
 
   public short readShort() {
-    return (short) readFixed(Short.BYTES);
+    return (short) (readByte() << Byte.SIZE | (readByte() & 0xFF));
   }
 
   public int readInt() {
-    return (int) readFixed(Integer.BYTES);
+    return (int) ByteWriter.INTS.get(bytes, take(Integer.BYTES));
   }
 
   public long readLong() {
-    return readFixed(Long.BYTES);
-  }
-
-  private long readFixed(int width) {
-    long value = 0;
-    for (int at = take(width); at < position; at++) {
-      value = value << Byte.SIZE | (bytes[at] & 0xFF);
-    }
-    return value;
+    return (long) ByteWriter.LONGS.get(bytes, take(Long.BYTES));
   }
 
   public long readUnsigned() {
     if (position < bytes.length && bytes[position] >= 0) {
       return bytes[position++];
     }
+    return readLongerUnsigned();
+  }
+
+  private long readLongerUnsigned() {
     long value = 0;
     for (int shift = 0; shift < 64; shift += 7) {
       byte next = readByte();
@@ -93,8 +89,26 @@ public final class ByteReader {
   }
 
   public String readString() {
-    int length = readCount(1);
+    return readString(readCount(1));
+  }
+
+  /** Reads that many bytes as UTF-8. */
+  public String readString(int length) {
     return new String(bytes, take(length), length, UTF_8);
+  }
+
+  /** Moves past what {@link #readBytes} would read, and returns where those bytes begin. */
+  public int skipBytes() {
+    return take(readCount(1));
+  }
+
+  public int position() {
+    return position;
+  }
+
+  /** Goes back to, or on to, a position that this has been at. */
+  public void seek(int to) {
+    position = to;
   }
 
   public int remaining() {

@@ -1,12 +1,18 @@
 package io.evenkeel.wire;
 
+import static java.lang.invoke.MethodHandles.byteArrayViewVarHandle;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A growing buffer. Fixed-width numbers are big-endian; {@link ByteReader} reads it all back. */
 public final class ByteWriter {
+  static final VarHandle INTS = byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  static final VarHandle LONGS = byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   private static final int LONGEST_NUMBER = 10;
 
   private byte[] bytes;
@@ -26,22 +32,20 @@ public final class ByteWriter {
   }
 
   public void writeShort(int value) {
-    writeFixed(value, Short.BYTES);
+    writeByte(value >> Byte.SIZE);
+    writeByte(value);
   }
 
   public void writeInt(int value) {
-    writeFixed(value, Integer.BYTES);
+    makeRoom(Integer.BYTES);
+    INTS.set(bytes, size, value);
+    size += Integer.BYTES;
   }
 
   public void writeLong(long value) {
-    writeFixed(value, Long.BYTES);
-  }
-
-  private void writeFixed(long value, int width) {
-    makeRoom(width);
-    for (int shift = (width - 1) * Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
-      bytes[size++] = (byte) (value >> shift);
-    }
+    makeRoom(Long.BYTES);
+    LONGS.set(bytes, size, value);
+    size += Long.BYTES;
   }
 
   /** Seven bits to a byte, so small counts take one. A negative value takes ten. */
@@ -72,6 +76,17 @@ public final class ByteWriter {
     size += length;
   }
 
+  /** Appends what the other has written. */
+  public void writeRaw(ByteWriter other) {
+    writeRaw(other.bytes, 0, other.size);
+  }
+
+  /** As {@link #writeBytes(byte[])}, for what the other has written. */
+  public void writeBytes(ByteWriter other) {
+    writeUnsigned(other.size);
+    writeRaw(other);
+  }
+
   public void writeString(String text) {
     writeBytes(text.getBytes(UTF_8));
   }
@@ -87,6 +102,11 @@ public final class ByteWriter {
 
   public int size() {
     return size;
+  }
+
+  /** Starts again, and keeps the room. */
+  public void clear() {
+    size = 0;
   }
 
   public byte[] toByteArray() {

@@ -2,12 +2,14 @@ package io.evenkeel.fanout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.replication.ShareGuard;
@@ -59,7 +61,7 @@ final class FanOutRig {
           node,
           node.calls(),
           maps,
-          (_, owner, groups) -> open(id, owner, groups),
+          (_, shares) -> open(id, shares),
           guard,
           new ShareServer.Threads(searching, searching));
       Relay.serve(node, node.calls(), maps, tuning);
@@ -133,8 +135,8 @@ final class FanOutRig {
     assertExactlyOnce(answer);
   }
 
-  private ShareIndex.Snapshot open(int self, int owner, List<Integer> groups) {
-    covers += self == owner ? 0 : 1;
+  private ShareIndex.Snapshot open(int self, List<Share> shares) {
+    covers += shares.stream().allMatch(share -> share.owner() == self) ? 0 : 1;
     return new ShareIndex.Snapshot() {
       @Override
       public List<Integer> refused() {
@@ -142,15 +144,15 @@ final class FanOutRig {
       }
 
       @Override
-      public Partial search(Plan plan) {
+      public void search(Plan plan, AnswerWriter answer) {
         plansRun++;
         List<Hit> hits =
-            groups.stream()
-                .map(group -> hit(group, owner))
+            shares.stream()
+                .map(share -> hit(share.group(), share.owner()))
                 .sorted(Hit.order(plan))
                 .limit(plan.topN())
                 .toList();
-        return new Partial(groups.size(), hits, List.of());
+        answer.write(new Partial(shares.size(), hits, List.of()));
       }
 
       @Override

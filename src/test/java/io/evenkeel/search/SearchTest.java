@@ -16,6 +16,7 @@ import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.replication.DocumentClient;
@@ -85,7 +86,7 @@ class SearchTest {
           node,
           node.calls(),
           maps,
-          (_, owner, _) -> new Matches(owner == 0 ? MATCHES : 0),
+          (_, shares) -> new Matches(shares.getFirst().owner() == 0 ? MATCHES : 0),
           (_, _) -> true,
           new ShareServer.Threads(searching, searching));
     }
@@ -109,12 +110,12 @@ class SearchTest {
     }
 
     @Override
-    public Partial search(Plan plan) {
+    public void search(Plan plan, AnswerWriter answer) {
       List<Hit> hits =
           IntStream.range(0, Math.min(count, plan.topN()))
               .mapToObj(rank -> new Hit(Integer.toString(rank), rank, 1, 0, 1, List.of()))
               .toList();
-      return new Partial(count, hits, List.of());
+      answer.write(new Partial(count, hits, List.of()));
     }
 
     @Override

@@ -27,12 +27,20 @@ public sealed interface AggPartial {
   /** One bucket per range or filter of the plan, in the plan's order. */
   record Buckets(long[] counts, List<List<AggPartial>> subs) implements AggPartial {}
 
+  /** A result without buckets. It travels in the layout that its record declares. */
+  sealed interface Summary extends AggPartial {
+    /** The result over both sets of listings. The other is of the same aggregation. */
+    Summary plus(Summary other);
+  }
+
   /** A summary of numbers. */
-  record Stats(long count, double min, double max, double sum) implements AggPartial {
+  record Stats(long count, double min, double max, double sum) implements Summary {
     public static final Stats EMPTY =
         new Stats(0, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, 0);
 
-    public Stats plus(Stats other) {
+    @Override
+    public Stats plus(Summary summary) {
+      var other = (Stats) summary;
       return new Stats(
           count + other.count, Math.min(min, other.min), Math.max(max, other.max), sum + other.sum);
     }

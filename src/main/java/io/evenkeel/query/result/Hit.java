@@ -23,7 +23,7 @@ public record Hit(String id, long hash, long seqNo, int server, float score, Lis
       if (order != 0) {
         return order;
       }
-      return a.hash != b.hash ? Long.compare(a.hash, b.hash) : a.id.compareTo(b.id);
+      return a.hash != b.hash ? Long.compare(a.hash, b.hash) : SortValue.compareText(a.id, b.id);
     };
   }
 }

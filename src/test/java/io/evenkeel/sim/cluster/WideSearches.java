@@ -7,11 +7,12 @@ import io.evenkeel.fanout.Relay;
 import io.evenkeel.fanout.ShareIndex;
 import io.evenkeel.fanout.ShareServer;
 import io.evenkeel.fanout.Tuning;
+import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
-import io.evenkeel.query.result.Partial;
+import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.replication.SimServer;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.statistics.Publisher;
@@ -102,7 +103,7 @@ final class WideSearches {
         node,
         node.calls(),
         server.maps,
-        (_, owner, groups) -> new Shares(owner, groups),
+        (_, shares) -> new Shares(shares),
         run.replication(),
         new ShareServer.Threads(node, node));
   }
@@ -133,16 +134,15 @@ final class WideSearches {
     }
   }
 
-  private record Shares(int owner, List<Integer> groups) implements ShareIndex.Snapshot {
+  private record Shares(List<Share> shares) implements ShareIndex.Snapshot {
     @Override
     public List<Integer> refused() {
       return List.of();
     }
 
     @Override
-    public Partial search(Plan plan) {
-      long total = groups.stream().mapToLong(group -> matches(group, owner)).sum();
-      return new Partial(total, List.of(), List.of());
+    public void search(Plan plan, AnswerWriter answer) {
+      answer.total(shares.stream().mapToLong(each -> matches(each.group(), each.owner())).sum());
     }
 
     @Override

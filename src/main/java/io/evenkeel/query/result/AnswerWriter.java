@@ -1,0 +1,201 @@
+package io.evenkeel.query.result;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.SortValue;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.wire.ByteWriter;
+import java.util.List;
+
+/**
+ * Writes the answers to a frame's plans as {@linkplain Packing bytes}, and allocates nothing once
+ * its buffers have grown. Confined to one thread.
+ *
+ * <p>Between {@link #begin} and {@link #end}, an index gives the total, the hits and the
+ * aggregations' results, and may interleave the three. Hits go in {@link Hit#order}. Results go in
+ * the plan's order, and may be left out altogether if the query matched nothing.
+ */
+public final class AnswerWriter {
+  private static final Plan NO_PLAN = Plan.of(Node.NONE, 0);
+
+  private final Glossary glossary;
+  private final ByteWriter answers = new ByteWriter(4096);
+  private final ByteWriter hits = new ByteWriter(512);
+  private final ByteWriter results = new ByteWriter(512);
+
+  /** The key of the next hit, or whatever else must be measured before it is written. */
+  private final ByteWriter piece = new ByteWriter(1024);
+
+  private Plan plan = NO_PLAN;
+  private long total;
+  private int hitCount;
+  private int sortValues;
+
+  public AnswerWriter(Glossary glossary) {
+    this.glossary = glossary;
+  }
+
+  /** Starts an answer, and drops whatever was written since the last one ended. */
+  public void begin(Plan next) {
+    plan = next;
+    total = 0;
+    hitCount = 0;
+    sortValues = 0;
+    hits.clear();
+    results.clear();
+    piece.clear();
+  }
+
+  /** Sets how many listings match. It is 0 otherwise. */
+  public void total(long matches) {
+    total = matches;
+  }
+
+  /** Gives the next hit's value under the plan's next sort key, as {@link SortValue#number}. */
+  public void sortNumber(long number) {
+    Packing.writeNumber(piece, number, plan.sort().get(sortValues++).descending());
+  }
+
+  /** Gives the next hit's value under the plan's next sort key, as {@link SortValue#text}. */
+  public void sortText(byte[] utf8, int offset, int length) {
+    Packing.writeText(piece, utf8, offset, length, plan.sort().get(sortValues++).descending());
+  }
+
+  /**
+   * Adds a hit, after one sort value for each of the plan's sort keys. The arguments are those of
+   * {@link Hit}, with the id as UTF-8. The score is ignored unless the plan is scored.
+   */
+  public void hit(
+      float score, long tieHash, int owner, long seqNo, byte[] id, int idOffset, int idLength) {
+    boolean byScore = plan.sort().isEmpty();
+    if (byScore) {
+      Packing.writeScore(piece, plan.scored() ? score : Float.NaN);
+    }
+    Packing.writeNumber(piece, tieHash, false);
+    piece.writeRaw(id, idOffset, idLength);
+    hits.writeBytes(piece);
+    piece.clear();
+    piece.writeUnsigned(owner);
+    piece.writeUnsigned(seqNo);
+    if (plan.scored() && !byScore) {
+      Packing.writeScore(piece, score);
+    }
+    hits.writeBytes(piece);
+    piece.clear();
+    sortValues = 0;
+    hitCount++;
+  }
+
+  /**
+   * Starts a result like {@link AggPartial.Terms}. That many calls of {@link #term} follow, in any
+   * order.
+   *
+   * @param nested whether the plan has sub-aggregations. Each bucket is then followed by their
+   *     results and by {@link #endBucket}
+   */
+  public void terms(int buckets, long otherCount, long errorBound, boolean nested) {
+    Packing.writeHead(results, tag(Packing.TERMS, nested), buckets, otherCount, errorBound);
+  }
+
+  /** Adds a bucket, which is not empty. */
+  public void term(FacetValue value, long count) {
+    results.writeUnsigned(glossary.numberOf(value));
+    results.writeUnsigned(count);
+  }
+
+  /**
+   * As {@link #terms}, for a result like {@link AggPartial.Buckets} and calls of {@link #bucket}.
+   */
+  public void buckets(int buckets, boolean nested) {
+    Packing.writeHead(results, tag(Packing.BUCKETS, nested), buckets, 0, 0);
+  }
+
+  public void bucket(long count) {
+    results.writeUnsigned(count);
+  }
+
+  /** Ends a nested bucket's results. An empty bucket need have none. */
+  public void endBucket() {
+    results.writeByte(Packing.END);
+  }
+
+  /** Gives the total, the hits and the results at once. */
+  public void write(Partial partial) {
+    total(partial.total());
+    partial.hits().forEach(this::write);
+    partial.aggs().forEach(this::write);
+  }
+
+  public void write(Hit hit) {
+    for (SortValue value : hit.sort()) {
+      String text = value.text();
+      if (text == null) {
+        sortNumber(value.number());
+      } else {
+        byte[] utf8 = text.getBytes(UTF_8);
+        sortText(utf8, 0, utf8.length);
+      }
+    }
+    byte[] id = hit.id().getBytes(UTF_8);
+    hit(hit.score(), hit.hash(), hit.server(), hit.seqNo(), id, 0, id.length);
+  }
+
+  public void write(AggPartial result) {
+    switch (result) {
+      case AggPartial.Summary summary -> Packing.writeSummary(results, summary);
+      case AggPartial.Terms all -> {
+        terms(all.counts().length, all.otherCount(), all.errorBound(), !all.subs().isEmpty());
+        for (int i = 0; i < all.counts().length; i++) {
+          term(FacetValue.of(all.keys().get(i)), all.counts()[i]);
+          writeSubs(all.subs(), i);
+        }
+      }
+      case AggPartial.Buckets all -> {
+        buckets(all.counts().length, !all.subs().isEmpty());
+        for (int i = 0; i < all.counts().length; i++) {
+          bucket(all.counts()[i]);
+          writeSubs(all.subs(), i);
+        }
+      }
+    }
+  }
+
+  private void writeSubs(List<List<AggPartial>> subs, int bucket) {
+    if (!subs.isEmpty()) {
+      subs.get(bucket).forEach(this::write);
+      endBucket();
+    }
+  }
+
+  public void end() {
+    boolean more = hitCount > 0 && hitCount == plan.topN() && total > hitCount;
+    piece.clear();
+    piece.writeByte(more ? Packing.MORE : Packing.ALL);
+    piece.writeUnsigned(total);
+    piece.writeBytes(hits);
+    piece.writeRaw(results);
+    piece.writeByte(Packing.END);
+    answers.writeBytes(piece);
+  }
+
+  /** Takes the place of {@link #end}, for a plan that could not be run. */
+  public void fail(ApiException failure) {
+    piece.clear();
+    piece.writeByte(Packing.FAILED);
+    piece.writeUnsigned(failure.status());
+    piece.writeString(failure.type());
+    piece.writeString(failure.reason());
+    answers.writeBytes(piece);
+  }
+
+  /** The answers that have ended. */
+  public PackedAnswers finish() {
+    return new PackedAnswers(answers.toByteArray(), glossary);
+  }
+
+  private static int tag(byte kind, boolean nested) {
+    return nested ? kind | Packing.NESTED : kind;
+  }
+}

@@ -1,0 +1,74 @@
+package io.evenkeel.query.result;
+
+import io.evenkeel.wire.ByteWriter;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Numbers the facet values that one node sends, in the order of their first use. It only grows, so
+ * an asker says how much of it it has, and the reply brings the rest. The node keeps nothing for
+ * each asker, and a lost reply loses nothing. Thread-safe.
+ */
+public final class Glossary {
+  // Each asker holds a copy, and a router may ask 256 servers.
+  private static final int FULL_VALUES = 32_768;
+  private static final int FULL_BYTES = 512 << 10;
+
+  private static final AtomicInteger SERIALS = new AtomicInteger();
+
+  /** The first {@code count} values of the glossary with that id. */
+  public record Known(long id, int count) {
+    public static final Known NOTHING = new Known(0, 0);
+  }
+
+  /** The values from number {@code from} on, each as its length and its UTF-8 bytes. */
+  public record Supplement(long id, int from, byte[] values) {
+    public static final Supplement NONE = new Supplement(0, 0, new byte[0]);
+  }
+
+  private final long id = ThreadLocalRandom.current().nextLong() | 1;
+  private final int serial = SERIALS.incrementAndGet();
+  private final Map<FacetValue, Integer> numbers = new HashMap<>();
+  private volatile FacetValue[] values = new FacetValue[64];
+  private long bytes;
+
+  /** This one, or an empty one if this is full. Call it between frames. */
+  public synchronized Glossary orFresh() {
+    return numbers.size() < FULL_VALUES && bytes < FULL_BYTES ? this : new Glossary();
+  }
+
+  /** What an asker lacks. Call it after writing the answers. */
+  public synchronized Supplement beyond(Known known) {
+    int from = known.id == id ? known.count : 0;
+    var out = new ByteWriter(0);
+    for (int number = from; number < numbers.size(); number++) {
+      out.writeBytes(values[number].utf8());
+    }
+    return new Supplement(id, from, out.toByteArray());
+  }
+
+  int numberOf(FacetValue value) {
+    long numbering = value.numbering;
+    return (int) (numbering >>> Integer.SIZE) == serial ? (int) numbering : findOrAdd(value);
+  }
+
+  FacetValue value(int number) {
+    return values[number];
+  }
+
+  private synchronized int findOrAdd(FacetValue value) {
+    int next = numbers.size();
+    int number = numbers.computeIfAbsent(value, _ -> next);
+    if (number == next) {
+      FacetValue[] grown = next < values.length ? values : Arrays.copyOf(values, 2 * next);
+      grown[next] = value;
+      values = grown;
+      bytes += value.utf8().length;
+    }
+    value.numbering = (long) serial << Integer.SIZE | number;
+    return number;
+  }
+}

@@ -1,0 +1,113 @@
+package io.evenkeel.query.result;
+
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.SortValue;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.wire.ByteReader;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A run of {@linkplain Packing packed} answers, and the glossary that their facet values are
+ * numbered in. An answer is named by the offset at which it begins. Thread-safe.
+ */
+public record PackedAnswers(byte[] bytes, Glossary glossary) {
+  /** Where each of that many answers begins, and then where the last ends. */
+  public int[] offsets(int count) {
+    var in = new ByteReader(bytes);
+    int[] offsets = new int[count + 1];
+    for (int i = 1; i <= count; i++) {
+      in.skipBytes();
+      offsets[i] = in.position();
+    }
+    return offsets;
+  }
+
+  /** Whether unseen hits may follow the answer's last. */
+  public boolean hasMore(int offset) {
+    return open(offset).readByte() == Packing.MORE;
+  }
+
+  /** The answer as objects. Throws the {@link ApiException} of a plan that could not be run. */
+  public Partial read(int offset, Plan plan) {
+    ByteReader in = open(offset);
+    if (in.readByte() == Packing.FAILED) {
+      throw new ApiException((int) in.readUnsigned(), in.readString(), in.readString());
+    }
+    long total = in.readUnsigned();
+    int hitBytes = in.readCount(1);
+    List<Hit> hits = new ArrayList<>(Math.min(plan.topN(), hitBytes));
+    for (int end = in.position() + hitBytes; in.position() < end; ) {
+      hits.add(readHit(in, plan));
+    }
+    return new Partial(total, hits, readResults(in));
+  }
+
+  private ByteReader open(int offset) {
+    var in = new ByteReader(bytes);
+    in.seek(offset);
+    in.readCount(1);
+    return in;
+  }
+
+  private static Hit readHit(ByteReader in, Plan plan) {
+    int keyEnd = in.readCount(1) + in.position();
+    boolean byScore = plan.sort().isEmpty();
+    float score = byScore ? Packing.readScore(in) : Float.NaN;
+    var values = new SortValue[plan.sort().size()];
+    Arrays.setAll(values, key -> Packing.readValue(in, plan.sort().get(key)));
+    long tieHash = Packing.readNumber(in, false);
+    String id = in.readString(keyEnd - in.position());
+    in.readCount(1);
+    int owner = (int) in.readUnsigned();
+    long seqNo = in.readUnsigned();
+    score = plan.scored() && !byScore ? Packing.readScore(in) : score;
+    return new Hit(id, tieHash, seqNo, owner, score, List.of(values));
+  }
+
+  private List<AggPartial> readResults(ByteReader in) {
+    List<AggPartial> results = new ArrayList<>();
+    for (byte tag = in.readByte(); tag != Packing.END; tag = in.readByte()) {
+      results.add(tag == Packing.SUMMARY ? Packing.readSummary(in) : readBuckets(in, tag));
+    }
+    return results;
+  }
+
+  private AggPartial readBuckets(ByteReader in, byte tag) {
+    boolean keyed = Packing.hasKeys(tag);
+    long[] counts = new long[in.readCount(1)];
+    long otherCount = keyed ? in.readUnsigned() : 0;
+    long errorBound = keyed ? in.readUnsigned() : 0;
+    int[] numbers = new int[keyed ? counts.length : 0];
+    List<List<AggPartial>> subs = new ArrayList<>();
+    for (int i = 0; i < counts.length; i++) {
+      if (keyed) {
+        numbers[i] = (int) in.readUnsigned();
+      }
+      counts[i] = in.readUnsigned();
+      if (Packing.isNested(tag)) {
+        subs.add(readResults(in));
+      }
+    }
+    return keyed
+        ? new AggPartial.Terms(keys(numbers), counts, subs, otherCount, errorBound)
+        : new AggPartial.Buckets(counts, subs);
+  }
+
+  /** Most buckets are never shown, so a key is fetched only when it is asked for. */
+  private List<String> keys(int[] numbers) {
+    return new AbstractList<>() {
+      @Override
+      public String get(int bucket) {
+        return glossary.value(numbers[bucket]).toString();
+      }
+
+      @Override
+      public int size() {
+        return numbers.length;
+      }
+    };
+  }
+}

@@ -1,0 +1,71 @@
+package io.evenkeel.query.result;
+
+import io.evenkeel.wire.ByteReader;
+import java.util.Arrays;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefArray;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.Counter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An asker's copy of another node's {@link Glossary}, which turns that node's numbers into the
+ * asker's own. A value is looked up when an answer first uses it, and from then on costs one array
+ * read. Confined to one thread.
+ */
+public final class PeerGlossary {
+  private final long id;
+  private final BytesRefArray values = new BytesRefArray(Counter.newCounter());
+
+  /** By the peer's number: one more than the number in {@link #own}, or 0 if not looked up yet. */
+  private int[] translated = new int[0];
+
+  private @Nullable Glossary own;
+
+  /** Knows nothing. */
+  public PeerGlossary() {
+    this(0);
+  }
+
+  private PeerGlossary(long id) {
+    this.id = id;
+  }
+
+  public Glossary.Known known() {
+    return new Glossary.Known(id, values.size());
+  }
+
+  /**
+   * The copy that can read a reply: this one, or a new one if the peer has started afresh. The
+   * reply must be to a request that carried this copy's {@link #known}, however long ago.
+   */
+  public PeerGlossary with(Glossary.Supplement supplement) {
+    PeerGlossary copy = supplement.id() == id ? this : new PeerGlossary(supplement.id());
+    var in = new ByteReader(supplement.values());
+    for (int number = supplement.from(); in.remaining() > 0; number++) {
+      int start = in.skipBytes();
+      if (number == copy.values.size()) {
+        copy.values.append(new BytesRef(supplement.values(), start, in.position() - start));
+      }
+    }
+    copy.translated = ArrayUtil.grow(copy.translated, copy.values.size());
+    return copy;
+  }
+
+  int translate(int number, Glossary into) {
+    int known = own == into ? translated[number] : 0;
+    return known > 0 ? known - 1 : lookUp(number, into);
+  }
+
+  private int lookUp(int number, Glossary into) {
+    if (own != into) {
+      own = into;
+      Arrays.fill(translated, 0);
+    }
+    BytesRef value = BytesRef.deepCopyOf(values.get(new BytesRefBuilder(), number));
+    int found = into.numberOf(new FacetValue(value.bytes));
+    translated[number] = found + 1;
+    return found;
+  }
+}
