@@ -44,6 +44,7 @@ final class PlanCost {
       case Node.NumberSet set -> set.values().size();
       case Node.Phrase _,
           Node.PhrasePrefix _,
+          Node.AnyPhrase _,
           Node.Wildcard _,
           Node.Fuzzy _,
           Node.Prefix _,

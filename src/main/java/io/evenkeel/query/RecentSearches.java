@@ -25,7 +25,7 @@ final class RecentSearches {
           .build(_ -> new RecentSearches());
 
   /** All that a request is parsed from, but for the statistics and the time. */
-  record Key(Schema schema, BytesRef body, Map<String, String> parameters) {}
+  record Key(String index, Schema schema, BytesRef body, Map<String, String> parameters) {}
 
   private record Entry(Key key, SearchRequest request) {}
 

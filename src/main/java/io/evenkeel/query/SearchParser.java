@@ -39,9 +39,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads searches. Whatever it cannot honour is a 400 that names it.
  *
+ * @param index the name of the index
  * @param nowMillis the time that {@code now} stands for
  */
-public record SearchParser(Schema schema, TermStatistics statistics, long nowMillis) {
+public record SearchParser(String index, Schema schema, TermStatistics statistics, long nowMillis) {
   /** The most that {@code from + size} may be. */
   public static final int MAX_WINDOW = 10_000;
 
@@ -78,14 +79,14 @@ public record SearchParser(Schema schema, TermStatistics statistics, long nowMil
   public SearchRequest search(byte[] body, Map<String, String> parameters) {
     Map<String, String> own = new HashMap<>(parameters);
     own.keySet().retainAll(PARAMETERS);
-    var key = new RecentSearches.Key(schema, new BytesRef(body), own);
+    var key = new RecentSearches.Key(index, schema, new BytesRef(body), own);
     RecentSearches recent = RecentSearches.of(statistics);
     SearchRequest request = recent.get(key);
     if (request == null) {
       ParseContext context = newContext();
       request = search(context, body, own);
 
-      if (!context.usedNow() && request.highlighter() == null) {
+      if (!context.usedNow()) {
         recent.put(key, request);
       }
     }
@@ -119,7 +120,7 @@ public record SearchParser(Schema schema, TermStatistics statistics, long nowMil
   }
 
   private ParseContext newContext() {
-    return new ParseContext(schema, statistics, nowMillis);
+    return new ParseContext(index, schema, statistics, nowMillis);
   }
 
   private SearchRequest search(

@@ -77,7 +77,8 @@ final class ListingReader {
         sink.read(field, value);
       }
     } catch (IllegalArgumentException e) {
-      if (!field.ignoreMalformed()) {
+      // A stored listing is never refused, though an earlier release took a value that this cannot.
+      if (!field.ignoreMalformed() && version == Integer.MAX_VALUE) {
         throw error(
             "failed to parse field [%s] of type [%s]: %s"
                 .formatted(field.path(), field.type().name(), e.getMessage()));

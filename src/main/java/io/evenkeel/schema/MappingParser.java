@@ -135,6 +135,11 @@ final class MappingParser {
     options.allowOnly("index_options", "positions");
     options.allowOnly("fielddata", "false");
     options.allowOnly("similarity", "BM25");
+    // Term vectors only speed up OpenSearch's highlighter.
+    String vectors = options.text("term_vector", "no");
+    if (!vectors.matches("no|yes|with_offsets|with_positions(_offsets)?(_payloads)?")) {
+      throw options.unsupported("term_vector", vectors);
+    }
     String named = options.optionalText("analyzer");
     Analyzer index =
         named != null && !named.equals("default")
@@ -142,10 +147,11 @@ final class MappingParser {
             : analyzers.definedOr("default", analyzers.analyzer("standard"));
     String search = options.optionalText("search_analyzer");
     if (search != null) {
-      return new FieldType.Text(index, analyzers.analyzer(search));
+      return new FieldType.Text(index, analyzers.searchAnalyzer(search));
     }
     return new FieldType.Text(
-        index, named != null ? index : analyzers.definedOr("default_search", index));
+        index,
+        Analyzers.forQueries(named != null ? index : analyzers.definedOr("default_search", index)));
   }
 
   private void checkCopies(Mapped entry) {

@@ -21,12 +21,14 @@ public final class Statistics implements TermStatistics {
   private final long indexId;
   private final int version;
   private final long rareDocFreq;
+  private final boolean complete;
   private final Map<String, Field> fields = new HashMap<>();
 
   Statistics(Published published) {
     indexId = published.indexId();
     version = published.version();
     rareDocFreq = Math.max(1, published.counts().floor() / 2);
+    complete = published.counts().floor() == 0;
     published.counts().fields().forEach(this::unpack);
   }
 
@@ -65,5 +67,10 @@ public final class Statistics implements TermStatistics {
   @Override
   public Collection<String> terms(String field) {
     return fields.getOrDefault(field, UNKNOWN).docFreqs.keySet();
+  }
+
+  @Override
+  public boolean mayExist(String field, String term) {
+    return !complete || terms(field).contains(term);
   }
 }

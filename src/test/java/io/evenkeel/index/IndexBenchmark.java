@@ -109,7 +109,8 @@ public final class IndexBenchmark implements Callable<Integer> {
         load(index, corpus);
         return 0;
       }
-      var parser = new SearchParser(schema, ReaderStatistics.of(index.refresh().reader()), 0);
+      var parser =
+          new SearchParser("jobs", schema, ReaderStatistics.of(index.refresh().reader()), 0);
       for (int round = 0; round < rounds; round++) {
         if (round == rounds / 2) {
           byShape.clear();

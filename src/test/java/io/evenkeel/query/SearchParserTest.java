@@ -33,7 +33,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SearchParserTest {
   private static final long NOW = Instant.parse("2026-03-29T00:30:00Z").toEpochMilli();
 
-  private final SearchParser parser = new SearchParser(Fixture.schema(), new NoStatistics(), NOW);
+  private final SearchParser parser =
+      new SearchParser("jobs", Fixture.schema(), new NoStatistics(), NOW);
 
   private SearchRequest parse(String body) {
     return parser.search(body.replace('\'', '"').getBytes(UTF_8), Map.of());
@@ -60,6 +61,8 @@ class SearchParserTest {
         Arguments.of("{'highlight':{'type':'fvh','fields':{'body':{}}}}", "[fvh]"),
         Arguments.of("{'size':1,'size':2}", "Duplicate"),
         Arguments.of("{'aggs':{'a':{'sum':{'field':'_id'}}}}", "[_id]"),
+        Arguments.of("{'query':{'term':{'_seq_no':1}}}", "[_seq_no]"),
+        Arguments.of("{'query':{'exists':{'field':'_ignored'}}}", "[_ignored]"),
         Arguments.of("{} {}", "Trailing"),
         Arguments.of("{'from':10000}", "Result window"),
         Arguments.of(
@@ -107,9 +110,10 @@ class SearchParserTest {
   void aRepeatIsParsedAgainIfAnythingThatItDependsOnHasChanged() {
     byte[] plain = "{\"query\":{\"exists\":{\"field\":\"n\"}}}".getBytes(UTF_8);
     byte[] timed = "{\"query\":{\"range\":{\"posted\":{\"gt\":\"now\"}}}}".getBytes(UTF_8);
-    var later = new SearchParser(parser.schema(), parser.statistics(), NOW + 1);
+    var later = new SearchParser("jobs", parser.schema(), parser.statistics(), NOW + 1);
     var unmapped =
-        new SearchParser(Schema.parse(Schema.define(new byte[0])), parser.statistics(), NOW);
+        new SearchParser(
+            "jobs", Schema.parse(Schema.define(new byte[0])), parser.statistics(), NOW);
     SearchRequest first = parser.search(plain, Map.of());
 
     assertThat(later.search(plain.clone(), Map.of("preference", "a"))).isSameAs(first);

@@ -106,7 +106,7 @@ final class SmallCluster implements TermStatistics {
   }
 
   SearchRequest parse(String body) {
-    return new SearchParser(schema, this, 1_800_000_000_000L)
+    return new SearchParser("fixture", schema, this, 1_800_000_000_000L)
         .search(body.getBytes(UTF_8), Map.of());
   }
 

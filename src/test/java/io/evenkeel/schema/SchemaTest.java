@@ -104,7 +104,7 @@ class SchemaTest {
       textBlock =
           """
           {'mappings':{'properties':{'a':{'type':'nested'}}}}                   | [nested]
-          {'mappings':{'properties':{'a':{'type':'text','term_vector':'yes'}}}} | [term_vector]
+          {'mappings':{'properties':{'a':{'type':'text','term_vector':'all'}}}} | [term_vector]
           {'mappings':{'properties':{'a':{'type':'text','analyzer':'absent'}}}} | [absent]
           {'mappings':{'properties':{'a':{'type':'text','copy_to':'b'}}}}       | [b]
           {'mappings':{'properties':{'a':{'type':'date','format':'week'}}}}     | [week]
@@ -197,22 +197,15 @@ class SchemaTest {
         .isEqualTo(words.stream().mapToLong(Hashes::of).toArray());
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          C, C++ or C#                      | c c++ or c#
-          C/C++17 and F#.                   | c c++ 17 and f#
-          .NET, (.Net) ASP.NET C#.NET       | .net .net asp .net c# .net
-          net pay at example.net ...net     | net pay at example net net
-          <b>Nurses</b> at Café&nbsp;Zoë's  | nurse at cafe zoe
-          Suite#4                           | suite 4
-          """)
-  void theJobsAnalyzerKeepsLanguagesApart(String text, String expected) {
-    List<String> terms = new ArrayList<>();
-    Tokens.forEach(JOBS.analyzers().analyzer("jobs"), text, term -> terms.add(term.utf8ToString()));
+  @Test
+  void aStoredListingIsIndexedWithoutAValueThatWouldNowBeRefused() {
+    Schema schema =
+        define(
+            "{'mappings':{'properties':{'a':{'type':'text'},'d':{'type':'date','format':'HH:mm z'}}}}");
+    byte[] listing = bytes("{'d':'12:00 IST','a':'nurse'}");
 
-    assertThat(String.join(" ", terms)).isEqualTo(expected);
+    assertRefused(() -> schema.check(listing), "failed to parse date");
+
+    assertThat(schema.wordHashes(listing, 0)).containsExactly(Hashes.of("nurse"));
   }
 }

@@ -96,7 +96,7 @@ class SearchTest {
         new SearchService.Parts(
             router, maps, new SettledMap(router, maps), fanOut, new Records(deleted));
     var request =
-        new SearchParser(Schema.parse(INDEX.definition()), new NoStatistics(), 0)
+        new SearchParser("jobs", Schema.parse(INDEX.definition()), new NoStatistics(), 0)
             .search("{}".getBytes(UTF_8), Map.of());
     var result = new Search(parts, INDEX, request, 1, null).start();
     assertThat(world.runUntil(result::isDone, Duration.ofSeconds(20))).isTrue();

@@ -1,6 +1,7 @@
 package io.evenkeel.query.lucene;
 
 import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,7 @@ public final class LuceneQueries {
       case Node.Phrase n -> new WeightedQuery(matching(n), n.weight(), n.averageLength());
       case Node.PhrasePrefix n ->
           new WeightedQuery(matching(n), n.phrase().weight(), n.phrase().averageLength());
+      case Node.AnyPhrase n -> new AnyPhraseQuery(n);
       case Node.Fuzzy n -> new FuzzyTermsQuery(n);
       case Node.Constant n -> constant(n.filter(), n.score());
       case Node.Bool n -> bool(n, LuceneQueries::of);
@@ -71,6 +73,7 @@ public final class LuceneQueries {
       case Node.Synonyms n -> synonyms(n);
       case Node.Phrase n -> phrase(n);
       case Node.PhrasePrefix n -> new PhrasePrefixQuery(n.phrase());
+      case Node.AnyPhrase n -> matching(Nodes.unscored(n));
       case Node.Fuzzy n -> FuzzyTermsQuery.matching(n);
       case Node.Wildcard n -> new WildcardQuery(new Term(n.field(), n.pattern()));
       case Node.TermSet n ->

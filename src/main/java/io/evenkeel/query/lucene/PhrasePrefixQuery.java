@@ -74,17 +74,22 @@ final class PhrasePrefixQuery extends Query {
 
   /** The postings for each position, or none if the segment lacks the words of any. */
   private PhraseQuery.PostingsAndFreq[] slots(LeafReader segment) throws IOException {
-    TermsEnum dictionary = Terms.getTerms(segment, phrase.field()).iterator();
+    Terms terms = Terms.getTerms(segment, phrase.field());
     int[] positions =
         phrase.words().stream().mapToInt(Node.Phrase.Word::position).distinct().toArray();
+    if (positions.length == 1) {
+      // Lucene's matchers need two slots, and a word always stands where it stands itself.
+      positions = new int[] {positions[0], positions[0]};
+    }
+    int last = positions[positions.length - 1];
     var slots = new PhraseQuery.PostingsAndFreq[positions.length];
     var candidates = new FixedBitSet(segment.maxDoc());
     candidates.set(0, candidates.length());
     for (int i = 0; i < slots.length; i++) {
       PhraseQuery.PostingsAndFreq slot =
-          i < slots.length - 1
-              ? words(dictionary, positions[i], candidates)
-              : completions(dictionary, positions[i], candidates);
+          positions[i] < last
+              ? words(terms.iterator(), positions[i], candidates)
+              : completions(terms.iterator(), last, candidates);
       if (slot == null) {
         return new PhraseQuery.PostingsAndFreq[0];
       }

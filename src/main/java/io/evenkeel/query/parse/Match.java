@@ -7,9 +7,14 @@ import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.json.Options;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.QueryBuilder;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +25,8 @@ final class Match {
   enum Kind {
     WORDS,
     WORDS_PREFIX,
+    /** As {@code WORDS_PREFIX}, unless anything follows the last word, such as a space. */
+    WORDS_SO_FAR,
     PHRASE,
     PHRASE_PREFIX
   }
@@ -59,7 +66,8 @@ final class Match {
     this.kind = kind;
     text = text(options);
     String analyzerName = options.optionalText("analyzer");
-    analyzer = analyzerName == null ? null : context.schema().analyzers().analyzer(analyzerName);
+    analyzer =
+        analyzerName == null ? null : context.schema().analyzers().searchAnalyzer(analyzerName);
     operator = options.choice("operator", Operator.OR);
     minimumShould = options.optionalText("minimum_should_match");
     fuzziness = Fuzziness.parse(options, "0", "fuzzy_transpositions");
@@ -100,12 +108,8 @@ final class Match {
     }
     context.countClause();
     try {
-      if (kind == Kind.WORDS_PREFIX || kind == Kind.PHRASE_PREFIX) {
-        return Nodes.constant(
-            context
-                .automata()
-                .count(new Node.Prefix(field.path(), ValueQueries.pattern(field, text))),
-            boost);
+      if (kind != Kind.WORDS && kind != Kind.PHRASE) {
+        return Nodes.constant(new ValueQueries(context).startingWith(field, text), boost);
       }
       return fuzziness.isOff()
           ? new ValueQueries(context).equalTo(field, text, boost)
@@ -124,7 +128,8 @@ final class Match {
   @Nullable Analyzer analyzerOf(Mapped.Leaf field) {
     return switch (field.type()) {
       case FieldType.Text type -> analyzer == null ? type.searchAnalyzer() : analyzer;
-      case FieldType.Keyword _ when !isPhrase() -> analyzer;
+      case FieldType.Keyword _ when !isPhrase() && !field.path().equals(MetadataFields.INDEX) ->
+          analyzer;
       default -> null;
     };
   }
@@ -137,7 +142,29 @@ final class Match {
         isPhrase()
             ? builder.createPhraseQuery(field.path(), text, slop)
             : builder.createBooleanQuery(field.path(), text, operator.occur());
-    return query == null ? null : leaves.convert(query, kind, isPhrase() ? null : minimumShould);
+    if (isPhrase() && slop == 0 && query instanceof BooleanQuery spellings) {
+      return leaves.anyPhrase(spellings, kind == Kind.PHRASE_PREFIX);
+    }
+    Kind own =
+        kind != Kind.WORDS_SO_FAR
+            ? kind
+            : endsInAWord(builder.getAnalyzer()) ? Kind.WORDS_PREFIX : Kind.WORDS;
+    return query == null ? null : leaves.convert(query, own, isPhrase() ? null : minimumShould);
+  }
+
+  private boolean endsInAWord(Analyzer words) {
+    try (TokenStream stream = words.tokenStream("", text)) {
+      OffsetAttribute offsets = stream.addAttribute(OffsetAttribute.class);
+      int end = 0;
+      stream.reset();
+      while (stream.incrementToken()) {
+        end = offsets.endOffset();
+      }
+      stream.end();
+      return end == offsets.endOffset();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   Node orZeroTerms(@Nullable Node node, float boost) {

@@ -20,7 +20,7 @@ final class MultiMatch {
     CROSS_FIELDS(Match.Kind.WORDS, 0),
     PHRASE(Match.Kind.PHRASE, 0),
     PHRASE_PREFIX(Match.Kind.PHRASE_PREFIX, 0),
-    BOOL_PREFIX(Match.Kind.WORDS_PREFIX, 1);
+    BOOL_PREFIX(Match.Kind.WORDS_SO_FAR, 1);
 
     private final Match.Kind kind;
     private final float tieBreaker;

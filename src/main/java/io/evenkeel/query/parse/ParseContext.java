@@ -2,12 +2,14 @@ package io.evenkeel.query.parse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.query.lucene.AutomatonBudget;
+import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.json.Glob;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.value.DateFormat;
 import io.evenkeel.schema.value.DateMath;
@@ -28,6 +30,7 @@ public final class ParseContext {
   private static final int AUTOMATON_CLAUSES = 8;
   private static final float MAX_BOOST = 1e12f;
 
+  private final String index;
   private final Schema schema;
   private final AutomatonBudget automata = new AutomatonBudget();
   private final Weights weights;
@@ -35,7 +38,8 @@ public final class ParseContext {
   private int clauses;
   private boolean usedNow;
 
-  public ParseContext(Schema schema, TermStatistics statistics, long nowMillis) {
+  public ParseContext(String index, Schema schema, TermStatistics statistics, long nowMillis) {
+    this.index = index;
     this.schema = schema;
     this.weights = new Weights(statistics, this::countAutomaton, automata);
     this.nowMillis = nowMillis;
@@ -80,25 +84,29 @@ public final class ParseContext {
 
   /** A field to search, or null if it is not mapped, in which case nothing matches. */
   Mapped.@Nullable Leaf searchable(String path) {
-    if (path.equals(LuceneLayout.ID)) {
-      var type = new FieldType.Keyword(null, Integer.MAX_VALUE);
-      return new Mapped.Leaf(path, 0, type, true, false, false, null, List.of(), List.of());
-    }
     Mapped.Leaf field = schema.field(path);
-    if (field != null && !field.searchable()) {
+    if (field == null) {
+      return MetadataFields.searchable(path);
+    } else if (!field.searchable()) {
       throw unfit("Cannot search on field [" + path + "] since it is not indexed.");
     }
     return field;
   }
 
+  /** Every listing if one of the patterns, with {@code *} for any text, fits the index's name. */
+  Node inIndex(List<String> patterns) {
+    return patterns.stream().anyMatch(pattern -> new Glob(pattern).matches(index))
+        ? Node.ALL
+        : Node.NONE;
+  }
+
   /** The type of a field to sort or aggregate on, or null if it is not mapped. */
   public @Nullable FieldType sortable(String path) {
-    if (path.equals(LuceneLayout.ID)) {
-      throw ApiException.badRequest(
-          "[_id] can be searched and sorted on, but not aggregated or scored");
-    }
     Mapped.Leaf field = schema.field(path);
-    if (field != null && !field.sortable()) {
+    if (field == null) {
+      MetadataFields.refuse(path, "sorted, aggregated or scored on in this way");
+    } else if (!field.sortable()) {
+
       throw ApiException.badRequest(
           "Field [%s] of type [%s] has no doc values, so it cannot be sorted or aggregated on. Please use a keyword field instead."
               .formatted(path, field.type().name()));

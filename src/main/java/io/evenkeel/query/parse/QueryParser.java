@@ -59,7 +59,7 @@ public final class QueryParser {
       case "match" -> match(type, options, Match.Kind.WORDS, boost);
       case "match_phrase" -> match(type, options, Match.Kind.PHRASE, boost);
       case "match_phrase_prefix" -> match(type, options, Match.Kind.PHRASE_PREFIX, boost);
-      case "match_bool_prefix" -> match(type, options, Match.Kind.WORDS_PREFIX, boost);
+      case "match_bool_prefix" -> match(type, options, Match.Kind.WORDS_SO_FAR, boost);
       default -> {
         context.countClause();
         yield leaf(type, options, boost);

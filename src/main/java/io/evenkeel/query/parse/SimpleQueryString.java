@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.schema.Mapped;
+import io.evenkeel.schema.analysis.JobsAnalyzer;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
 import java.util.ArrayList;
@@ -38,6 +39,9 @@ final class SimpleQueryString extends SimpleQueryParser {
           Map.entry("NEAR", NEAR_OPERATOR),
           Map.entry("SLOP", NEAR_OPERATOR));
   private static final int MAX_BRACKETS = 100;
+
+  /** Hides the ++ of a name from the parser. Unicode reserves this code for a program's own use. */
+  private static final String HIDDEN_PLUSES = Character.toString(0xFDD0);
 
   private final ParseContext context;
   private final FieldList fields;
@@ -77,7 +81,23 @@ final class SimpleQueryString extends SimpleQueryParser {
   static Node parse(ParseContext context, Options options, float outer) {
     String text = text(options);
     var parser = new SimpleQueryString(context, options, outer);
-    return parser.convert(parser.parse(text), options.optionalText("minimum_should_match"), 0);
+    Query parsed = parser.parse(parser.withNamesHidden(text));
+    return parser.convert(parsed, options.optionalText("minimum_should_match"), 0);
+  }
+
+  /** Where the {@code jobs} analyzer reads the query, the signs of C++ are not operators. */
+  private String withNamesHidden(String text) {
+    Match match = match(Match.Kind.WORDS, options(text));
+    return fields.boosts().keySet().stream()
+            .map(match::analyzerOf)
+            .anyMatch(JobsAnalyzer::readsQueries)
+        ? JobsAnalyzer.PLUSES_IN_A_NAME.matcher(text).replaceAll(HIDDEN_PLUSES)
+        : text;
+  }
+
+  /** The options of a match for a part of the query. */
+  private ObjectNode options(String text) {
+    return shared.deepCopy().put("query", text.replace(HIDDEN_PLUSES, "++"));
   }
 
   private static int flags(Options options) {
@@ -109,33 +129,33 @@ final class SimpleQueryString extends SimpleQueryParser {
 
   @Override
   protected @Nullable Query newDefaultQuery(String text) {
-    Match match = match(Match.Kind.WORDS, shared.deepCopy().put("query", text));
+    Match match = match(Match.Kind.WORDS, options(text));
     return overFields(match::in, 1);
   }
 
   @Override
   protected @Nullable Query newPhraseQuery(String text, int slop) {
-    Match match = match(Match.Kind.PHRASE, shared.deepCopy().put("query", text).put("slop", slop));
+    Match match = match(Match.Kind.PHRASE, options(text).put("slop", slop));
     return overFields(match::in, 0);
   }
 
   @Override
   protected @Nullable Query newFuzzyQuery(String text, int edits) {
-    return unanalyzed(Match.Kind.WORDS, shared.deepCopy().put("fuzziness", edits), text);
+    return unanalyzed(Match.Kind.WORDS, options(text).put("fuzziness", edits));
   }
 
   @Override
   protected @Nullable Query newPrefixQuery(String text) {
     if (analyzeWildcard) {
-      return overFields(
-          match(Match.Kind.WORDS_PREFIX, shared.deepCopy().put("query", text))::in, 1);
+      return overFields(match(Match.Kind.WORDS_PREFIX, options(text))::in, 1);
     }
-    return unanalyzed(Match.Kind.WORDS_PREFIX, shared.deepCopy(), text);
+    return unanalyzed(Match.Kind.WORDS_PREFIX, options(text));
   }
 
   /** Looks for the text as one term, normalized for each field but neither split nor stemmed. */
-  private @Nullable Query unanalyzed(Match.Kind kind, ObjectNode options, String text) {
-    Match analyzed = match(kind, options.deepCopy().put("query", text));
+  private @Nullable Query unanalyzed(Match.Kind kind, ObjectNode options) {
+    String text = options.path("query").asText();
+    Match analyzed = match(kind, options);
     return overFields(
         (field, fieldBoost) -> {
           Analyzer analyzer = analyzed.analyzerOf(field);

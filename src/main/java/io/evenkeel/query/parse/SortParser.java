@@ -13,6 +13,7 @@ import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.schema.value.DateFormat;
 import io.evenkeel.schema.value.DateMath;
 import io.evenkeel.schema.value.GeoPoint;
 import io.evenkeel.schema.value.NumberKind;
@@ -21,6 +22,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the {@code sort} of a search. */
 public final class SortParser {
@@ -81,7 +83,12 @@ public final class SortParser {
           new SortField(
               new SortKey.Id(descending),
               value -> TextNode.valueOf(value.text()),
-              json -> SortValue.of(json.asText()));
+              json -> {
+                if (json.isNull()) {
+                  throw new IllegalArgumentException("[search_after] needs an id, but has null");
+                }
+                return SortValue.of(json.asText());
+              });
       default -> {
         boolean useMax = options.choice("mode", descending ? Mode.MAX : Mode.MIN) == Mode.MAX;
         yield name.equals("_geo_distance")
@@ -95,15 +102,10 @@ public final class SortParser {
     String missing = options.text("missing", "_last");
     String unmappedType = options.optionalText("unmapped_type");
     FieldType type = context.sortable(path);
-    if (type == null && unmappedType == null) {
-      throw new ApiException(
-          400, "query_shard_exception", "No mapping found for [" + path + "] in order to sort on");
-    }
     if (type == null) {
-      boolean keyword = "keyword".equals(unmappedType);
-      type =
-          keyword ? new FieldType.Keyword(null, 0) : new FieldType.Numeric(NumberKind.LONG, true);
+      type = unmapped(path, unmappedType, options);
     }
+
     return switch (type) {
       case FieldType.Exact exact -> {
         if (!missing.matches("_first|_last")) {
@@ -128,7 +130,10 @@ public final class SortParser {
       case FieldType.Date date -> {
         var key =
             new SortKey.Numeric(
-                path, descending, useMax, missingNumber(NumberKind.LONG, missing, descending));
+                context.luceneName(path),
+                descending,
+                useMax,
+                missingNumber(NumberKind.LONG, missing, descending));
         DateMath dates = context.dates(date.format());
         yield new SortField(
             key,
@@ -142,6 +147,20 @@ public final class SortParser {
       default ->
           throw ApiException.badRequest(
               "use [_geo_distance] to sort on the geo_point field [" + path + "]");
+    };
+  }
+
+  private static FieldType unmapped(String path, @Nullable String type, Options options) {
+    return switch (type) {
+      case null ->
+          throw new ApiException(
+              400,
+              "query_shard_exception",
+              "No mapping found for [" + path + "] in order to sort on");
+      case "keyword" -> new FieldType.Keyword(null, 0);
+      case "boolean" -> new FieldType.Bool();
+      case "date" -> new FieldType.Date(DateFormat.DEFAULT);
+      default -> new FieldType.Numeric(options.choice("unmapped_type", NumberKind.LONG), true);
     };
   }
 
@@ -162,10 +181,19 @@ public final class SortParser {
                 value.text() == null
                     ? missing
                     : Boolean.compare(value.text().equals("true"), false)),
-        json ->
-            json.asLong() == missing
-                ? key.missing()
-                : SortValue.of(String.valueOf(json.asBoolean())));
+        json -> boolCursor(json, key, missing));
+  }
+
+  private static SortValue boolCursor(JsonNode json, SortKey.Keyword key, long missing) {
+    if (json.asText().matches("true|false")) {
+      return SortValue.of(json.asText());
+    }
+    long number = stored(NumberKind.LONG, json);
+    if (missing > 0 ? number >= missing : number <= missing) {
+      return key.missing();
+    }
+    // A number below 0 or above 1 becomes a keyword that sorts before or after both values.
+    return SortValue.of(List.of("", "false", "true", "~").get(Math.clamp(number, -1, 2) + 1));
   }
 
   private SortField distance(Options options, boolean descending, boolean useMax) {

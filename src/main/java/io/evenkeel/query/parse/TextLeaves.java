@@ -34,26 +34,35 @@ class TextLeaves {
   final Node convert(Query query, Match.Kind kind, @Nullable String minimumShould) {
     boolean prefix = kind == Match.Kind.WORDS_PREFIX || kind == Match.Kind.PHRASE_PREFIX;
     return switch (query) {
-      case BooleanQuery bool -> {
-        // Among words only the last is unfinished; among alternative phrases, each one is.
-        boolean each = kind == Match.Kind.PHRASE_PREFIX;
-        yield bool(
-            bool,
-            minimumShould,
-            (clause, last) -> convert(clause, each || last ? kind : Match.Kind.WORDS, null));
-      }
+      case BooleanQuery bool ->
+          bool(
+              bool,
+              minimumShould,
+              (clause, last) -> convert(clause, kindOf(clause, kind, last), null));
+
       case TermQuery term -> alternatives(List.of(term.getTerm().text()), kind);
       case SynonymQuery synonyms ->
           alternatives(synonyms.getTerms().stream().map(Term::text).distinct().toList(), kind);
-      case PhraseQuery phrase -> {
-        Term[][] terms =
-            Stream.of(phrase.getTerms()).map(term -> new Term[] {term}).toArray(Term[][]::new);
-        yield phrase(words(terms, phrase.getPositions()), phrase.getSlop(), prefix);
-      }
-      case MultiPhraseQuery phrase ->
-          phrase(words(phrase.getTermArrays(), phrase.getPositions()), phrase.getSlop(), prefix);
+      case PhraseQuery phrase -> phrase(words(phrase), phrase.getSlop(), prefix);
+      case MultiPhraseQuery phrase -> phrase(words(phrase), phrase.getSlop(), prefix);
       default -> throw new IllegalStateException("unexpected query from analysis: " + query);
     };
+  }
+
+  /** Among words only the last is unfinished; among a phrase's spellings, each one is. */
+  private static Match.Kind kindOf(Query clause, Match.Kind whole, boolean last) {
+    if (whole == Match.Kind.WORDS_PREFIX && clause instanceof BooleanQuery spellings) {
+      boolean phrases =
+          spellings.clauses().stream().anyMatch(c -> c.query() instanceof PhraseQuery);
+      return last && phrases ? Match.Kind.PHRASE_PREFIX : Match.Kind.WORDS;
+    }
+    return last || whole == Match.Kind.PHRASE_PREFIX ? whole : Match.Kind.WORDS;
+  }
+
+  /** An exact phrase that synonyms of several words have given several spellings. */
+  final Node anyPhrase(BooleanQuery spellings, boolean prefix) {
+    var each = spellings.clauses().stream().map(clause -> words(clause.query())).distinct();
+    return context.weights().anyPhrase(field, each.toList(), prefix, boost);
   }
 
   /**
@@ -78,21 +87,18 @@ class TextLeaves {
 
   private Node alternatives(List<String> texts, Match.Kind kind) {
     texts.forEach(_ -> context.countClause());
-    Stream<String> prefixes = texts.stream().map(ValueQueries::limitedPattern);
-    return switch (kind) {
-      case WORDS, PHRASE -> position(texts);
-      case WORDS_PREFIX ->
-          Nodes.anyOf(
-              prefixes
-                  .map(
-                      text ->
-                          Nodes.constant(
-                              context.automata().count(new Node.Prefix(field, text)), boost))
-                  .toList());
-      case PHRASE_PREFIX ->
-          Nodes.anyOf(
-              prefixes.map(text -> context.weights().completions(field, text, boost)).toList());
-    };
+    if (kind == Match.Kind.PHRASE_PREFIX) {
+      texts.forEach(ValueQueries::limitedPattern);
+      return context.weights().completions(field, texts, boost);
+    }
+    // As in OpenSearch, a last word that has synonyms counts as finished.
+    return kind == Match.Kind.WORDS_PREFIX && texts.size() == 1
+        ? Nodes.constant(
+            context
+                .automata()
+                .count(new Node.Prefix(field, ValueQueries.limitedPattern(texts.getFirst()))),
+            boost)
+        : position(texts);
   }
 
   /** The node for the terms at one position. */
@@ -106,6 +112,18 @@ class TextLeaves {
     return prefix
         ? context.weights().phrasePrefix(field, words, slop, boost)
         : context.weights().phrase(field, words, slop, boost);
+  }
+
+  private List<Word> words(Query spelling) {
+    return switch (spelling) {
+      case TermQuery term -> words(new Term[][] {{term.getTerm()}}, new int[] {0});
+      case PhraseQuery phrase ->
+          words(
+              Stream.of(phrase.getTerms()).map(term -> new Term[] {term}).toArray(Term[][]::new),
+              phrase.getPositions());
+      case MultiPhraseQuery phrase -> words(phrase.getTermArrays(), phrase.getPositions());
+      default -> throw new IllegalStateException("unexpected phrase from analysis: " + spelling);
+    };
   }
 
   private List<Word> words(Term[][] terms, int[] positions) {

@@ -74,6 +74,9 @@ final class ValueQueries {
   }
 
   private Node anyOf(Mapped.Leaf field, List<String> values) {
+    if (field.path().equals(MetadataFields.INDEX)) {
+      return context.inIndex(values);
+    }
     return switch (field.type()) {
       case FieldType.Text _, FieldType.Exact _ ->
           Nodes.termSet(field.path(), values.stream().map(value -> termOf(field, value)).toList());
@@ -112,13 +115,14 @@ final class ValueQueries {
 
   /** Matches a value in a field, in any field of an object, or in any that fits a pattern. */
   Node exists(String pattern) {
-    if (pattern.equals(LuceneLayout.ID)) {
-      return Node.ALL;
-    }
     Mapped.Leaf exact = context.schema().field(pattern);
     if (exact != null) {
       return exact.searchable() ? new Node.Exists(pattern) : Node.NONE;
+    } else if (MetadataFields.isOnEveryListing(pattern)) {
+      return Node.ALL;
     }
+    var _ = MetadataFields.searchable(pattern);
+
     List<Node> fields = new ArrayList<>();
     for (Mapped.Leaf field : context.schema().leaves()) {
       if (field.searchable() && new Glob(pattern).covers(field.path())) {
@@ -133,9 +137,13 @@ final class ValueQueries {
     options.allowOnly("case_insensitive", "false");
     String value = options.text("value");
     Mapped.Leaf field = context.searchable(path);
-    return field == null
-        ? Node.NONE
-        : context.automata().count(new Node.Prefix(path, pattern(field, value)));
+    return field == null ? Node.NONE : startingWith(field, value);
+  }
+
+  Node startingWith(Mapped.Leaf field, String value) {
+    return field.path().equals(MetadataFields.INDEX)
+        ? context.inIndex(List.of(value + "*"))
+        : context.automata().count(new Node.Prefix(field.path(), pattern(field, value)));
   }
 
   Node wildcard(String path, Options options) {
@@ -144,6 +152,8 @@ final class ValueQueries {
     Mapped.Leaf field = context.searchable(path);
     if (field == null) {
       return Node.NONE;
+    } else if (path.equals(MetadataFields.INDEX)) {
+      return context.inIndex(List.of(value));
     }
     context.countAutomaton();
     return context.automata().count(new Node.Wildcard(path, pattern(field, value)));
@@ -179,6 +189,9 @@ final class ValueQueries {
   }
 
   static String termOf(Mapped.Leaf field, String value) {
+    if (field.path().equals(MetadataFields.INDEX)) {
+      throw new IllegalArgumentException("cannot be used on [" + MetadataFields.INDEX + "]");
+    }
     return field.type() instanceof FieldType.Exact type ? type.term(value) : value;
   }
 }

@@ -4,6 +4,7 @@ import io.evenkeel.query.lucene.AutomatonBudget;
 import io.evenkeel.query.lucene.NearTerms;
 import io.evenkeel.query.plan.Bm25;
 import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Node.Phrase.Word;
 import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.runtime.ApiException;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 
 /** Makes the nodes that score by BM25, from the cluster's statistics. */
@@ -60,16 +62,104 @@ final class Weights {
         field, texts, boost * idf(field, commonest(field, texts)), averageLength(field));
   }
 
-  Node.Phrase phrase(String field, List<Node.Phrase.Word> words, int slop, float boost) {
-    double idf =
-        words.stream()
-            .mapToDouble(word -> idf(field, statistics.docFreq(field, word.text())))
-            .sum();
-    return new Node.Phrase(field, words, slop, boost * (float) idf, averageLength(field));
+  Node.Phrase phrase(String field, List<Word> words, int slop, float boost) {
+    float weight = boost * idfSum(field, weighed(field, words, false));
+    return new Node.Phrase(field, words, slop, weight, averageLength(field));
   }
 
-  /** As in OpenSearch, the last word weighs as much as its first completions together. */
-  Node phrasePrefix(String field, List<Node.Phrase.Word> words, int slop, float boost) {
+  Node phrasePrefix(String field, List<Word> words, int slop, float boost) {
+    countPhrasePrefix();
+    float weight = boost * idfSum(field, weighed(field, words, true));
+    return new Node.PhrasePrefix(new Node.Phrase(field, words, slop, weight, averageLength(field)));
+  }
+
+  /**
+   * The spellings of one phrase share one weight, so that a listing does not win by using a rare
+   * synonym or a long one. As in OpenSearch, it is that of all their distinct words.
+   */
+  Node anyPhrase(String field, List<List<Word>> spellings, boolean prefix, float boost) {
+    List<Node> phrases = new ArrayList<>();
+    Set<String> texts = new TreeSet<>();
+    for (List<Word> words : spellings) {
+      if (prefix && spellings.stream().anyMatch(other -> isShorter(other, words))) {
+        continue;
+      }
+      var phrase = new Node.Phrase(field, words, 0, 0, 1);
+      phrases.add(prefix ? new Node.PhrasePrefix(phrase) : phrase);
+      texts.addAll(weighed(field, words, prefix));
+      if (prefix) {
+        countPhrasePrefix();
+      }
+    }
+    float weight = boost * idfSum(field, existing(field, List.copyOf(texts)));
+    return new Node.AnyPhrase(field, phrases, weight, averageLength(field));
+  }
+
+  /** Whether two spellings differ only in that the second goes on with the last word. */
+  private static boolean isShorter(List<Word> a, List<Word> b) {
+    return !a.equals(b)
+        && a.subList(0, a.size() - 1).equals(b.subList(0, b.size() - 1))
+        && a.getLast().position() == b.getLast().position()
+        && b.getLast().text().startsWith(a.getLast().text());
+  }
+
+  /** Unfinished words on their own. All their completions match, and the first ones score. */
+  Node completions(String field, List<String> prefixes, float boost) {
+    List<Node> scoring =
+        firstCompletions(field, prefixes).stream().map(text -> term(field, text, boost)).toList();
+    List<Node> matching = new ArrayList<>();
+    for (String prefix : prefixes) {
+      countAutomaton.run();
+      matching.add(automata.count(new Node.Prefix(field, prefix)));
+    }
+    return Nodes.bool(List.of(), scoring, List.of(Nodes.anyOf(matching)), List.of(), 0);
+  }
+
+  /**
+   * The terms that give a phrase its weight. As in OpenSearch, an unfinished last word weighs as
+   * much as its first completions together.
+   */
+  private List<String> weighed(String field, List<Word> words, boolean prefix) {
+    List<String> weighed = new ArrayList<>();
+    for (int start = 0, end = 1; end <= words.size(); end++) {
+      if (end == words.size() || words.get(end).position() != words.get(start).position()) {
+        List<String> texts = words.subList(start, end).stream().map(Word::text).toList();
+        List<String> completions =
+            prefix && end == words.size() ? firstCompletions(field, texts) : List.of();
+        weighed.addAll(completions.isEmpty() ? existing(field, texts) : completions);
+        start = end;
+      }
+    }
+    return weighed;
+  }
+
+  /** Leaves out the alternatives that no listing has, unless that is all of them. */
+  private List<String> existing(String field, List<String> texts) {
+    if (texts.size() == 1) {
+      return texts;
+    }
+    List<String> found = texts.stream().filter(text -> statistics.mayExist(field, text)).toList();
+    return found.isEmpty() ? texts : found;
+  }
+
+  private List<String> firstCompletions(String field, List<String> prefixes) {
+    Dictionary dictionary = Dictionary.of(statistics, field);
+    return prefixes.stream()
+        .flatMap(prefix -> dictionary.startingWith(prefix, COMPLETIONS_WEIGHED).stream())
+        .distinct()
+        .limit(COMPLETIONS_WEIGHED)
+        .toList();
+  }
+
+  private float idfSum(String field, List<String> texts) {
+    double sum = 0;
+    for (String text : texts) {
+      sum += idf(field, statistics.docFreq(field, text));
+    }
+    return (float) sum;
+  }
+
+  private void countPhrasePrefix() {
     countAutomaton.run();
     if (++phrasePrefixes > MAX_PHRASE_PREFIXES) {
       throw new ApiException(
@@ -79,27 +169,6 @@ final class Weights {
               + MAX_PHRASE_PREFIXES
               + " phrase prefixes, counting each field");
     }
-    Node.Phrase.Word last = words.getLast();
-    List<Node.Phrase.Word> weighed = new ArrayList<>(words);
-    List<String> completions =
-        Dictionary.of(statistics, field).startingWith(last.text(), COMPLETIONS_WEIGHED);
-    if (!completions.isEmpty()) {
-      weighed.removeLast();
-      completions.forEach(text -> weighed.add(new Node.Phrase.Word(text, last.position())));
-    }
-    float weight = phrase(field, weighed, slop, boost).weight();
-    return new Node.PhrasePrefix(new Node.Phrase(field, words, slop, weight, averageLength(field)));
-  }
-
-  /** An unfinished word on its own. All its completions match, and the first ones score. */
-  Node completions(String field, String prefix, float boost) {
-    List<Node> scoring =
-        Dictionary.of(statistics, field).startingWith(prefix, COMPLETIONS_WEIGHED).stream()
-            .map(text -> term(field, text, boost))
-            .toList();
-    countAutomaton.run();
-    return Nodes.bool(
-        List.of(), scoring, List.of(automata.count(new Node.Prefix(field, prefix))), List.of(), 0);
   }
 
   /** Every near term weighs as the commonest of them, so that a rare misspelling does not win. */

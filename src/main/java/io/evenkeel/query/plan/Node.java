@@ -6,9 +6,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A query: which listings match, and with what score.
  *
- * <p>Only {@link Term}, {@link Synonyms}, {@link Phrase}, {@link PhrasePrefix}, {@link Fuzzy},
- * {@link Constant} and {@link FunctionScore} produce a score. Every other leaf is a pure filter
- * that scores 0. A {@code weight} is boost times idf; {@link Bm25} turns it into a score.
+ * <p>Only {@link Term}, {@link Synonyms}, {@link Phrase}, {@link PhrasePrefix}, {@link AnyPhrase},
+ * {@link Fuzzy}, {@link Constant} and {@link FunctionScore} produce a score. Every other leaf is a
+ * pure filter that scores 0. A {@code weight} is boost times idf; {@link Bm25} turns it into a
+ * score.
  */
 public sealed interface Node {
   Node ALL = new All();
@@ -36,6 +37,15 @@ public sealed interface Node {
 
   /** A phrase whose words at the last position are prefixes. */
   record PhrasePrefix(Phrase phrase) implements Node {}
+
+  /**
+   * Any of several spellings of one phrase, scored as one whose frequency is the sum of theirs.
+   *
+   * @param spellings each a {@link Phrase} or {@link PhrasePrefix} on the field, without slop or
+   *     weight. One may be a single word
+   */
+  record AnyPhrase(String field, List<Node> spellings, float weight, float averageLength)
+      implements Node {}
 
   /** Terms within a few edits. Each adds its BM25 score, lowered by its distance. */
   record Fuzzy(

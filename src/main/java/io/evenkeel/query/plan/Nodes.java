@@ -58,6 +58,7 @@ public final class Nodes {
       case Node.Synonyms n -> termSet(n.field(), n.texts());
       case Node.Phrase n -> unscored(n);
       case Node.PhrasePrefix n -> new Node.PhrasePrefix(unscored(n.phrase()));
+      case Node.AnyPhrase n -> anyOf(n.spellings().stream().map(Nodes::simplest).toList());
       case Node.Fuzzy n ->
           new Node.Fuzzy(
               n.field(), n.text(), n.maxEdits(), n.prefixLength(), n.transpositions(), 0, 1);
@@ -77,6 +78,17 @@ public final class Nodes {
         yield clauses.build(n.minimumShould());
       }
       default -> node;
+    };
+  }
+
+  /** The filter for a phrase, which may be of one word. */
+  private static Node simplest(Node spelling) {
+    return switch (spelling) {
+      case Node.Phrase n when n.words().size() == 1 ->
+          new Node.TermSet(n.field(), List.of(n.words().getFirst().text()));
+      case Node.PhrasePrefix(Node.Phrase n) when n.words().size() == 1 ->
+          new Node.Prefix(n.field(), n.words().getFirst().text());
+      default -> spelling;
     };
   }
 

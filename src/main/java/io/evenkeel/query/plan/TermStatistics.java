@@ -13,6 +13,11 @@ public interface TermStatistics {
   /** Listings with the term. Terms too rare to be published share one value. */
   long docFreq(String field, String term);
 
+  /** False only if no listing had the term when the counts were taken. */
+  default boolean mayExist(String field, String term) {
+    return docFreq(field, term) > 0;
+  }
+
   /** The field's published terms, in any order. Fuzzy queries take their weight from them. */
   Collection<String> terms(String field);
 }

@@ -20,6 +20,7 @@ final class HighlightedLeaves {
       case Node.Constant n -> of(n.filter(), field);
       case Node.FunctionScore n -> of(n.query(), field);
       case Node.PhrasePrefix n -> all(loosen(n.phrase()), field);
+      case Node.AnyPhrase n -> all(n.spellings().stream(), field);
       case Node.Term n -> leaf(n, n.field(), field);
       case Node.Synonyms n -> leaf(n, n.field(), field);
       case Node.Phrase n -> leaf(n, n.field(), field);

@@ -78,7 +78,8 @@ public record Searcher(
       Executor caller) {
     return service.search(
         index.info(),
-        statistics -> parse.apply(new SearchParser(index.schema(), statistics, nowMillis)),
+        statistics ->
+            parse.apply(new SearchParser(index.name(), index.schema(), statistics, nowMillis)),
         only,
         caller);
   }
@@ -86,7 +87,8 @@ public record Searcher(
   /** There is nothing to find, but a search that could never work is still refused. */
   private Answer withoutIndex(Function<SearchParser, SearchRequest> parse) {
     try {
-      var _ = parse.apply(new SearchParser(Indexes.NO_SCHEMA, new NoStatistics(), clock.millis()));
+      var _ =
+          parse.apply(new SearchParser("", Indexes.NO_SCHEMA, new NoStatistics(), clock.millis()));
     } catch (ApiException e) {
       // Errors of this type are about the fields, of which there are none.
       if (!e.type().equals("query_shard_exception")) {

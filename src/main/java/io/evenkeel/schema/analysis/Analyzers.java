@@ -35,7 +35,7 @@ public final class Analyzers {
           "whitespace", new WhitespaceAnalyzer(),
           "keyword", new KeywordAnalyzer(),
           "stop", new StopAnalyzer(EnglishAnalyzer.getDefaultStopSet()),
-          "jobs", JobsAnalyzer.create());
+          "jobs", JobsAnalyzer.LISTINGS);
   private static final Analyzer LOWERCASE =
       new Chain(
           List.of(), KeywordTokenizer::new, List.of(new Chain.Step(LowerCaseFilter::new, true)));
@@ -62,6 +62,16 @@ public final class Analyzers {
 
   public Analyzer analyzer(String name) {
     return analyzers.computeIfAbsent(name, _ -> build("analyzer", name, this::defineAnalyzer));
+  }
+
+  /** The analyzer of that name as it reads a query. */
+  public Analyzer searchAnalyzer(String name) {
+    return forQueries(analyzer(name));
+  }
+
+  /** The form of an analyzer that reads queries, which is itself for all but {@code jobs}. */
+  public static Analyzer forQueries(Analyzer analyzer) {
+    return JobsAnalyzer.LISTINGS.equals(analyzer) ? JobsAnalyzer.QUERIES : analyzer;
   }
 
   /** The analyzer called {@code name} if the index defines one, else the fallback. */

@@ -3,34 +3,39 @@ package io.evenkeel.schema.analysis;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.analysis.LowerCaseFilter;
-import org.apache.lucene.analysis.charfilter.HTMLStripCharFilter;
 import org.apache.lucene.analysis.en.EnglishPossessiveFilter;
 import org.apache.lucene.analysis.en.KStemFilter;
-import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
-import org.apache.lucene.analysis.pattern.PatternTokenizer;
+import org.apache.lucene.analysis.fr.FrenchAnalyzer;
+import org.apache.lucene.analysis.util.ElisionFilter;
+import org.jspecify.annotations.Nullable;
 
-/** English analysis that keeps C, C++, C# and .NET apart. */
-final class JobsAnalyzer {
-  private static final Pattern WORD =
-      Pattern.compile(
-          """
-          (?: (?<![\\p{L}\\p{N}.]) | (?<=asp|vb|ado) ) \\.net (?!\\p{L})  # but not example.net
-          | [cfjg] (?: \\+\\+ | \\# )
-          | [\\p{L}\\p{N}] [\\p{L}\\p{N}\\p{M}]{0,200} (?: ['’] \\p{L}{1,50} )?
-          """,
-          Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
+/**
+ * Analysis for job listings: it reads HTML, keeps C, C++, C# and .NET apart, folds case and
+ * accents, stems English lightly, and finds words in scripts that have no spaces.
+ */
+public final class JobsAnalyzer {
+  static final Analyzer LISTINGS = create(true);
+  static final Analyzer QUERIES = create(false);
+
+  /** The pluses of a name such as C++, where a word starts. */
+  public static final Pattern PLUSES_IN_A_NAME =
+      Pattern.compile("(?i)(?<=(?<![a-z0-9])[" + JobsTokenizer.LANGUAGES + "])\\+\\+");
 
   private JobsAnalyzer() {}
 
-  static Analyzer create() {
+  /** Whether this is the analyzer as it reads queries. */
+  public static boolean readsQueries(@Nullable Analyzer analyzer) {
+    return QUERIES.equals(analyzer);
+  }
+
+  private static Analyzer create(boolean listings) {
     return new Chain(
-        List.of(HTMLStripCharFilter::new),
-        () -> new PatternTokenizer(WORD, 0),
+        List.of(Markup::stripped),
+        () -> new JobsTokenizer(listings),
         List.of(
+            new Chain.Step(FoldingFilter::new, true),
             new Chain.Step(EnglishPossessiveFilter::new, false),
-            new Chain.Step(LowerCaseFilter::new, true),
-            new Chain.Step(ASCIIFoldingFilter::new, true),
+            new Chain.Step(in -> new ElisionFilter(in, FrenchAnalyzer.DEFAULT_ARTICLES), false),
             new Chain.Step(KStemFilter::new, false)));
   }
 }

@@ -2,25 +2,12 @@ package io.evenkeel.schema.value;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.text.ParsePosition;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalTime;
 import java.time.ZoneId;
-import java.time.ZonedDateTime;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.ResolverStyle;
-import java.time.format.SignStyle;
-import java.time.temporal.ChronoField;
-import java.time.temporal.TemporalAccessor;
-import java.time.temporal.TemporalQueries;
-import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One way to write a date: a name that OpenSearch defines, or a {@code java.time} pattern. */
-sealed interface DateSpelling {
+sealed interface DateSpelling permits DateSpelling.Epoch, CalendarSpelling {
   /** Epoch milliseconds, or null if the text is not spelled this way. */
   @Nullable Long parse(String text, ZoneId zone, boolean roundUp);
 
@@ -32,27 +19,24 @@ sealed interface DateSpelling {
     return switch (plain) {
       case "epoch_millis" -> new Epoch(0);
       case "epoch_second" -> new Epoch(3);
-      case "date_optional_time", "date_optional_time_nanos", "iso8601" -> Calendar.iso(strict);
-      case "date_time", "rfc3339_lenient" ->
-          new Calendar(Calendar.isoWithTime(), Calendar.ISO_PRINTER);
-      case "date_time_no_millis" ->
-          new Calendar(
-              Calendar.pattern("uuuu-MM-dd'T'HH:mm:ss[XXX][X]"),
-              Calendar.pattern("uuuu-MM-dd'T'HH:mm:ssXXX"));
-      case "date", "year_month_day" ->
-          new Calendar(
-              Calendar.pattern(strict ? "uuuu-MM-dd" : "u-M-d"), Calendar.pattern("uuuu-MM-dd"));
-      case "date_hour" -> Calendar.of("uuuu-MM-dd'T'HH");
-      case "date_hour_minute" -> Calendar.of("uuuu-MM-dd'T'HH:mm");
-      case "date_hour_minute_second" -> Calendar.of("uuuu-MM-dd'T'HH:mm:ss");
+      case "date_optional_time", "date_optional_time_nanos", "iso8601" ->
+          CalendarSpelling.iso(strict);
+      case "rfc3339_lenient" -> CalendarSpelling.rfc3339();
+      case "date_time" -> CalendarSpelling.zoned("uuuu-MM-dd'T'HH:mm[:ss", strict, ".SSSXXX");
+      case "date_time_no_millis" -> CalendarSpelling.zoned("uuuu-MM-dd'T'HH:mm[:ss", strict, "XXX");
+      case "date", "year_month_day" -> CalendarSpelling.of("uuuu-MM-dd", strict);
+      case "date_hour" -> CalendarSpelling.of("uuuu-MM-dd'T'HH", strict);
+      case "date_hour_minute" -> CalendarSpelling.of("uuuu-MM-dd'T'HH:mm", strict);
+      case "date_hour_minute_second" -> CalendarSpelling.of("uuuu-MM-dd'T'HH:mm:ss", strict);
       case "date_hour_minute_second_millis", "date_hour_minute_second_fraction" ->
-          Calendar.of("uuuu-MM-dd'T'HH:mm:ss.SSS");
-      case "year_month" -> Calendar.of("uuuu-MM");
-      case "year" -> Calendar.of("uuuu");
-      case "basic_date" -> Calendar.of("uuuuMMdd");
-      case "basic_date_time" -> Calendar.of("uuuuMMdd'T'HHmmss.SSSXX");
-      case "basic_date_time_no_millis" -> Calendar.of("uuuuMMdd'T'HHmmssXX");
-      default -> Calendar.of(name);
+          CalendarSpelling.zoned("uuuu-MM-dd'T'HH:mm[:ss", strict, ".SSS");
+
+      case "year_month" -> CalendarSpelling.of("uuuu-MM", strict);
+      case "year" -> CalendarSpelling.of("uuuu");
+      case "basic_date" -> CalendarSpelling.of("uuuuMMdd");
+      case "basic_date_time" -> CalendarSpelling.zoned("uuuuMMdd'T'HHmm[ss", true, ".SSSXX");
+      case "basic_date_time_no_millis" -> CalendarSpelling.zoned("uuuuMMdd'T'HHmm[ss", true, "XX");
+      default -> CalendarSpelling.of(name);
     };
   }
 
@@ -73,109 +57,6 @@ sealed interface DateSpelling {
     @Override
     public String print(long millis, ZoneId zone) {
       return BigDecimal.valueOf(millis, digits).stripTrailingZeros().toPlainString();
-    }
-  }
-
-  /** Calendar fields. Those that are missing start at 1970-01-01T00:00. */
-  record Calendar(DateTimeFormatter parser, DateTimeFormatter printer) implements DateSpelling {
-    private static final DateTimeFormatter ISO_PRINTER = pattern("uuuu-MM-dd'T'HH:mm:ss.SSSXXX");
-
-    private static Calendar of(String pattern) {
-      DateTimeFormatter formatter = pattern(pattern);
-      return new Calendar(formatter, formatter);
-    }
-
-    private static DateTimeFormatter pattern(String pattern) {
-      try {
-        // Fields that parse() does not read, such as week numbers, would be dropped in silence.
-        String letters = pattern.replaceAll("'[^']*'", "");
-        if (letters.isBlank() || letters.matches(".*[YwWFQqg].*")) {
-          throw new IllegalArgumentException("it is empty, unknown, or counts weeks or quarters");
-        }
-        return finish(new DateTimeFormatterBuilder().parseCaseInsensitive().appendPattern(pattern));
-      } catch (IllegalArgumentException e) {
-        throw new IllegalArgumentException(
-            "Invalid format: [" + pattern + "]: " + e.getMessage(), e);
-      }
-    }
-
-    private static Calendar iso(boolean strict) {
-      var builder =
-          new DateTimeFormatterBuilder()
-              .appendValue(
-                  ChronoField.YEAR,
-                  strict ? 4 : 1,
-                  strict ? 9 : 5,
-                  strict ? SignStyle.EXCEEDS_PAD : SignStyle.NORMAL)
-              .appendPattern(strict ? "[-MM[-dd]]['T'[HH[:mm[:ss" : "[-M[-d]]['T'[H[:m[:s");
-      appendFraction(builder).appendPattern("]]");
-      return new Calendar(finish(appendZone(builder)), ISO_PRINTER);
-    }
-
-    private static DateTimeFormatter isoWithTime() {
-      var builder = new DateTimeFormatterBuilder().appendPattern("uuuu-MM-dd'T'HH:mm:ss");
-      return finish(appendZone(appendFraction(builder)));
-    }
-
-    private static DateTimeFormatterBuilder appendFraction(DateTimeFormatterBuilder builder) {
-      for (char mark : new char[] {'.', ','}) {
-        builder.optionalStart().appendLiteral(mark);
-        builder.appendFraction(ChronoField.NANO_OF_SECOND, 1, 9, false).optionalEnd();
-      }
-      return builder;
-    }
-
-    private static DateTimeFormatterBuilder appendZone(DateTimeFormatterBuilder builder) {
-      return builder.appendPattern("[XXXXX][X][VV]");
-    }
-
-    private static DateTimeFormatter finish(DateTimeFormatterBuilder builder) {
-      return builder.toFormatter(Locale.US).withResolverStyle(ResolverStyle.STRICT);
-    }
-
-    @Override
-    public @Nullable Long parse(String text, ZoneId zone, boolean roundUp) {
-      var position = new ParsePosition(0);
-      if (!(parser.toFormat().parseObject(text, position) instanceof TemporalAccessor fields)
-          || position.getIndex() != text.length()) {
-        return null;
-      }
-      ZoneId named = fields.query(TemporalQueries.zone());
-      return ZonedDateTime.of(date(fields), time(fields, roundUp), named == null ? zone : named)
-          .toInstant()
-          .toEpochMilli();
-    }
-
-    private static LocalDate date(TemporalAccessor fields) {
-      int year = field(fields, ChronoField.YEAR, field(fields, ChronoField.YEAR_OF_ERA, 1970));
-      if (fields.isSupported(ChronoField.DAY_OF_YEAR)) {
-        return LocalDate.ofYearDay(year, field(fields, ChronoField.DAY_OF_YEAR, 1));
-      }
-      return LocalDate.of(
-          year,
-          field(fields, ChronoField.MONTH_OF_YEAR, 1),
-          field(fields, ChronoField.DAY_OF_MONTH, 1));
-    }
-
-    private static LocalTime time(TemporalAccessor fields, boolean roundUp) {
-      LocalTime filler = roundUp ? LocalTime.MAX : LocalTime.MIN;
-      return LocalTime.of(
-          field(
-              fields,
-              ChronoField.HOUR_OF_DAY,
-              field(fields, ChronoField.HOUR_OF_AMPM, filler.getHour())),
-          field(fields, ChronoField.MINUTE_OF_HOUR, filler.getMinute()),
-          field(fields, ChronoField.SECOND_OF_MINUTE, filler.getSecond()),
-          field(fields, ChronoField.NANO_OF_SECOND, filler.get(ChronoField.NANO_OF_SECOND)));
-    }
-
-    private static int field(TemporalAccessor fields, ChronoField field, int fallback) {
-      return fields.isSupported(field) ? Math.toIntExact(fields.getLong(field)) : fallback;
-    }
-
-    @Override
-    public String print(long millis, ZoneId zone) {
-      return printer.format(Instant.ofEpochMilli(millis).atZone(zone));
     }
   }
 }
