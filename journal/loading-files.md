@@ -23,9 +23,18 @@ named like money are now `double`, and fractions going into a whole-number field
 
 ## Every row has an id before it is sent
 
-A 504 leaves a bulk's outcome unknown. With ids made by the cluster, sending it again would double
-listings, and not sending it would drop them. So `load` makes an id from the row's position and
-content. That also lets an interrupted load be run again.
+A timeout leaves a bulk's outcome unknown. With ids made by the cluster, sending it again would double
+listings, and not sending it would drop them. So `load` gives every row an id first.
+
+The first rule was the row's position and a hash of its content. That survives a rerun, but not the next day's
+feed: with one row gone, every later row had a new position and was stored again. The options were:
+
+| Rule | Fails when |
+|---|---|
+| Content alone, with a counter for equal rows | A row is edited. Kept for files with no id field. |
+| A field named like an id, if it is unique in the file | It is unique today and not tomorrow, so the rule flips and everything doubles. |
+| That field always, last row wins | It repeats: the 2026 file would lose 1,011 of 2,108 rows to a guess. |
+| That field always, with `~2` on repeats (chosen) | Another feed uses the same numbers. So `load` reads the index's listings for its first 20 ids, and stops if most are unlike the rows. |
 
 With `--id-field`, ids repeat: 1,117 of the 2,558 rows of 2015 repeat a `job_id`. For the last row to
 win under parallel requests, an id always takes the same lane, and a retried row takes the later
@@ -46,4 +55,12 @@ changed:
 | Coordinates as text | Every row was refused. |
 | A unit beside each number | The field became text, with no note. |
 
-Left as they are: a row of totals or units loads as a listing, and text is not Unicode-normalized.
+Left as they are: a row of units loads as a listing, and text is not Unicode-normalized.
+
+## Shapes that were misread
+
+`{"total": 3, "jobs": [...]}` loaded as one listing, and a table without headings lost its first row, both with exit code 0.
+Neither can always be told from a good file: a listing may hold an array of places, and `Nurse,Austin` may be headings. So `load`
+goes on only with evidence (paging fields beside an array with a list's name; headings that differ in kind from their columns, or are
+usual words), and otherwise stops and names the option that settles it. Refusing only when the first row has a number in it
+would have been simpler, but misses every table of plain text.

@@ -44,19 +44,26 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder) {
   }
 
   private JsonNode convert(String path, JsonNode value) {
+    Field field = fields.get(path);
+    String type = field == null ? "" : field.type();
     if (value instanceof ObjectNode object) {
       convertFields(path + ".", object);
     } else if (value instanceof ArrayNode array) {
       for (int i = 0; i < array.size(); i++) {
         array.set(i, convert(path, array.get(i)));
       }
-    } else if (value.isTextual()) {
-      Field field = fields.get(path);
-      if (field != null && converts(field.type()) && value.textValue().length() <= Values.SHORT) {
+    } else if (value.isNumber() && type.equals("date")) {
+      // The cluster reads any number as milliseconds.
+      NumericDate kind = NumericDate.of(value.decimalValue());
+      if (kind != null && kind != NumericDate.MILLISECONDS) {
+        return TextNode.valueOf(kind.toIso(value.decimalValue()));
+      }
+    } else if (value.isTextual() && field != null && converts(type)) {
+      if (value.textValue().length() <= Values.SHORT) {
         return respell(field, value.textValue().strip());
       }
     }
-    return value;
+    return type.equals("geo_point") && Values.isNowhere(value) ? NullNode.instance : value;
   }
 
   private JsonNode respell(Field field, String text) {
@@ -82,6 +89,11 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder) {
     if (iso == null) { // Only the other order can read it, so it is not ambiguous.
       iso = (dateOrder == DateOrder.DMY ? DateOrder.MDY : DateOrder.DMY).toIso(text);
     }
-    return iso == null ? text : iso;
+    if (iso != null) {
+      return iso;
+    }
+    BigDecimal number = DecimalMark.parseEither(text);
+    NumericDate kind = number == null ? null : NumericDate.of(number);
+    return number == null || kind == null ? text : kind.toIso(number);
   }
 }

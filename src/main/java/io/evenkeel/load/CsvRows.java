@@ -6,11 +6,9 @@ import io.evenkeel.client.Json;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
-import java.text.Normalizer;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -20,29 +18,41 @@ import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 
-/** Reads a table with a row of headings. Every value is text, and an empty cell is left out. */
+/** Reads a table. Every value is text, and an empty cell is left out. */
 final class CsvRows {
   private static final Pattern TOTALS =
       Pattern.compile("(?i)((grand|sub)[ -]?)?(totals?|totale|totaal|sum|summe|gesamt|average):?");
   private static final Pattern WORD = Pattern.compile("\\p{L}{4}");
 
-  private CsvRows() {}
+  /** How MySQL and PostgreSQL write "no value". */
+  private static final String NULL = "\\N";
 
-  static void read(Reader text, char separator, long skipped, Consumer<Row> sink)
-      throws IOException {
+  /** How many rows the first is compared with, to tell whether it is the headings. */
+  private static final int SAMPLE_ROWS = 50;
+
+  private record Line(long number, List<String> cells) {}
+
+  private final Shape shape;
+  private final Consumer<Row> sink;
+  private final List<Line> sample = new ArrayList<>();
+  private List<String> names;
+
+  CsvRows(Shape shape, Consumer<Row> sink) {
+    this.shape = shape;
+    this.sink = sink;
+    names = Headings.fieldNames(shape.columns());
+  }
+
+  void read(Reader text, char separator, long skipped) throws IOException {
     CSVFormat format =
         CSVFormat.RFC4180.builder().setDelimiter(separator).setIgnoreSurroundingSpaces(true).get();
-    List<String> names = null;
     long line = skipped + 1;
     try (CSVParser parser = format.parse(text)) {
       for (CSVRecord record : parser) {
-        List<String> cells = record.stream().map(String::strip).toList();
+        List<String> cells =
+            record.stream().map(cell -> cell.equals(NULL) ? "" : cell.strip()).toList();
         if (!cells.stream().allMatch(String::isEmpty)) {
-          if (names == null) {
-            names = names(line, cells);
-          } else {
-            sink.accept(row(line, names, cells));
-          }
+          take(new Line(line, cells));
         }
         line = skipped + parser.getCurrentLineNumber() + 1;
       }
@@ -53,6 +63,27 @@ final class CsvRows {
       }
       throw e.getCause();
     }
+    if (!sample.isEmpty()) {
+      takeHeadings();
+    }
+  }
+
+  private void take(Line line) {
+    if (!names.isEmpty()) {
+      sink.accept(row(line.number(), names, line.cells()));
+    } else if (sample.add(line) && sample.size() > SAMPLE_ROWS) {
+      takeHeadings();
+    }
+  }
+
+  private void takeHeadings() {
+    Line first = sample.removeFirst();
+    if (!shape.headings()) {
+      Headings.require(first.number(), first.cells(), sample.stream().map(Line::cells).toList());
+    }
+    names = Headings.fieldNames(first.cells());
+    sample.forEach(this::take);
+    sample.clear();
   }
 
   /** The commonest of the usual separators in the headings, outside quotes. */
@@ -62,34 +93,6 @@ final class CsvRows {
         .max(
             Comparator.comparingLong(separator -> bare.chars().filter(c -> c == separator).count()))
         .orElseThrow();
-  }
-
-  /** Turns {@code Hours/Shift} into {@code hours_shift}. */
-  static String fieldName(String heading) {
-    return Normalizer.normalize(heading, Normalizer.Form.NFC)
-        .toLowerCase(Locale.ROOT)
-        .replace("#", " number ")
-        .replaceAll("[^\\p{L}\\p{M}\\p{N}]+", "_")
-        .replaceAll("^_|_$", "");
-  }
-
-  private static List<String> names(long line, List<String> headings) {
-    long named = headings.stream().filter(heading -> !heading.isEmpty()).count();
-    if (2 * named < headings.size()) {
-      throw new CommandException(
-          "Line %d is mostly empty, so it is not the headings; try --skip-lines %d."
-              .formatted(line, line));
-    }
-    var names = new LinkedHashSet<String>();
-    for (String heading : headings) {
-      String wanted = fieldName(heading);
-      String base = wanted.isEmpty() ? "column_" + (names.size() + 1) : wanted;
-      String name = base;
-      for (int copy = 2; !names.add(name); copy++) {
-        name = base + "_" + copy;
-      }
-    }
-    return List.copyOf(names);
   }
 
   private static Row row(long line, List<String> names, List<String> cells) {
@@ -123,6 +126,6 @@ final class CsvRows {
   /** As in files that were joined end to end. */
   private static boolean repeatsHeadings(List<String> names, List<String> cells) {
     return IntStream.range(0, names.size())
-        .allMatch(column -> fieldName(cells.get(column)).equals(names.get(column)));
+        .allMatch(column -> Headings.fieldName(cells.get(column)).equals(names.get(column)));
   }
 }

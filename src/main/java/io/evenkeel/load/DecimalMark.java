@@ -24,6 +24,12 @@ enum DecimalMark {
             "-?(" + whole + "(" + fraction + ")?|" + fraction + ")([eE][-+]?\\d{1,2})?");
   }
 
+  /** By the point if that can read it, and otherwise by the comma. */
+  static @Nullable BigDecimal parseEither(String text) {
+    BigDecimal number = POINT.parse(text);
+    return number == null ? COMMA.parse(text) : number;
+  }
+
   @Nullable BigDecimal parse(String text) {
     return number.matcher(text).matches()
         ? new BigDecimal(grouping.matcher(text).replaceAll("").replace(mark, '.'))

@@ -1,7 +1,6 @@
 package io.evenkeel.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.client.ClientOptions;
 import io.evenkeel.client.ClusterClient;
 import io.evenkeel.client.CommandException;
@@ -15,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
@@ -64,7 +62,7 @@ public final class ExportCommand implements Callable<Integer> {
 
   private long export(ClusterClient client, Path draft) throws IOException {
     String base = "/" + Request.escape(index);
-    JsonNode definition = definition(client, base);
+    JsonNode definition = Definitions.fetch(client, base);
     long expected = client.send(Request.get(base + "/_count")).json().path("count").asLong();
     long listings = 0;
     try (OutputStream out = open(draft);
@@ -81,20 +79,10 @@ public final class ExportCommand implements Callable<Integer> {
         cursor =
             page.hasNonNull("next") ? "?cursor=" + Request.escape(page.get("next").asText()) : "";
       } while (!cursor.isEmpty());
-      writeLine(out, ExportFormat.end(listings));
+      JsonNode last = Definitions.fetch(client, base);
+      writeLine(out, ExportFormat.end(listings, last.equals(definition) ? null : last));
     }
     return listings;
-  }
-
-  /** The index as it would be created again: without what the cluster stamped on it. */
-  private JsonNode definition(ClusterClient client, String base) {
-    JsonNode found = client.send(Request.get(base)).orThrow().json().path(index);
-    ObjectNode definition = Json.object().set("mappings", found.required("mappings"));
-    if (found.path("settings").path("index") instanceof ObjectNode settings) {
-      settings.remove(List.of("uuid", "creation_date", "provided_name", "version"));
-      definition.putObject("settings").set("index", settings);
-    }
-    return definition;
   }
 
   private OutputStream open(Path draft) throws IOException {

@@ -21,8 +21,10 @@ final class ExportFormat {
     return Json.object().put(START, VERSION).set("definition", definition);
   }
 
-  static ObjectNode end(long listings) {
-    return Json.object().put(END, listings);
+  /** Takes the definition too if it has changed, since the later listings may need it. */
+  static ObjectNode end(long listings, @Nullable JsonNode changedDefinition) {
+    ObjectNode end = Json.object().put(END, listings);
+    return changedDefinition == null ? end : end.set("definition", changedDefinition);
   }
 
   /** Reads a line of an export or a search hit. Returns null for any other object. */
@@ -39,6 +41,8 @@ final class ExportFormat {
       }
       return new Row.ExportStart(line, json.path("definition"));
     }
-    return json.has(END) ? new Row.ExportEnd(line, json.get(END).asLong()) : null;
+    return json.has(END)
+        ? new Row.ExportEnd(line, json.get(END).asLong(), json.get("definition"))
+        : null;
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.CommandException;
 import io.evenkeel.client.Terminal;
 import java.io.PrintStream;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -58,7 +59,7 @@ final class FieldPlan {
 
   /** Finds a field by its name, or by its heading in a table. */
   String requireInFile(String option, String name) {
-    String path = surveyed.containsKey(name) ? name : CsvRows.fieldName(name);
+    String path = surveyed.containsKey(name) ? name : Headings.fieldName(name);
     if (!surveyed.containsKey(path)) {
       throw new CommandException(
           "%s names %s, but the file's fields are: %s."
@@ -157,6 +158,7 @@ final class FieldPlan {
     if (Converter.WHOLE_NUMBERS.contains(type) && field.hasFractions(choices.mark())) {
       notes.add(" is of type " + type + ", so searches will ignore its fractions.");
     }
+    field.numericDate().flatMap(value -> numericDateNote(type, value)).ifPresent(notes::add);
     if (Converter.converts(type)) {
       field.placeholder().ifPresent(value -> notes.add(" has " + value + ", read as no value."));
       field
@@ -174,6 +176,16 @@ final class FieldPlan {
       field.notDate().ifPresent(value -> notes.add(" is not a date, because of " + value + "."));
     }
     return notes;
+  }
+
+  private static Optional<String> numericDateNote(String type, FieldSurvey.Example value) {
+    BigDecimal number = Objects.requireNonNull(DecimalMark.parseEither(value.text()));
+    String date = Objects.requireNonNull(NumericDate.of(number)).toIso(number);
+    if (type.equals("date")) {
+      return Optional.of(" has %s, read as the date %s.".formatted(value, date));
+    }
+    return Optional.of(" has %s, which --type would make the date %s.".formatted(value, date))
+        .filter(_ -> Converter.converts(type));
   }
 
   private FieldSurvey field(String path) {

@@ -24,8 +24,6 @@ final class FieldSurvey {
   private static final Pattern MONEY_NAME =
       Pattern.compile("(?i)(^|[._ -])(salary|pay|wage|rate|price|amount)");
   private static final Pattern LEADING_ZERO = Pattern.compile("0\\d+");
-  private static final Pattern AMOUNT =
-      Pattern.compile("\\p{Sc} ?\\d[\\d.,]*|\\d[\\d.,]* ?(\\p{Sc}|%|\\p{L}{1,5})");
   private static final Pattern ONE_TOKEN = Pattern.compile("\\S+");
 
   /** A value, and where it stands. */
@@ -56,6 +54,7 @@ final class FieldSurvey {
 
   private final boolean namedLikeCode;
   private final boolean namedLikeMoney;
+  private final boolean namedLikeDate;
   private final Fit booleans = new Fit();
   private final Fit points = new Fit();
   private final Fit dates = new Fit();
@@ -65,18 +64,25 @@ final class FieldSurvey {
   private @Nullable Example ambiguousDate;
   private @Nullable Example ambiguousNumber;
   private @Nullable Example placeholder;
+  private boolean serials;
+  private @Nullable Example numericDate;
   private long values;
   private long longValues;
   private long objects;
   private long amounts;
   private boolean digitsAreCodes;
   private boolean spaces;
+
+  /** A column of nothing but "f" is more likely a letter than PostgreSQL's false. */
+  private boolean booleanSpelled;
+
   private boolean pointFractions;
   private boolean commaFractions;
 
   FieldSurvey(String path) {
     namedLikeCode = CODE_NAME.matcher(path).matches();
     namedLikeMoney = MONEY_NAME.matcher(path).find();
+    namedLikeDate = !namedLikeCode && !namedLikeMoney && NumericDate.isNamedLikeOne(path);
   }
 
   void addObject() {
@@ -95,10 +101,11 @@ final class FieldSurvey {
     longValues += text.length() > KEYWORD_LIMIT ? 1 : 0;
     spaces = spaces || !ONE_TOKEN.matcher(text).matches();
     boolean isShort = text.length() <= Values.SHORT;
-    amounts += isShort && AMOUNT.matcher(text).matches() ? 1 : 0;
+    amounts += isShort && Values.isAmount(text) ? 1 : 0;
     booleans.add(isShort && Values.asBoolean(text) != null, example);
+    booleanSpelled = booleanSpelled || text.length() > 1 || text.equals("t");
     points.add(isShort && Values.isPoint(value), example);
-    dates.add(isShort && stillLikely(dates) && addDate(example), example);
+    dates.add(isShort && stillLikely(dates) && (addDate(example) || isSerial(example)), example);
     if (value.isNumber()) {
       addNumber(value.decimalValue(), value.decimalValue(), example);
     } else if (isShort) {
@@ -117,13 +124,17 @@ final class FieldSurvey {
     if (values == 0) {
       return placeholder == null ? null : SHORT_TEXT;
     }
+    if (serials && dates.all()) {
+      return "date";
+    }
     boolean point = mark(given) == DecimalMark.POINT;
     if (!digitsAreCodes && (point ? pointNumbers : commaNumbers).all()) {
       // Whole amounts of money today say little about tomorrow's.
       return namedLikeMoney || hasFractions(given) ? "double" : "long";
     }
-    if (booleans.all() || dates.all() || points.all()) {
-      return booleans.all() ? "boolean" : dates.all() ? "date" : "geo_point";
+    boolean truths = booleans.all() && booleanSpelled;
+    if (truths || dates.all() || points.all()) {
+      return truths ? "boolean" : dates.all() ? "date" : "geo_point";
     }
     if (digitsAreCodes && (!spaces || namedLikeCode) && longValues == 0) {
       return "keyword";
@@ -169,6 +180,20 @@ final class FieldSurvey {
 
   Optional<Example> notDate() {
     return Optional.ofNullable(2 * dates.count > values ? dates.misfit : null);
+  }
+
+  /** The first number that could be a date, if the field's name suggests one. */
+  Optional<Example> numericDate() {
+    return Optional.ofNullable(numericDate);
+  }
+
+  /** A serial means nothing as a number. Seconds and milliseconds do, so they stay numbers. */
+  private boolean isSerial(Example value) {
+    BigDecimal number = namedLikeDate ? DecimalMark.parseEither(value.text()) : null;
+    NumericDate kind = number == null ? null : NumericDate.of(number);
+    numericDate = numericDate == null && kind != null ? value : numericDate;
+    serials = serials || kind == NumericDate.SERIAL;
+    return kind == NumericDate.SERIAL;
   }
 
   /** Trying every spelling is slow, so a field that is plainly something else is left alone. */

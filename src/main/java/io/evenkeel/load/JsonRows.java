@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
@@ -14,6 +15,8 @@ import io.evenkeel.client.Json;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Reads JSON Lines and JSON arrays. */
@@ -24,6 +27,7 @@ final class JsonRows {
           .reader()
           .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .with(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
+          .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
           .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
 
   private static final ObjectReader ONE_VALUE =
@@ -42,19 +46,17 @@ final class JsonRows {
     }
   }
 
-  /** An array of objects, or objects one after another, laid out in any way. */
-  static void readDocument(Reader text, long skipped, Consumer<Row> sink) throws IOException {
+  /**
+   * An array of objects, or objects one after another, laid out in any way.
+   *
+   * @param path the field of each object that holds its listings; empty if it is one itself
+   */
+  static void readDocument(Reader text, List<String> path, long skipped, Consumer<Row> sink)
+      throws IOException {
     JsonParser parser = EXACT.createParser(text);
     try (parser) {
-      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
-        boolean outerArray =
-            token.isStructStart()
-                && parser.getParsingContext().inArray()
-                && parser.getParsingContext().getParent().inRoot();
-        if (!outerArray && token != JsonToken.END_ARRAY) {
-          long line = skipped + parser.currentTokenLocation().getLineNr();
-          sink.accept(row(line, EXACT.readTree(parser)));
-        }
+      while (parser.nextToken() != null) {
+        readValues(parser, path, skipped, sink);
       }
     } catch (JacksonException e) {
       JsonLocation where = e.getLocation() == null ? parser.currentLocation() : e.getLocation();
@@ -62,6 +64,42 @@ final class JsonRows {
           "Line %d, column %d is not JSON: %s."
               .formatted(skipped + where.getLineNr(), where.getColumnNr(), cause(e)),
           e);
+    }
+  }
+
+  /** Reads the value at which the parser stands, or each element if it is an array. */
+  private static void readValues(
+      JsonParser parser, List<String> path, long skipped, Consumer<Row> sink) throws IOException {
+    if (parser.isExpectedStartArrayToken()) {
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        readValue(parser, path, skipped, sink);
+      }
+    } else {
+      readValue(parser, path, skipped, sink);
+    }
+  }
+
+  private static void readValue(
+      JsonParser parser, List<String> path, long skipped, Consumer<Row> sink) throws IOException {
+    long line = skipped + parser.currentTokenLocation().getLineNr();
+    if (path.isEmpty() || !parser.isExpectedStartObjectToken()) {
+      sink.accept(row(line, EXACT.readTree(parser)));
+      return;
+    }
+    boolean found = false;
+    while (parser.nextToken() == JsonToken.FIELD_NAME) {
+      // A name may itself have dots.
+      List<String> name = List.of(parser.currentName().split("\\.", -1));
+      parser.nextToken();
+      if (Collections.indexOfSubList(path, name) == 0) {
+        found = true;
+        readValues(parser, path.subList(name.size(), path.size()), skipped, sink);
+      } else {
+        parser.skipChildren();
+      }
+    }
+    if (!found) {
+      sink.accept(new Row.Unreadable(line, "it has no " + Quote.of(String.join(".", path))));
     }
   }
 
@@ -86,6 +124,7 @@ final class JsonRows {
       throw new CommandException(
           "Line " + line + " is a _bulk action; send this file to /INDEX/_bulk instead.");
     }
+    Dialects.makePlain(fields, !fields.has("_source"));
     Row exported = ExportFormat.read(line, fields);
     return exported != null ? exported : new Row.Listing(line, fields, fields.remove("_id"), null);
   }

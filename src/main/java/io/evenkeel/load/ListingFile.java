@@ -7,27 +7,19 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
-import org.jspecify.annotations.Nullable;
 
-/**
- * A file of listings, gzipped or not. Its first line tells its format, unless that is given.
- *
- * @param skipLines lines above the data or the headings, such as a title
- */
-record ListingFile(
-    Path path,
-    Charset encoding,
-    @Nullable Format format,
-    @Nullable Character separator,
-    int skipLines) {
-
+/** A file of listings, gzipped or not. Its first line tells its format, unless that is given. */
+record ListingFile(Path path, Charset encoding, Shape shape) {
   /** {@code JSON} is an array, or objects that span lines. */
   enum Format {
     JSONL,
@@ -36,6 +28,10 @@ record ListingFile(
   }
 
   private static final int BUFFER_SIZE = 1 << 16;
+
+  /** More than the largest listing, so an object that is longer must hold several. */
+  private static final int PEEK_CHARS = 3 << 20;
+
   private static final char BYTE_ORDER_MARK = '\uFEFF';
 
   /** Hands over every row in order, under a progress bar that names the task. */
@@ -64,25 +60,40 @@ record ListingFile(
       text.reset();
     }
     long skipped = 0;
-    while (skipped < skipLines && text.readLine() != null) {
+    while (skipped < shape.skipLines() && text.readLine() != null) {
       skipped++;
     }
-    String first = peekAtFirstLine(text);
-    switch (format == null ? formatOf(first) : format) {
-      case JSONL -> JsonRows.readLines(text, skipped, sink);
-      case JSON -> JsonRows.readDocument(text, skipped, sink);
-      case CSV -> readTable(text, first, skipped, sink);
+    String start = peek(text);
+    String first = start.lines().filter(line -> !line.isBlank()).findFirst().orElse("");
+    Format format = shape.format() == null ? formatOf(first) : shape.format();
+    if (format == Format.CSV) {
+      readTable(text, first, skipped, sink);
+      return;
+    }
+    String rows =
+        shape.rows() == null ? Envelope.find(start, start.length() < PEEK_CHARS) : shape.rows();
+    if (!rows.equals(Envelope.NONE)) {
+      sink.accept(new Row.Note("The listings are the objects in " + Quote.of(rows) + "."));
+      JsonRows.readDocument(text, List.of(rows.split("\\.", -1)), skipped, sink);
+    } else if (format == Format.JSON) {
+      JsonRows.readDocument(text, List.of(), skipped, sink);
+    } else {
+      JsonRows.readLines(text, skipped, sink);
     }
   }
 
   private void readTable(BufferedReader text, String first, long skipped, Consumer<Row> sink)
       throws IOException {
-    if (first.matches("sep=.")) { // How a file tells Excel its separator.
+    boolean declared = first.matches("sep=."); // How a file tells Excel its separator.
+    if (declared) {
       text.readLine();
-      CsvRows.read(text, separator == null ? first.charAt(4) : separator, skipped + 1, sink);
-    } else {
-      CsvRows.read(text, separator == null ? CsvRows.separatorOf(first) : separator, skipped, sink);
     }
+    char found = declared ? first.charAt(4) : CsvRows.separatorOf(first);
+    new CsvRows(shape, sink)
+        .read(
+            text,
+            Objects.requireNonNullElse(shape.separator(), found),
+            skipped + (declared ? 1 : 0));
   }
 
   private static Format formatOf(String firstLine) {
@@ -92,22 +103,22 @@ record ListingFile(
           "The file starts with %s, which is not JSON or CSV; try --skip-lines or --format."
               .formatted(Quote.of(start)));
     }
-    if (start.matches("(?s)\\[\\s*(\\{.*|])?") || start.equals("{")) {
+    if (start.matches("(?s)\\[\\s*(\\{.*|])?")
+        || start.equals("{")
+        || start.matches("\\{.*[\\[{]")) {
       return Format.JSON;
     }
     return start.startsWith("{") ? Format.JSONL : Format.CSV;
   }
 
-  private static String peekAtFirstLine(BufferedReader text) throws IOException {
-    char[] start = new char[BUFFER_SIZE / 2];
-    text.mark(BUFFER_SIZE);
-    int length = Math.max(0, text.read(start));
+  private static String peek(BufferedReader text) throws IOException {
+    var start = CharBuffer.allocate(PEEK_CHARS);
+    text.mark(PEEK_CHARS + 1);
+    while (start.hasRemaining() && text.read(start) >= 0) {
+      // A read may stop short.
+    }
     text.reset();
-    return new String(start, 0, length)
-        .lines()
-        .filter(line -> !line.isBlank())
-        .findFirst()
-        .orElse("");
+    return start.flip().toString();
   }
 
   private static InputStream unzipped(InputStream bytes) throws IOException {

@@ -15,9 +15,12 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -43,8 +46,13 @@ public final class LoadCommand implements Callable<Integer> {
   @Option(
       names = "--id-field",
       paramLabel = "FIELD",
-      description = "The field with each listing's id. Of rows with the same id, the last wins.")
+      description =
+          "The field with each listing's id. Of rows with the same id, the last wins. "
+              + "Default: one with a name such as id or job_id.")
   private @Nullable String idField;
+
+  @Option(names = "--content-ids", description = "Make ids from the rows' content, not a field.")
+  private boolean contentIds;
 
   @Mixin private ClientOptions cluster = new ClientOptions();
 
@@ -57,6 +65,11 @@ public final class LoadCommand implements Callable<Integer> {
       description = "Settings and mappings for a new index, as the body of PUT /INDEX.")
   private @Nullable Path definitionFile;
 
+  @Option(
+      names = "--keep-definition",
+      description = "Load an export into an index whose settings or mappings differ from its own.")
+  private boolean keepDefinition;
+
   @Option(names = "--dry-run", description = "Show the mapping and unreadable rows; send nothing.")
   private boolean dryRun;
 
@@ -68,6 +81,22 @@ public final class LoadCommand implements Callable<Integer> {
 
   @Option(names = "--skip-lines", paramLabel = "N", description = "Lines above the headings.")
   private int skipLines;
+
+  @Option(
+      names = "--columns",
+      split = ",",
+      paramLabel = "NAME",
+      description = "The names for a table that has no headings.")
+  private List<String> columns = new ArrayList<>();
+
+  @Option(names = "--headings", description = "The first row is the headings, however it looks.")
+  private boolean headings;
+
+  @Option(
+      names = "--rows",
+      paramLabel = "FIELD",
+      description = "The JSON field that holds the listings, or . for none. Default: detected.")
+  private @Nullable String rows;
 
   @Option(names = "--encoding", description = "Default: UTF-8.")
   private Charset encoding = UTF_8;
@@ -86,7 +115,12 @@ public final class LoadCommand implements Callable<Integer> {
     if (parallel < 1 || parallel > 256) {
       throw new CommandException("--parallel must be from 1 to 256.");
     }
-    var file = new ListingFile(path, encoding, format, separator, skipLines);
+    if ((contentIds && idField != null) || (headings && !columns.isEmpty())) {
+      throw new CommandException(
+          "Give only one of --id-field and --content-ids, and of --columns and --headings.");
+    }
+    var shape = new Shape(format, separator, skipLines, columns, headings, rows);
+    var file = new ListingFile(path, encoding, shape);
     var tally = new Tally(System.err);
     if (dryRun) {
       preview(file, tally);
@@ -105,34 +139,36 @@ public final class LoadCommand implements Callable<Integer> {
   private void preview(ListingFile file, Tally tally) throws IOException {
     Survey survey = survey(file);
     FieldPlan plan = plan(survey, definition(survey).path("mappings"));
-    plan.converter();
+    var loader = new Loader(plan.converter(), ids(survey, plan), _ -> {}, tally);
     plan.show(System.out);
-    file.read(
-        "Checking",
-        row -> {
-          if (row instanceof Row.Unreadable bad) {
-            tally.refuse(bad.line(), bad.reason());
-          }
-        });
+    file.read("Checking", loader);
   }
 
   private void load(ListingFile file, ClusterClient client, Tally tally) throws IOException {
     long startNanos = System.nanoTime();
     String base = "/" + Request.escape(index);
-    Response existing = client.send(Request.get(base + "/_mapping"));
+    Response existing = client.send(Request.get(base));
     boolean isNew = existing.status() == 404;
     if (!isNew && definitionFile != null) {
       throw new CommandException("The index exists, so --definition cannot apply to it.");
     }
-    JsonNode found = isNew ? null : existing.orThrow().json().path(index);
+    JsonNode found = isNew ? null : Definitions.of(existing);
     Survey survey = survey(file);
+    if (found != null && !keepDefinition) {
+      requireSame(survey.exportedDefinition(), found);
+    }
     JsonNode definition = found == null ? definition(survey) : found;
     FieldPlan plan = plan(survey, definition.path("mappings"));
     var lanes = new Lanes(new BulkSender(client, index, tally), parallel);
-    String idPath = idField == null ? null : plan.requireInFile("--id-field", idField);
-    var loader = new Loader(plan.converter(), idPath, lanes, tally);
+    var loader = new Loader(plan.converter(), ids(survey, plan), lanes::add, tally);
+    String guessed = loader.ids().guessedField();
+    if (!isNew && guessed != null && !survey.bringsIds()) {
+      var sample = new ArrayList<BulkSender.Item>();
+      Ids ids = Ids.guessed(List.of(guessed));
+      survey.firstListings().forEach(new Loader(loader.converter(), ids, sample::add, tally));
+      Namesakes.refuse(client, base, guessed, sample);
+    }
     plan.show(System.out);
-
     ObjectNode additions = Mappings.of(plan.additions());
     if (isNew) {
       JsonNode whole =
@@ -156,7 +192,33 @@ public final class LoadCommand implements Callable<Integer> {
     var survey = new Survey();
     file.read("Reading ", survey);
     survey.requireLoadable();
+    survey.notes().forEach(System.out::println);
     return survey;
+  }
+
+  /** A restore into another mapping would succeed, and searches would then miss listings. */
+  private static void requireSame(@Nullable JsonNode exported, JsonNode found) {
+    Optional.ofNullable(exported)
+        .flatMap(wanted -> Definitions.difference(wanted, found))
+        .ifPresent(
+            difference -> {
+              throw new CommandException(
+                  "Nothing was loaded, since the index is not defined as the export is: %s; delete the index first, or pass --keep-definition."
+                      .formatted(difference));
+            });
+  }
+
+  private Ids ids(Survey survey, FieldPlan plan) {
+    if (idField != null) {
+      return Ids.from(plan.requireInFile("--id-field", idField));
+    }
+    Ids ids = Ids.guessed(contentIds ? List.of() : survey.fields().keySet());
+    String field = ids.guessedField();
+    if (field != null && !survey.bringsIds()) {
+      System.out.printf(
+          "Ids come from %s (change it with --id-field or --content-ids).%n", Quote.of(field));
+    }
+    return ids;
   }
 
   private FieldPlan plan(Survey survey, JsonNode mappings) {

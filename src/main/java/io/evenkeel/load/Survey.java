@@ -2,8 +2,10 @@ package io.evenkeel.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.CommandException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +13,12 @@ import org.jspecify.annotations.Nullable;
 /** The first pass over a file: its fields by dotted path, and whether it is fit to load at all. */
 final class Survey implements Consumer<Row> {
   private static final int MAX_FIELDS = 1000;
+  private static final int SAMPLE_ROWS = 20;
 
   private final Map<String, FieldSurvey> fields = new LinkedHashMap<>();
+  private final List<String> notes = new ArrayList<>();
+  private final List<Row.Listing> firstListings = new ArrayList<>();
+  private boolean bringsIds;
   private long listings;
   private long unreadable;
   private Row.@Nullable Unreadable firstUnreadable;
@@ -24,14 +30,19 @@ final class Survey implements Consumer<Row> {
     switch (row) {
       case Row.Listing listing -> {
         listings++;
+        if (firstListings.size() < SAMPLE_ROWS) {
+          firstListings.add(listing);
+        }
+        bringsIds = bringsIds || listing.id() != null;
         if (exportStart == null) {
-          addFields(row.line(), "", listing.fields());
+          addFields(listing.line(), "", listing.fields());
         }
       }
       case Row.Unreadable bad -> {
         unreadable++;
         firstUnreadable = firstUnreadable == null ? bad : firstUnreadable;
       }
+      case Row.Note note -> notes.add(note.text());
       case Row.ExportStart start -> exportStart = start;
       case Row.ExportEnd end -> exportEnd = end;
     }
@@ -57,7 +68,21 @@ final class Survey implements Consumer<Row> {
   }
 
   @Nullable JsonNode exportedDefinition() {
-    return exportStart == null ? null : exportStart.definition();
+    JsonNode last = exportEnd == null ? null : exportEnd.definition();
+    return exportStart == null || last != null ? last : exportStart.definition();
+  }
+
+  /** Whether any row has an {@code _id}. */
+  boolean bringsIds() {
+    return bringsIds;
+  }
+
+  List<Row.Listing> firstListings() {
+    return firstListings;
+  }
+
+  List<String> notes() {
+    return notes;
   }
 
   private void addFields(long line, String prefix, JsonNode object) {
@@ -73,7 +98,7 @@ final class Survey implements Consumer<Row> {
       // A point's parts are surveyed too, in case other values here turn out to be plain objects.
       if (Values.isPoint(value)) {
         field(path).add(line, value);
-      } else {
+      } else if (!value.isEmpty()) {
         field(path).addObject();
       }
       addFields(line, path + ".", value);

@@ -12,7 +12,24 @@ final class Values {
   static final int SHORT = 64;
 
   private static final Set<String> PLACEHOLDERS =
-      Set.of("", "-", "n/a", "na", "#n/a", "nan", "null", "none");
+      Set.of(
+          "",
+          "-",
+          "n/a",
+          "na",
+          "#n/a",
+          "<na>",
+          "nan",
+          "nat",
+          "null",
+          "(null)",
+          "none",
+          "0000-00-00",
+          "0000-00-00 00:00:00");
+  private static final Pattern AMOUNT =
+      Pattern.compile("\\p{Sc} ?\\d[\\d.,]*|\\d[\\d.,]* ?(\\p{Sc}|%|\\p{L}{1,5})");
+  private static final Pattern WELL_KNOWN_TEXT =
+      Pattern.compile("POINT ?\\(-?\\d+(\\.\\d+)? -?\\d+(\\.\\d+)?\\)");
   private static final Pattern LAT_LON =
       Pattern.compile("-?[0-8]?\\d\\.\\d{2,}, ?-?(1[0-7]|\\d)?\\d\\.\\d{2,}");
 
@@ -23,22 +40,40 @@ final class Values {
     return PLACEHOLDERS.contains(text.toLowerCase(Locale.ROOT));
   }
 
+  /** Whether this is a number with a currency or a unit. */
+  static boolean isAmount(String text) {
+    return AMOUNT.matcher(text).matches();
+  }
+
+  /** PostgreSQL writes only the first letter. */
   static @Nullable Boolean asBoolean(String text) {
-    return switch (text.toLowerCase(Locale.ROOT)) {
-      case "true" -> true;
-      case "false" -> false;
+    return switch (text.length() == 1 ? text : text.toLowerCase(Locale.ROOT)) {
+      case "true", "t" -> true;
+      case "false", "f" -> false;
       default -> null;
     };
   }
 
-  /** Whether this is {@code "lat,lon"}, {@code {"lat", "lon"}} or a GeoJSON point. */
+  /**
+   * Whether this is {@code "lat,lon"}, {@code {"lat", "lon"}}, {@code POINT (lon lat)} or GeoJSON.
+   */
   static boolean isPoint(JsonNode value) {
     if (value.isTextual()) {
-      return LAT_LON.matcher(value.textValue().strip()).matches();
+      String text = value.textValue().strip();
+      return LAT_LON.matcher(text).matches() || WELL_KNOWN_TEXT.matcher(text).matches();
     }
     JsonNode coordinates = value.path("coordinates");
-    boolean geoJson =
-        value.has("type") && coordinates.size() == 2 && coordinates.path(0).isValueNode();
+    boolean pair = coordinates.size() == 2 && coordinates.path(0).isValueNode();
+    boolean geoJson = value.has("type") && (pair || isBlank(coordinates));
     return value.size() == 2 && (geoJson || (value.has("lat") && value.has("lon")));
+  }
+
+  /** Whether a place has no coordinates at all, as in {@code {"lat": null, "lon": null}}. */
+  static boolean isNowhere(JsonNode place) {
+    return isBlank(place.has("coordinates") ? place.get("coordinates") : place);
+  }
+
+  private static boolean isBlank(JsonNode value) {
+    return value.isContainerNode() ? value.valueStream().allMatch(Values::isBlank) : value.isNull();
   }
 }

@@ -1,9 +1,13 @@
 package io.evenkeel.rest;
 
 import io.evenkeel.runtime.ApiException;
+import java.util.Arrays;
 
 /** Walks the lines of a newline-delimited body. For one thread. */
 public final class Lines {
+  /** Some Windows tools start every UTF-8 file with it. */
+  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
   private final byte[] body;
   private int position;
   private int number;
@@ -15,6 +19,10 @@ public final class Lines {
           "The " + endpoint + " request must be terminated by a newline [\\n]");
     }
     this.body = body;
+    position =
+        Arrays.mismatch(body, BYTE_ORDER_MARK) == BYTE_ORDER_MARK.length
+            ? BYTE_ORDER_MARK.length
+            : 0;
   }
 
   public boolean hasNext() {

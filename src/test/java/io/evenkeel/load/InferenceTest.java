@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InferenceTest {
   @TempDir Path folder;
@@ -93,6 +94,65 @@ class InferenceTest {
     var guessed = Sample.read(folder, "pay;x\n55,000;a\n");
     assertThat(guessed.rows().getFirst()).contains(":55000,");
     assertThat(guessed.shown()).contains("'55,000' on line 2, read as 55000", "--decimal-mark");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"lat\": null, \"lon\": null}",
+        "{\"lat\": NaN, \"lon\": NaN}",
+        "{\"lat\": \"\", \"lon\": \"\"}",
+        "{\"type\": \"Point\", \"coordinates\": [null, null]}",
+        "{\"type\": \"Point\", \"coordinates\": []}",
+        "{}",
+        "NaN"
+      })
+  void aPlaceWithoutCoordinatesIsNoPlace(String nowhere) throws IOException {
+    var sample =
+        Sample.read(folder, "{\"at\": {\"lat\": 1, \"lon\": 2}}\n{\"at\": " + nowhere + "}");
+
+    assertThat(sample.types()).containsExactly(entry("at", "geo_point"));
+    assertThat(sample.rows()).containsExactly("1: {'at':{'lat':1,'lon':2}}", "2: {'at':null}");
+  }
+
+  @Test
+  void whatPythonAndMongoAddToJsonIsMadePlain() throws IOException {
+    var sample =
+        Sample.read(
+            folder,
+            """
+            {"pay": NaN, "hours": [-Infinity, 2], "seen": {"$date": "2024-01-31T00:00:00Z"}}
+            {"pay": {"$numberDouble": "1.5"}, "seen": {"$date": {"$numberLong": "1706659200000"}}}
+            """);
+
+    assertThat(sample.rows())
+        .containsExactly(
+            "1: {'pay':null,'hours':[null,2],'seen':'2024-01-31T00:00:00Z'}",
+            "2: {'pay':1.5,'seen':'2024-01-31T00:00:00Z'}");
+  }
+
+  @Test
+  void aDatabasesNullsAndBooleansAreUnderstood() throws IOException {
+    var sample =
+        Sample.read(folder, "title,remote,sex,posted\n\\N,t,f,0000-00-00\nCook,f,f,2024-01-31\n");
+
+    assertThat(sample.rows())
+        .containsExactly(
+            "2: {'remote':true,'sex':'f','posted':null}",
+            "3: {'title':'Cook','remote':false,'sex':'f','posted':'2024-01-31'}");
+  }
+
+  @Test
+  void aSpreadsheetsSerialsBecomeDatesOnlyUnderSuchAName() throws IOException {
+    var sample =
+        Sample.read(folder, "Date Posted,views,updated_at\n45322,45322,1706659200\n45322.75,1,\n");
+
+    assertThat(sample.rows())
+        .containsExactly(
+            "2: {'date_posted':'2024-01-31','views':45322,'updated_at':1706659200}",
+            "3: {'date_posted':'2024-01-31T18:00:00','views':1}");
+    assertThat(sample.shown())
+        .contains("'45322' on line 2, read as the date 2024-01-31", "make the date 2024-01-31T");
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,6 +31,12 @@ class ListingFileTest {
         "\"JOB TITLE \", \"Pay\",\n \"Cook\", 12,\n",
         "{\"job_title\": \"Cook\", \"pay\": \"12\"}\n",
         "\uFEFF[{\"job_title\": \"Cook\", \"pay\": 12}]",
+        "{\"total\": 1, \"jobs\": [{\"job_title\": \"Cook\", \"pay\": 12}]}",
+        "{\"data\": {\"results\": [\n{\"job_title\": \"Cook\", \"pay\": 12}\n]}, \"nextPage\": null}",
+        "{\"page\": 1, \"items\": []}\n{\"page\": 2, \"items\": [{\"job_title\": \"Cook\", \"pay\": 12}]}",
+        "[{\"count\": 1, \"jobs\": [{\"job_title\": \"Cook\", \"pay\": 12}]}]",
+        "{\"took\": 1, \"hits\": {\"hits\": [{\"_id\": \"a\", \"_source\": {\"job_title\": \"Cook\", \"pay\": 12}}]}}",
+        "{\"_id\": {\"$oid\": \"65\"}, \"job_title\": \"Cook\", \"pay\": {\"$numberInt\": \"12\"}}",
         "{\n  \"job_title\": \"Cook\",\n  \"pay\": 12\n}\n"
       })
   void everySpellingOfAFileGivesTheSameListing(String text) throws IOException {
@@ -37,6 +44,63 @@ class ListingFileTest {
         .singleElement()
         .asString()
         .endsWith(": {'job_title':'Cook','pay':12}");
+  }
+
+  @Test
+  void anEnvelopeLargerThanAnyListingIsStreamed() throws IOException {
+    String job = "{\"title\": \"" + "cook ".repeat(200) + "\"}";
+    String text = "{\"jobs\": [" + (job + ",").repeat(3999) + job + "], \"total\": 4000}";
+
+    assertThat(Sample.read(folder, text).rows()).hasSize(4000);
+  }
+
+  @Test
+  void anObjectThatMayBeOneListingOrSeveralIsNotGuessedAt() throws IOException {
+    String text =
+        "{\"firm\": \"Acme\", \"roles\": [{\"title\": \"Cook\"}, {\"title\": \"Porter\"}]}\n";
+
+    assertRefused(text, "--rows 'roles'");
+    assertThat(Sample.read(folder, text, rowsIn("roles")).rows())
+        .containsExactly("1: {'title':'Cook'}", "1: {'title':'Porter'}");
+    assertThat(Sample.read(folder, text, rowsIn(".")).rows()).hasSize(1);
+    assertThat(Sample.read(folder, text + text).rows()).as("one a line").hasSize(2);
+    assertRefused(
+        "{\"title\": {\"0\": \"Cook\", \"1\": \"Porter\"}, \"pay\": {\"0\": 1, \"1\": 2}}",
+        "by column");
+    assertRefused(
+        "{\"total\": 2, \"jobs\": {\"7\": {\"title\": \"Cook\"}, \"8\": {\"title\": \"Porter\"}}}",
+        "by key");
+    assertRefused("{\"columns\": [\"title\"], \"data\": [[\"Cook\"], [\"Porter\"]]}", "by column");
+    assertRefused("{\"total\": 0, \"jobs\": []}", "no listings");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1,Nurse,Austin\n2,Cook,Dallas\n",
+        "Nurse,Austin,2024-01-31\nCook,Dallas,2024-02-01\n",
+        "Nurse,Austin,Full time\nCook,Dallas,Full time\n",
+        "Nurse,Austin,Acme\nCook,Dallas,Initech\n",
+        "7;Nurse;Competitive\n8;Cook;12,50\n",
+        "a1\tNurse\t\\N\nb2\tCook\t12\n"
+      })
+  void aTableWithoutHeadingsLosesNoRow(String text) throws IOException {
+    var named = new Shape(null, null, 0, List.of("x", "y", "z"), false, null);
+
+    assertRefused(text, "--columns");
+    assertThat(Sample.read(folder, text, named).rows()).hasSize(2);
+  }
+
+  @Test
+  void headingsThatLookLikeValuesCanBeVouchedFor() throws IOException {
+    var vouched = new Shape(null, null, 0, List.of(), true, null);
+
+    assertThat(Sample.read(folder, "2023,2024\n5,6\n", vouched).rows())
+        .containsExactly("2: {'2023':5,'2024':6}");
+  }
+
+  private static Shape rowsIn(String path) {
+    return new Shape(null, null, 0, List.of(), false, path);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.evenkeel.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.client.Request;
 import io.evenkeel.testing.Launcher;
 import io.evenkeel.testing.TestCluster;
 import java.io.IOException;
@@ -44,6 +45,56 @@ class LoadAndExportIT {
         .isEqualTo(
             "{\"ref\":\"e\",\"job_title\":\"Night nurse\",\"pay\":40,\"posted\":\"2024-03-02\"}");
     assertThat(Launcher.succeed("search", "café", url)).contains("1 matches", "Café cook", "[a]");
+  }
+
+  @Test
+  void tomorrowsCopyOfAFeedReplacesTodaysAndAnotherFeedDoesNot() throws IOException {
+    String headings = "job_id,title,pay\n";
+    String rest = "2,Night porter,20\n2,Day porter,21\n,Pastry cook,30\n";
+    assertThat(load(headings + "1,Staff nurse,10\n" + rest).out()).contains("4 new", "'job_id'");
+
+    assertThat(load(headings + rest.replace("20", "25")).out()).contains("0 new, 3 replaced");
+    var other = load(headings + "1,Welder,7\n2,Driver,8\n");
+
+    assertThat(other.exit()).isOne();
+    assertThat(other.err()).contains("other listings", "--content-ids");
+    assertThat(cluster.send("GET", "/jobs/_count", "").json().get("count").asInt()).isEqualTo(4);
+    assertThat(cluster.send("GET", "/jobs/_source/2", "").text()).contains("Night porter", "25");
+  }
+
+  @Test
+  void anExportIsNotRestoredIntoAnotherMapping() throws IOException {
+    String keyword = "{\"mappings\": {\"properties\": {\"city\": {\"type\": \"keyword\"}}}}";
+    cluster.send("PUT", "/jobs", keyword).orThrow();
+    cluster.send("PUT", "/jobs/_doc/1", "{\"city\": \"New York\"}").orThrow();
+    Path backup = folder.resolve("backup.jsonl");
+    Launcher.succeed("export", backup, url, "--index=jobs");
+    cluster.send("PUT", "/jobs/_doc/2", "{\"pay\": 1}").orThrow();
+    Launcher.succeed("load", backup, url, "--index=jobs");
+    cluster.deleteIndex();
+    cluster.send("PUT", "/jobs/_doc/2", "{\"city\": \"Austin\"}").orThrow();
+
+    var refused = Launcher.run("load", backup, url, "--index=jobs");
+
+    assertThat(refused.exit()).isOne();
+    assertThat(refused.err())
+        .contains("'city' is {\"type\":\"text\"", "not {\"type\":\"keyword\"}");
+    assertThat(cluster.send("GET", "/jobs/_doc/1", "").status()).isEqualTo(404);
+    assertThat(Launcher.succeed("load", backup, url, "--index=jobs", "--keep-definition"))
+        .contains("1 new");
+  }
+
+  @Test
+  void aBulkBodyMayStartWithAByteOrderMark() {
+    String body = "\uFEFF{\"index\": {\"_id\": \"1\"}}\r\n{\"title\": \"Cook\"}\r\n";
+
+    assertThat(cluster.client().send(Request.ndjson("/jobs/_bulk", body)).text())
+        .contains("\"status\":201");
+  }
+
+  private Launcher.Outcome load(String text) throws IOException {
+    return Launcher.run(
+        "load", Files.writeString(folder.resolve("feed"), text), url, "--index=jobs");
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** A file after both passes: each row as "line: result", the inferred types, and what was shown. */
 record Sample(List<String> rows, Map<String, String> types, String shown) {
@@ -21,7 +22,16 @@ record Sample(List<String> rows, Map<String, String> types, String shown) {
   }
 
   static Sample read(Path folder, byte[] bytes, FieldPlan.Choices choices) throws IOException {
-    var file = new ListingFile(Files.write(folder.resolve("sample"), bytes), UTF_8, null, null, 0);
+    return read(folder, bytes, choices, Shape.DETECTED);
+  }
+
+  static Sample read(Path folder, String text, Shape shape) throws IOException {
+    return read(folder, text.getBytes(UTF_8), NO_CHOICES, shape);
+  }
+
+  private static Sample read(Path folder, byte[] bytes, FieldPlan.Choices choices, Shape shape)
+      throws IOException {
+    var file = new ListingFile(Files.write(folder.resolve("sample"), bytes), UTF_8, shape);
     var rows = new ArrayList<Row>();
     file.read("Reading", rows::add);
     var survey = new Survey();
@@ -31,16 +41,17 @@ record Sample(List<String> rows, Map<String, String> types, String shown) {
     Converter converter = plan.converter();
     var shown = new ByteArrayOutputStream();
     plan.show(new PrintStream(shown, true, UTF_8));
-    List<String> results =
-        rows.stream().map(row -> row.line() + ": " + result(row, converter)).toList();
+    List<String> results = rows.stream().flatMap(row -> result(row, converter)).toList();
     return new Sample(results, plan.additions(), shown.toString(UTF_8));
   }
 
-  private static String result(Row row, Converter converter) {
+  private static Stream<String> result(Row row, Converter converter) {
     if (row instanceof Row.Listing listing) {
       converter.convert(listing.fields());
-      return listing.fields().toString().replace('"', '\'');
+      return Stream.of(listing.line() + ": " + listing.fields().toString().replace('"', '\''));
     }
-    return row instanceof Row.Unreadable bad ? bad.reason() : row.toString();
+    return row instanceof Row.Unreadable bad
+        ? Stream.of(bad.line() + ": " + bad.reason())
+        : Stream.empty();
   }
 }

@@ -1,0 +1,157 @@
+package io.evenkeel.load;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.evenkeel.client.CommandException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Tells whether a JSON file's objects are listings, or wrap them as an API's reply does: {@code
+ * {"total": 3, "jobs": [...]}}. It looks at the first object only.
+ */
+final class Envelope {
+  /** The value of {@code --rows} for objects that are the listings themselves. */
+  static final String NONE = ".";
+
+  private static final Set<String> LIST_NAMES =
+      Words.setOf(
+          "jobs listings postings vacancies positions offers results items data hits records rows"
+              + " docs documents entries features value content");
+  private static final Set<String> PAGING_WORDS =
+      Words.setOf(
+          "total count page pages paging pagination next prev previous offset limit cursor more"
+              + " meta metadata links status success ok errors took timed shards scroll schema"
+              + " version type crs context");
+  private static final int DEEPEST = 4;
+
+  /** An array of objects, by its path and the length of its text. */
+  private record Candidate(List<String> path, long chars) {
+    boolean namedLikeList() {
+      return LIST_NAMES.contains(Words.last(path.getLast()));
+    }
+  }
+
+  private final JsonParser parser;
+  private final List<Candidate> candidates = new ArrayList<>();
+  private final List<String> names = new ArrayList<>();
+
+  /** The most text in an object whose members are all collections, or in an array of arrays. */
+  private long tableChars;
+
+  private Envelope(JsonParser parser) {
+    this.parser = parser;
+  }
+
+  /**
+   * Returns the dotted path of the listings in each object, or {@link #NONE}. If the file could be
+   * read either way, it throws.
+   *
+   * @param start the whole file, or more of it than any listing could take
+   */
+  static String find(String start, boolean whole) throws IOException {
+    try (JsonParser parser = JsonRows.EXACT.createParser(start)) {
+      var envelope = new Envelope(parser);
+      boolean alone;
+      try {
+        boolean inArray = parser.nextToken() == JsonToken.START_ARRAY;
+        if ((inArray ? parser.nextToken() : parser.currentToken()) != JsonToken.START_OBJECT) {
+          return NONE;
+        }
+        envelope.readObject(List.of());
+        alone = !inArray && start.substring((int) envelope.offset()).isBlank();
+      } catch (JacksonException cutOrBroken) {
+        if (whole || envelope.offset() < start.length() / 2) {
+          return NONE; // The reader of rows says what is wrong.
+        }
+        alone = true;
+      }
+      return envelope.decide(alone);
+    }
+  }
+
+  private String decide(boolean alone) {
+    Candidate best =
+        candidates.stream()
+            .max(Comparator.comparing(Candidate::namedLikeList).thenComparing(Candidate::chars))
+            .orElse(null);
+    if (best != null) {
+      String path = String.join(".", best.path());
+      List<String> others =
+          names.stream().filter(name -> !name.equals(best.path().get(0))).toList();
+      boolean paged =
+          others.stream().allMatch(name -> Words.of(name).anyMatch(PAGING_WORDS::contains));
+      if (paged && best.namedLikeList()) {
+        return path;
+      }
+      if (alone
+          ? best.namedLikeList() || 2 * best.chars() > offset()
+          : paged && !others.isEmpty()) {
+        throw new CommandException(
+            "The file has objects in %s; pass --rows %s if they are the listings, or --rows . if not."
+                .formatted(Quote.of(path), Quote.of(path)));
+      }
+    }
+    if (alone && 2 * tableChars > offset()) {
+      throw new CommandException(
+          "The file looks like a table by column or by key; save it with one object for each "
+              + "listing (in pandas, orient=\"records\"), or pass --rows . if it is one listing.");
+    }
+    return NONE;
+  }
+
+  private void readObject(List<String> path) throws IOException {
+    long from = offset();
+    int members = 0;
+    int collections = 0;
+    try {
+      while (parser.nextToken() == JsonToken.FIELD_NAME) {
+        var inner = new ArrayList<>(path);
+        inner.add(parser.currentName());
+        if (path.isEmpty()) {
+          names.add(parser.currentName());
+        }
+        JsonToken value = parser.nextToken();
+        members++;
+        collections += value.isStructStart() ? 1 : 0;
+        if (value == JsonToken.START_ARRAY) {
+          readArray(inner);
+        } else if (value == JsonToken.START_OBJECT && inner.size() < DEEPEST) {
+          readObject(inner);
+        } else {
+          parser.skipChildren();
+        }
+      }
+    } finally {
+      if (members > 1 && collections == members) {
+        tableChars = Math.max(tableChars, offset() - from);
+      }
+    }
+  }
+
+  private void readArray(List<String> path) throws IOException {
+    long from = offset();
+    JsonToken first = parser.nextToken();
+    try {
+      for (JsonToken token = first; token != JsonToken.END_ARRAY; token = parser.nextToken()) {
+        parser.skipChildren();
+      }
+    } finally {
+      var candidate = new Candidate(path, offset() - from);
+      if (first == JsonToken.START_ARRAY) {
+        tableChars = Math.max(tableChars, candidate.chars());
+      } else if (first == JsonToken.START_OBJECT
+          || (first == JsonToken.END_ARRAY && candidate.namedLikeList())) {
+        candidates.add(candidate);
+      }
+    }
+  }
+
+  private long offset() {
+    return parser.currentLocation().getCharOffset();
+  }
+}

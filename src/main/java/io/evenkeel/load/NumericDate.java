@@ -1,0 +1,60 @@
+package io.evenkeel.load;
+
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The ways to write a date as a number. Their ranges, about 1980 to 2100, do not overlap. */
+enum NumericDate {
+  /** A spreadsheet's: days since 30 December 1899, with the time of day as the fraction. */
+  SERIAL(29_000, 73_000),
+  SECONDS(3e8, 4.1e9),
+  MILLISECONDS(3e11, 4.1e12);
+
+  private static final LocalDateTime DAY_ZERO = LocalDateTime.of(1899, 12, 30, 0, 0);
+  private static final int SECONDS_A_DAY = 86_400;
+  private static final Set<String> DATE_WORDS =
+      Words.setOf(
+          "date datum fecha time timestamp datetime at on until posted published created updated"
+              + " modified expires expiry expiration deadline closes closing");
+
+  private final double least;
+  private final double most;
+
+  NumericDate(double least, double most) {
+    this.least = least;
+    this.most = most;
+  }
+
+  static boolean isNamedLikeOne(String path) {
+    return Words.of(path).anyMatch(DATE_WORDS::contains);
+  }
+
+  static @Nullable NumericDate of(BigDecimal number) {
+    double value = number.doubleValue();
+    for (NumericDate kind : values()) {
+      if (kind.least <= value && value <= kind.most) {
+        return kind;
+      }
+    }
+    return null;
+  }
+
+  String toIso(BigDecimal number) {
+    double value = number.doubleValue();
+    return switch (this) {
+      case SERIAL -> {
+        long seconds = Math.round(value * SECONDS_A_DAY);
+        LocalDateTime time = DAY_ZERO.plusSeconds(seconds);
+        yield seconds % SECONDS_A_DAY == 0
+            ? time.toLocalDate().toString()
+            : DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time);
+      }
+      case SECONDS -> Instant.ofEpochMilli(Math.round(1000 * value)).toString();
+      case MILLISECONDS -> Instant.ofEpochMilli(Math.round(value)).toString();
+    };
+  }
+}

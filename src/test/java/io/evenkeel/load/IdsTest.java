@@ -1,0 +1,39 @@
+package io.evenkeel.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.client.Json;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class IdsTest {
+  @Test
+  void idsFromContentSurviveTheLossOfAnEarlierRow() {
+    List<String> today = ids(List.of("title"), "{'title':'a'}", "{'title':'b'}", "{'title':'b'}");
+
+    assertThat(today).doesNotHaveDuplicates();
+    assertThat(ids(List.of("title"), "{'title':'b'}", "{'title':'b'}"))
+        .isEqualTo(today.subList(1, 3));
+  }
+
+  @Test
+  void aGuessedFieldCostsNoRow() {
+    assertThat(ids(List.of("company_id", "jobId"), "{'jobId':'7~2'}", "{'jobId':7}", "{'jobId':7}"))
+        .containsExactly("7~2", "7", "7~2~2");
+  }
+
+  private static List<String> ids(List<String> fields, String... rows) {
+    Ids ids = Ids.guessed(fields);
+    return Stream.of(rows)
+        .map(json -> json.replace('\'', '"').getBytes(UTF_8))
+        .map(
+            source -> {
+              var row = new Row.Listing(1, (ObjectNode) Json.parse(source), null, null);
+              return ids.assign(row, ids.stated(row), source);
+            })
+        .toList();
+  }
+}
