@@ -29,7 +29,8 @@ final class DrainCommand implements Runnable {
         while (!isGone(client)) {
           Wait.sleep(Duration.ofSeconds(1));
         }
-        System.out.println(server + " holds nothing now, and can be stopped.");
+        System.out.println(
+            server + " holds nothing now. Run 'evenkeel stop' for it on its machine.");
       }
     }
   }

@@ -34,6 +34,7 @@ public final class Main {
           DemoCommand.class,
           UpCommand.class,
           DownCommand.class,
+          StopCommand.class,
           LoadCommand.class,
           SearchCommand.class,
           ExportCommand.class,

@@ -60,6 +60,14 @@ final class StartCommand implements Callable<Integer> {
   @Option(names = "--new-cluster", description = FirstStart.HELP)
   private boolean newCluster;
 
+  @Option(
+      names = "--metrics-port",
+      paramLabel = "PORT",
+      description = "Where the coordinator serves /metrics. The servers use the ports after it.")
+  private @Nullable Integer metricsPort;
+
+  @Mixin private ResumeOption resume = new ResumeOption();
+
   @Override
   public Integer call() throws IOException {
     var settings = new SettingsFolder(config);
@@ -72,8 +80,12 @@ final class StartCommand implements Callable<Integer> {
       if (nodes.isEmpty()) {
         throw new CommandException("Nothing is to start: " + reachedAt + " is no coordinator.");
       }
+      resume.apply(dir);
+      List<NodeFolder> folders = nodes.stream().map(NodeLaunch::folder).toList();
+      ResumeOption.reportKeptStopped(folders);
       List<NodeLog> started = NodeLaunch.startAll(nodes, settings, Lifetime.DETACHED);
-      List<String> names = nodes.stream().map(node -> node.folder().name()).toList();
+      List<String> names =
+          folders.stream().filter(NodeFolder::isRunning).map(NodeFolder::name).toList();
       System.out.printf("Running (%d just started): %s%n", started.size(), String.join(" ", names));
       // Until a restarted server has joined, the cluster's health may still describe its last run.
       if (!newCluster
@@ -91,14 +103,18 @@ final class StartCommand implements Callable<Integer> {
     for (int i = 0; i < coordinators.size(); i++) {
       if (coordinators.get(i).host().equals(reachedAt)) {
         NodeFolder folder = NodeFolder.of(dir, "coordinator-" + i);
-        NodeLaunch node = NodeLaunch.coordinator(folder, coordinators.get(i));
+        NodeLaunch node =
+            metered(NodeLaunch.coordinator(folder, coordinators.get(i)), nodes.size());
         nodes.add(newCluster ? node.with(List.of("--new-cluster")) : node);
       }
     }
+    // The first port is a coordinator's even where there is none, so that all machines are alike.
+    int firstServer = Math.max(1, nodes.size());
     for (int i = 0; i < servers; i++) {
       NodeFolder folder = NodeFolder.of(dir, "server-" + machine + "-" + i);
       var address = new Address(reachedAt, layout.serverPort(i));
-      nodes.add(NodeLaunch.server(folder, address, machine, location.zone()));
+      nodes.add(
+          metered(NodeLaunch.server(folder, address, machine, location.zone()), firstServer + i));
     }
     for (int i = 0; i < routers; i++) {
       NodeFolder folder = NodeFolder.of(dir, "router-" + machine + "-" + i);
@@ -106,5 +122,16 @@ final class StartCommand implements Callable<Integer> {
       nodes.add(NodeLaunch.router(folder, address, layout.httpPort(i)));
     }
     return nodes;
+  }
+
+  private NodeLaunch metered(NodeLaunch node, int offset) {
+    if (metricsPort == null) {
+      return node;
+    }
+    if (metricsPort < 1 || metricsPort > 65_535 - offset) {
+      throw new CommandException(
+          "--metrics-port and a port for each server must be from 1 to 65535.");
+    }
+    return node.withMetricsPort(metricsPort + offset);
   }
 }

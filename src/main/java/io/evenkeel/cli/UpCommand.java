@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -49,12 +50,16 @@ final class UpCommand implements Callable<Integer> {
   @Option(names = "--secure", description = "Use TLS and credentials, as between machines.")
   private boolean secure;
 
+  @Mixin private ResumeOption resume = new ResumeOption();
+
   @Override
   public Integer call() throws IOException {
     LocalCluster cluster;
     int started;
     try (var _ = NodeFolder.lockAllUnder(dir)) {
       cluster = LocalCluster.existsIn(dir) ? reopen() : create();
+      resume.apply(dir);
+      ResumeOption.reportKeptStopped(cluster.nodes());
       started = cluster.up();
     }
     describe(cluster, started);

@@ -12,8 +12,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -41,6 +43,11 @@ public final class DemoCommand implements Callable<Integer> {
       description = "How long to search under writes. Default: ${DEFAULT-VALUE}.")
   private int seconds = 10;
 
+  @Option(
+      names = "--port",
+      description = "The router's port. The other nodes' follow it. Default: a free one.")
+  private @Nullable Integer port;
+
   @Override
   public Integer call() throws IOException {
     if (servers < 3 || servers > PortBlock.MAX_SERVERS) {
@@ -55,7 +62,8 @@ public final class DemoCommand implements Callable<Integer> {
     var page = new Page(spec.commandLine().getOut());
     try (var ports = PortBlock.claim()) {
       Path dir = Files.createTempDirectory("evenkeel-demo-");
-      var layout = new Layout(servers, 1, ports.port());
+      dir.toFile().deleteOnExit(); // In case the port is refused.
+      var layout = new Layout(servers, 1, Objects.requireNonNullElse(port, ports.port()));
       var cluster = LocalCluster.create(dir, layout, Placement.TWO_CHOICE, false, Lifetime.BRIEF);
       // A hook, so that Ctrl-C leaves nothing behind either.
       Runtime.getRuntime().addShutdownHook(new Thread(() -> remove(cluster, dir)));

@@ -77,7 +77,7 @@ final class Envelope {
   private String decide(boolean alone) {
     Candidate best =
         candidates.stream()
-            .max(Comparator.comparing(Candidate::namedLikeList).thenComparing(Candidate::chars))
+            .max(Comparator.comparing(Candidate::namedLikeList).thenComparingLong(Candidate::chars))
             .orElse(null);
     if (best != null) {
       String path = String.join(".", best.path());

@@ -109,7 +109,9 @@ public final class LocalCluster implements AutoCloseable {
   /** Starts the nodes that are not running, waits for green, and returns how many it started. */
   public int up() {
     int started = startAll();
-    awaitHealth("green", READY_LIMIT, /* mayStillFill= */ true);
+    // Unless it was drained, a node that is kept stopped keeps the cluster from green.
+    boolean whole = nodes().stream().noneMatch(NodeFolder::isKeptStopped);
+    awaitHealth(whole ? "green" : "yellow", READY_LIMIT, /* mayStillFill= */ true);
     return started;
   }
 

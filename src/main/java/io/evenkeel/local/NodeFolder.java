@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
 
 /**
  * A node's {@code pid}, {@code log} and {@code data}, and through them its process.
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
  */
 public record NodeFolder(Path dir) {
   private static final Duration GRACE = Duration.ofSeconds(20);
+  private static final String KEPT_STOPPED = "stopped";
 
   /** The folder of the node with this name, which need not exist yet. */
   public static NodeFolder of(Path parent, String name) {
@@ -40,6 +42,19 @@ public record NodeFolder(Path dir) {
     } catch (IOException e) {
       throw new CommandException("No nodes were started in " + parent + ".", e);
     }
+  }
+
+  /** The nodes of these names, each of which must have been started under the folder. */
+  public static List<NodeFolder> named(Path parent, List<String> names) {
+    List<NodeFolder> all = allUnder(parent);
+    List<String> known = all.stream().map(NodeFolder::name).toList();
+    for (String name : names) {
+      if (!known.contains(name)) {
+        throw new CommandException(
+            "There is no node %s in %s, only %s.".formatted(name, parent, String.join(" ", known)));
+      }
+    }
+    return all.stream().filter(node -> names.contains(node.name())).toList();
   }
 
   /** Creates the folder, and keeps other processes from starting nodes in it until closed. */
@@ -81,6 +96,21 @@ public record NodeFolder(Path dir) {
 
   public Path pidFile() {
     return dir.resolve("pid");
+  }
+
+  /** Whether an operator wants it left alone when its folder's nodes are started. */
+  public boolean isKeptStopped() {
+    return Files.exists(dir.resolve(KEPT_STOPPED));
+  }
+
+  /** The mark is synced, since it must outlast the machine's next restart. */
+  public void keepStopped(boolean kept) throws IOException {
+    if (kept) {
+      Files.writeString(dir.resolve(KEPT_STOPPED), "");
+    } else {
+      Files.deleteIfExists(dir.resolve(KEPT_STOPPED));
+    }
+    IOUtils.fsync(dir, /* isDir= */ true);
   }
 
   /** True also while it is paused. */

@@ -47,11 +47,23 @@ public record NodeLaunch(
     return new NodeLaunch(folder, role, all, ports);
   }
 
-  /** Starts those that are not running, a few per core at a time. Returns their logs. */
+  /** For a server or a coordinator. A router serves its metrics with everything else. */
+  public NodeLaunch withMetricsPort(int port) {
+    var all = Stream.concat(ports.stream(), Stream.of(port)).toList();
+    return new NodeLaunch(folder, role, options, all).with(List.of("--metrics-port=" + port));
+  }
+
+  /**
+   * Starts those that are neither running nor kept stopped, a few per core at a time. Returns their
+   * logs.
+   */
   public static List<NodeLog> startAll(
       List<NodeLaunch> nodes, SettingsFolder settings, Lifetime lifetime) {
     int atOnce = 2 * Runtime.getRuntime().availableProcessors();
-    List<NodeLaunch> stopped = nodes.stream().filter(node -> !node.folder.isRunning()).toList();
+    List<NodeLaunch> stopped =
+        nodes.stream()
+            .filter(node -> !node.folder.isRunning() && !node.folder.isKeptStopped())
+            .toList();
     stopped.forEach(node -> requireFree(node.ports));
     return stopped.stream()
         .gather(Gatherers.mapConcurrent(atOnce, node -> node.start(settings, lifetime)))

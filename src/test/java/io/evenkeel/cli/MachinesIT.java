@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -51,8 +52,16 @@ class MachinesIT {
           coordinators,
           "--servers=2",
           "--router-hosts=localhost");
-      start("a", "--host=127.0.0.1", "--port=" + ports.port(), "--routers=1");
-      start("b", "--host=localhost", "--port=" + (ports.port() + 1), "--routers=0");
+      int metrics = ports.port() + 20;
+      String[] second = {"--host=localhost", "--port=" + (ports.port() + 1), "--routers=1"};
+      start(
+          "a",
+          "--new-cluster",
+          "--host=127.0.0.1",
+          "--port=" + ports.port(),
+          "--routers=1",
+          "--metrics-port=" + metrics);
+      start("b", second);
       URI url = URI.create("https://localhost:" + ports.port());
       var admin = Endpoint.of(List.of(url), settings.credentials("admin"), settings.authority());
       try (var client = new ClusterClient(admin)) {
@@ -69,22 +78,28 @@ class MachinesIT {
       assertThat(Launcher.run("pin", "nurse", "--url", url, trust, reader).err()).contains("403");
       assertThat(Launcher.run("status", "--url", url, trust).err()).contains("--credentials");
       assertThat(Launcher.run("status", "--url", url, reader).err()).contains("--ca");
+      for (int port : List.of(metrics, metrics + 3)) { // The first coordinator's and the server's.
+        try (var node = new ClusterClient(admin.only(URI.create("https://localhost:" + port)))) {
+          assertThat(node.send(Request.get("/metrics")).orThrow().text()).contains("jvm_");
+        }
+      }
+
+      Launcher.succeed("stop", "server-b-0", "--dir", dir.resolve("b"));
+      assertThat(NodeFolder.of(dir.resolve("b"), "router-b-0").isRunning()).isTrue();
+      Launcher.succeed("down", "--dir", dir.resolve("b"));
+      assertThat(start("b", second)).contains("server-b-0 stays stopped", "started): router-b-0");
+      assertThat(start("b", second[0], second[1], "--resume=server-b-0"))
+          .contains("(1 just started): server-b-0");
+      assertThat(Launcher.run("stop", "server-9", "--dir", dir.resolve("b")).err())
+          .contains("only router-b-0 server-b-0");
       assertThat(Launcher.succeed("down", "--dir", dir.resolve("a"))).contains("Stopped 5 nodes");
     }
   }
 
-  private void start(String machine, String host, String port, String routers) {
-    Launcher.succeed(
-        "start",
-        "--new-cluster",
-        "--config",
-        dir.resolve("settings"),
-        "--dir",
-        dir.resolve(machine),
-        "--machine",
-        machine,
-        host,
-        port,
-        routers);
+  private String start(String machine, String... options) {
+    var arguments = new ArrayList<Object>(List.of("start", "--machine", machine));
+    arguments.addAll(List.of("--config", dir.resolve("settings"), "--dir", dir.resolve(machine)));
+    arguments.addAll(List.of(options));
+    return Launcher.succeed(arguments.toArray());
   }
 }

@@ -34,6 +34,7 @@ class MainTest {
           up --dir DIR --servers 1                                         | two servers
           up --dir DIR --port 70000                                        | port
           up --dir DIR --placement best                                    | two-choice or hash
+          demo --port 70000                                                | port
           down --dir DIR                                                   | No nodes
           init --dir DIR --servers 3 --router-hosts r --coordinators a,b   | three or five
           start --config DIR --dir DIR --host a --machine a                | evenkeel init
