@@ -1,8 +1,10 @@
 package io.evenkeel.bench;
 
 import io.evenkeel.client.ClientOptions;
+import io.evenkeel.corpus.Corpus;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,7 +21,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "bench",
     description =
-        "Load made-up listings into Evenkeel or OpenSearch, and find the highest rate of correct"
+        "Load job listings into Evenkeel or OpenSearch, and find the highest rate of correct"
             + " searches with p99 under 100 ms while writes go on.",
     sortOptions = false)
 public final class BenchCommand implements Callable<Integer> {
@@ -28,6 +30,13 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Option(names = "--index", paramLabel = "NAME", description = "Default: ${DEFAULT-VALUE}.")
   private String index = "bench";
+
+  @Option(
+      names = "--await",
+      paramLabel = "SECONDS",
+      description =
+          "Wait up to this long for a cluster that is starting, and begin once it is green.")
+  private long awaitSeconds;
 
   @Mixin private LoadOptions loading = new LoadOptions();
   @Mixin private RunOptions running = new RunOptions();
@@ -62,17 +71,25 @@ public final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Part part = Part.parse(partText);
-    List<Workload> workloads = running.workloads(loading.corpus().size(), part);
+    List<Workload> workloads = running.workloads(loading.listings, part);
+    Corpus corpus = loading.corpus(report());
+    // Before the load, so that the first search follows the last listing at once.
+    if (!workloads.isEmpty() && running.rehearsalSeconds > 0) {
+      report().rehearsal(new Rehearsal(corpus).run(running.rehearsalSeconds));
+    }
+    if (awaitSeconds > 0) {
+      Target.awaitCluster(connection.endpoint(), Duration.ofSeconds(awaitSeconds));
+    }
     CpuMeter cpu = cpuMeter();
     try (var target = new Target(connection.endpoint(), index)) {
-      Loader.Loaded loaded = loading.load(target, part, report());
+      Loader.Loaded loaded = loading.load(target, corpus, part, report());
       List<Result.Measurement> measured =
-          workloads.isEmpty() ? List.of() : measure(target, part, cpu, workloads);
+          workloads.isEmpty() ? List.of() : measure(target, corpus, part, cpu, workloads);
       return finish(
           new Result(
               Result.FORMAT,
               target.engine(),
-              Result.Listings.of(loading.corpus()),
+              Result.Listings.of(corpus),
               cores,
               List.of(part),
               loaded,
@@ -102,8 +119,8 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private List<Result.Measurement> measure(
-      Target target, Part part, CpuMeter cpu, List<Workload> workloads) {
-    try (var driver = new Driver(target, loading.corpus(), part, cpu, sampleSize)) {
+      Target target, Corpus corpus, Part part, CpuMeter cpu, List<Workload> workloads) {
+    try (var driver = new Driver(target, corpus, part, cpu, sampleSize)) {
       var procedure = new Procedure(running, driver, report());
       return workloads.stream().flatMap(workload -> procedure.measure(workload).stream()).toList();
     }

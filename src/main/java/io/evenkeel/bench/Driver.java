@@ -29,7 +29,7 @@ public final class Driver implements AutoCloseable {
     this.cpu = cpu;
     this.sampleSize = part.whole() ? sampleSize : 0;
     var ledger = new Ledger(corpus.size());
-    client = new SearchClient(target);
+    client = new SearchClient(target.endpoint(), target::searchPath);
     oracle = new Oracle(corpus, ledger);
     feed = new Feed(target, corpus, part, client, ledger);
     // A later run on the same index must not replay searches that the cluster has cached.
@@ -41,9 +41,9 @@ public final class Driver implements AutoCloseable {
     var searches = new Searches(corpus, workload.mix(), searchSeed);
     CpuMeter.Reading before = cpu.read();
     var tally = new Tally(System.nanoTime());
-    var sender = new SearchSender(client, oracle, tally);
+    var sender = new SearchSender(client, oracle, searches, tally);
     var schedule = new Schedule(workload, pace, part, sampleSize, tally);
-    schedule.run(feed, sender, () -> searches.search(nextSearch += part.count()));
+    schedule.run(feed, sender, () -> nextSearch += part.count());
     double sendingSeconds = Waits.secondsSince(tally.startNanos());
     sender.drain();
     // Flat out, the searches still in flight can be much of a slow engine's round.
@@ -52,7 +52,7 @@ public final class Driver implements AutoCloseable {
     CpuMeter.Reading used = cpu.read().since(before);
     feed.drain();
 
-    long repeated = sender.fingerprints().filter(print -> !sentBefore.add(print)).count();
+    long repeated = tally.fingerprints().filter(print -> !sentBefore.add(print)).count();
     double offered = pace instanceof Pace.Open open ? open.perSecond() / part.count() : 0;
     Step step = tally.step(offered, seconds, repeated, used);
     if (pace instanceof Pace.Open open && (step.holds() || !open.givesUp())) {

@@ -1,7 +1,15 @@
 package io.evenkeel.bench;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.client.CommandException;
+import io.evenkeel.client.Terminal;
 import io.evenkeel.corpus.Corpus;
+import io.evenkeel.corpus.RealTexts;
+import io.evenkeel.load.ListingRows;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -16,6 +24,13 @@ final class LoadOptions {
       paramLabel = "N",
       description = "Mean words in a listing. Default: ${DEFAULT-VALUE}.")
   int words = Corpus.USUAL_WORDS;
+
+  @Option(
+      names = "--from",
+      paramLabel = "FILE",
+      description =
+          "Take titles and descriptions from a file that 'load' can read. May be repeated.")
+  List<Path> files = new ArrayList<>();
 
   @Option(names = "--seed", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   long seed = 1;
@@ -40,17 +55,29 @@ final class LoadOptions {
 
   @Option(
       names = "--skip-load",
-      description = "Use the index of an earlier run with the same listings, words and seed.")
+      description = "Use the index of an earlier run with the same listings, texts and seed.")
   boolean skip;
 
   @Option(names = "--reload", description = "Delete the index first if it exists.")
   boolean reload;
 
-  Corpus corpus() {
-    return new Corpus(seed, listings, words);
+  Corpus corpus(Report report) throws IOException {
+    if (files.isEmpty()) {
+      return new Corpus(seed, listings, words);
+    }
+    var originals = new ArrayList<RealTexts.Original>();
+    for (Path file : files) {
+      List<ObjectNode> rows = ListingRows.read(file);
+      TextFields fields = TextFields.of(rows);
+      String chosen =
+          "titles from " + fields.title() + ", descriptions from " + fields.description();
+      report.line("%s: %,d rows; %s", file, rows.size(), Terminal.plain(chosen, 1_000));
+      rows.forEach(row -> originals.add(fields.textOf(row)));
+    }
+    return new Corpus(seed, listings, new RealTexts(originals));
   }
 
-  Loader.@Nullable Loaded load(Target target, Part part, Report report) {
+  Loader.@Nullable Loaded load(Target target, Corpus corpus, Part part, Report report) {
     if (reload && (skip || !part.whole())) {
       throw new CommandException("--reload cannot be used with --skip-load or --part.");
     }
@@ -66,7 +93,7 @@ final class LoadOptions {
     target.create(shards, replicas);
     long start = System.nanoTime();
     var tenthsShown = new AtomicLong();
-    return new Loader(target, corpus(), part, connections)
+    return new Loader(target, corpus, part, connections)
         .load(
             done -> {
               long tenths = done * 10 * part.count() / listings;

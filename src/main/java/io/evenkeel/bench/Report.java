@@ -1,6 +1,7 @@
 package io.evenkeel.bench;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.summarizingDouble;
 
 import io.evenkeel.bench.oracle.Verdict.Outcome;
@@ -13,6 +14,8 @@ import java.util.TreeMap;
 
 /** Prints steps as they end, and a summary after them. */
 record Report(PrintWriter out) {
+  private static final int FIRST_SECONDS = 30;
+
   void step(Workload workload, Step step) {
     String name = step.flatOut() ? "warm-up" : text("%,.0f/s", step.offered());
     line(
@@ -25,6 +28,13 @@ record Report(PrintWriter out) {
         step.writing().latency().p99Millis(),
         step.writing().visibility().maxMillis(),
         step.flatOut() ? "" : ": " + verdict(step));
+    step.problems().forEach(problem -> line("  %s", problem));
+  }
+
+  void rehearsal(Step step) {
+    line(
+        "bench alone sends and checks %,.0f searches/s, on %.1f cores with its stand-in server",
+        step.correctPerSecond(), step.ownCpuSeconds() / step.seconds());
     step.problems().forEach(problem -> line("  %s", problem));
   }
 
@@ -57,6 +67,7 @@ record Report(PrintWriter out) {
     if (result.load() != null) {
       line("load: %,.0f listings/s (%.0f s)", result.load().perSecond(), result.load().seconds());
     }
+    result.firstStep().ifPresent(this::firstSeconds);
     for (Result.Measurement each : result.measurements()) {
       if (each.result() == null) {
         double lowest = each.others().getLast().offered();
@@ -103,6 +114,26 @@ record Report(PrintWriter out) {
     if (!step.cpuSeconds().isEmpty()) {
       cpu(step);
     }
+    List<Double> minutes = step.minutes().stream().map(Latency::p99Millis).sorted().toList();
+    if (minutes.size() > 2) {
+      line(
+          "  p99 of the median minute %.1f ms, of the worst %.1f ms",
+          minutes.get(minutes.size() / 2), minutes.getLast());
+    }
+  }
+
+  private void firstSeconds(Step step) {
+    List<Step.Second> seconds = step.timeline().stream().limit(FIRST_SECONDS).toList();
+    line(
+        "first %.0f s%s: %.0f correct searches/s (%s); p99 %.0f ms",
+        step.seconds(),
+        step.flatOut() ? "" : text(" at %.0f/s", step.offered()),
+        step.correctPerSecond(),
+        verdict(step),
+        step.latency().p99Millis());
+    line(
+        "  each second's p99:%s",
+        seconds.stream().map(second -> text(" %.0f", second.p99Millis())).collect(joining()));
   }
 
   /** The last two rounds of the warm-up, if there was one. */

@@ -7,7 +7,9 @@ import io.evenkeel.corpus.Corpus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +29,7 @@ record Result(
     Loader.@Nullable Loaded load,
     List<Measurement> measurements) {
 
-  static final int FORMAT = 1;
+  static final int FORMAT = 2;
 
   /** What a corpus was made from. Descriptions have {@code words} words on average. */
   record Listings(long seed, long size, int words) {
@@ -51,7 +53,7 @@ record Result(
       if (result == null || other.result == null || !workload.equals(other.workload)) {
         throw new CommandException("These results are not of the same workloads.");
       }
-      List<Step> both = Stream.concat(others.stream(), other.others.stream()).toList();
+      List<Step> both = Step.zip(others, other.others, Step::merge);
       return new Measurement(workload, result.merge(other.result), both);
     }
   }
@@ -70,6 +72,11 @@ record Result(
 
   Stream<Step> steps() {
     return measurements.stream().flatMap(Measurement::steps);
+  }
+
+  /** The step that met the cluster as it was before the run. */
+  Optional<Step> firstStep() {
+    return steps().min(Comparator.comparingLong(Step::startMillis));
   }
 
   /** Whether every workload has a result, and no answer in any step was wrong. */

@@ -60,6 +60,12 @@ final class RunOptions {
   List<Double> guesses = new ArrayList<>();
 
   @Option(
+      names = "--rehearse",
+      paramLabel = "SECONDS",
+      description = "First warm up bench itself, without the cluster. Default: ${DEFAULT-VALUE}.")
+  double rehearsalSeconds = 6;
+
+  @Option(
       names = "--warm-up",
       paramLabel = "SECONDS",
       description =

@@ -1,8 +1,7 @@
 package io.evenkeel.bench;
 
-import io.evenkeel.corpus.Search;
 import java.util.SplittableRandom;
-import java.util.function.Supplier;
+import java.util.function.LongSupplier;
 
 /** Sends one step's searches and writes when they are due. */
 final class Schedule {
@@ -10,7 +9,8 @@ final class Schedule {
   private static final long BULK_EVERY_NANOS = Waits.SECOND_NANOS / 10;
 
   private static final int BULKS_PER_PROBE = 3;
-  private static final int FLAT_OUT_IN_FLIGHT = 128;
+  private static final int LEAST_IN_FLIGHT = 128;
+  private static final double IN_FLIGHT_SECONDS = 0.05;
 
   private final Workload workload;
   private final Pace pace;
@@ -32,14 +32,14 @@ final class Schedule {
     endNanos = tally.startNanos() + (long) (pace.seconds() * Waits.SECOND_NANOS);
   }
 
-  void run(Feed feed, SearchSender sender, Supplier<Search> searches) {
+  void run(Feed feed, SearchSender sender, LongSupplier searches) {
     switch (pace) {
       case Pace.Open open -> runOpen(open, feed, sender, searches);
       case Pace.Flat _ -> runFlat(feed, sender, searches);
     }
   }
 
-  private void runOpen(Pace.Open open, Feed feed, SearchSender sender, Supplier<Search> searches) {
+  private void runOpen(Pace.Open open, Feed feed, SearchSender sender, LongSupplier searches) {
     double perSecond = open.perSecond() / part.count();
     // A little over 1% of all that the step would send.
     double slowAllowed = 1 + perSecond * open.seconds() / 80;
@@ -52,22 +52,28 @@ final class Schedule {
         Waits.until(endNanos);
         return;
       }
-      Search search = searches.get();
       boolean inSample = sampled < sampleSize * secondsAt(due) / open.seconds();
       sampled += inSample ? 1 : 0;
       Waits.until(due);
-      sender.send(search, due, inSample);
+      sender.send(searches.getAsLong(), due, inSample);
       searchesSent++;
     }
   }
 
-  private void runFlat(Feed feed, SearchSender sender, Supplier<Search> searches) {
+  private void runFlat(Feed feed, SearchSender sender, LongSupplier searches) {
     while (System.nanoTime() < endNanos) {
-      sender.awaitFewerThan(Math.ceilDiv(FLAT_OUT_IN_FLIGHT, part.count()));
+      sender.awaitFewerThan(flatOutInFlight());
       writeUntil(System.nanoTime(), feed);
-      sender.send(searches.get(), System.nanoTime(), false);
+      sender.send(searches.getAsLong(), System.nanoTime(), false);
       searchesSent++;
     }
+  }
+
+  /** A fast engine answers in batches, and would idle with only the least. */
+  private int flatOutInFlight() {
+    double perSecond = searchesSent / Math.max(1, Waits.secondsSince(tally.startNanos()));
+    return Math.max(
+        Math.ceilDiv(LEAST_IN_FLIGHT, part.count()), (int) (perSecond * IN_FLIGHT_SECONDS));
   }
 
   private void writeUntil(long nanos, Feed feed) {

@@ -37,6 +37,8 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +58,8 @@ final class SearchClient implements AutoCloseable {
   private static final AttributeKey<CompletableFuture<Response>> REPLY =
       AttributeKey.valueOf("reply");
 
-  private final Target target;
+  private final Endpoint endpoint;
+  private final IntFunction<String> pathOfUser;
   private final EventLoopGroup threads;
   private final List<Lane> lanes = new ArrayList<>();
   private final @Nullable String authorization;
@@ -64,9 +67,9 @@ final class SearchClient implements AutoCloseable {
   /** One thread's connections to one URL. */
   private record Lane(URI url, EventLoop thread, ChannelPool pool) {}
 
-  SearchClient(Target target) {
-    this.target = target;
-    Endpoint endpoint = target.endpoint();
+  SearchClient(Endpoint endpoint, IntFunction<String> pathOfUser) {
+    this.endpoint = endpoint;
+    this.pathOfUser = pathOfUser;
     authorization = endpoint.authorization();
     int threadCount = Math.min(12, Runtime.getRuntime().availableProcessors());
     threads = Sockets.threads("search", threadCount);
@@ -81,8 +84,18 @@ final class SearchClient implements AutoCloseable {
   CompletableFuture<Response> send(int user, String body) {
     Lane lane = lanes.get(user % lanes.size());
     var reply = new CompletableFuture<Response>();
-    lane.thread().execute(() -> exchange(lane, request(lane.url(), user, body), reply));
+    Runnable exchange = () -> exchange(lane, request(lane.url(), user, body), reply);
+    if (lane.thread().inEventLoop()) {
+      exchange.run();
+    } else {
+      lane.thread().execute(exchange);
+    }
     return reply;
+  }
+
+  /** The thread that sends a user's searches. */
+  Executor threadOf(int user) {
+    return lanes.get(user % lanes.size()).thread();
   }
 
   @Override
@@ -131,8 +144,7 @@ final class SearchClient implements AutoCloseable {
     String path = url.getRawPath();
     var content = Unpooled.wrappedBuffer(body.getBytes(UTF_8));
     String uri =
-        (path.endsWith("/") ? path.substring(0, path.length() - 1) : path)
-            + target.searchPath(user);
+        (path.endsWith("/") ? path.substring(0, path.length() - 1) : path) + pathOfUser.apply(user);
     var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, uri, content);
     request.headers().set(HttpHeaderNames.HOST, url.getRawAuthority());
     request.headers().set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
@@ -144,7 +156,7 @@ final class SearchClient implements AutoCloseable {
   }
 
   private Lane lane(URI url, EventLoop thread, int maxConnections) {
-    SSLContext tls = url.getScheme().equals("https") ? tls(target.endpoint()) : null;
+    SSLContext tls = url.getScheme().equals("https") ? tls(endpoint) : null;
     int usualPort = tls == null ? 80 : 443;
     int port = url.getPort() < 0 ? usualPort : url.getPort();
     var bootstrap = new Bootstrap().group(thread).channel(Sockets.clientChannel());

@@ -6,32 +6,38 @@ import io.evenkeel.bench.oracle.Verdict;
 import io.evenkeel.bench.oracle.Verdict.Outcome;
 import io.evenkeel.client.Response;
 import io.evenkeel.corpus.Search;
+import io.evenkeel.corpus.Searches;
 import io.evenkeel.wire.Hashes;
 import java.util.concurrent.Semaphore;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one step's searches, and has each answer checked and tallied as it arrives. */
 final class SearchSender {
   private final SearchClient client;
   private final Oracle oracle;
+  private final Searches searches;
   private final Tally tally;
-  private final LongStream.Builder fingerprints = LongStream.builder();
   private final Semaphore answered = new Semaphore(0);
-  private int user;
+  private int lastUser;
   private int inFlight;
 
-  SearchSender(SearchClient client, Oracle oracle, Tally tally) {
+  SearchSender(SearchClient client, Oracle oracle, Searches searches, Tally tally) {
+    this.searches = searches;
     this.client = client;
     this.oracle = oracle;
     this.tally = tally;
   }
 
-  void send(Search search, long dueNanos, boolean inSample) {
-    String body = search.json();
-    fingerprints.add(Hashes.of(body));
-    user = (user + 1) % SearchClient.USERS;
+  /** The client's threads make the searches, as one thread could not keep a fast schedule. */
+  void send(long number, long dueNanos, boolean inSample) {
+    int user = (lastUser + 1) % SearchClient.USERS;
+    lastUser = user;
     inFlight++;
+    client.threadOf(user).execute(() -> ask(user, searches.search(number), dueNanos, inSample));
+  }
+
+  private void ask(int user, Search search, long dueNanos, boolean inSample) {
+    String body = search.json();
     long sentNanos = System.nanoTime();
     client
         .send(user, body)
@@ -40,7 +46,7 @@ final class SearchSender {
               long now = System.nanoTime();
               Verdict verdict =
                   reply == null ? failed(failure) : judge(search, sentNanos, now, reply, inSample);
-              tally.searched(search, dueNanos, now, verdict);
+              tally.searched(search, Hashes.of(body), dueNanos, now, verdict);
               answered.release();
             });
   }
@@ -53,11 +59,6 @@ final class SearchSender {
 
   void drain() {
     awaitFewerThan(1);
-  }
-
-  /** A hash of each search that was sent. Ends this sender's use. */
-  LongStream fingerprints() {
-    return fingerprints.build();
   }
 
   private Verdict judge(Search search, long sentNanos, long now, Response reply, boolean inSample) {

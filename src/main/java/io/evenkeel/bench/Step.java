@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param repeated the searches that had been sent before, in this step or an earlier one
  * @param latency from each search's intended send time; searches that were shed are left out
  * @param cpuSeconds by server-side process
+ * @param minutes the latency of the searches that were due in each minute
  * @param problems the first few searches that were not correct, with the reasons
  */
 public record Step(
@@ -31,6 +32,7 @@ public record Step(
     Map<String, Double> cpuSeconds,
     double ownCpuSeconds,
     List<Second> timeline,
+    List<Latency> minutes,
     List<String> problems) {
 
   static final double SEARCH_LIMIT_MILLIS = 100;
@@ -116,14 +118,6 @@ public record Step(
    * did not overlap add up to no higher rate. Parts that watched the same process count it once.
    */
   Step merge(Step other) {
-    var both = new ArrayList<>(timeline);
-    for (int i = 0; i < other.timeline.size(); i++) {
-      if (i < both.size()) {
-        both.set(i, both.get(i).merge(other.timeline.get(i)));
-      } else {
-        both.add(other.timeline.get(i));
-      }
-    }
     long firstMillis = Math.min(startMillis, other.startMillis);
     return new Step(
         offered + other.offered,
@@ -136,8 +130,18 @@ public record Step(
         writing.merge(other.writing),
         union(cpuSeconds, other.cpuSeconds, Math::max),
         ownCpuSeconds + other.ownCpuSeconds,
-        both,
+        zip(timeline, other.timeline, Second::merge),
+        zip(minutes, other.minutes, Latency::merge),
         Stream.concat(problems.stream(), other.problems.stream()).limit(Tally.PROBLEMS).toList());
+  }
+
+  /** Joins the items at each position, and keeps those that only the longer list has. */
+  static <T> List<T> zip(List<T> one, List<T> other, BinaryOperator<T> join) {
+    var both = new ArrayList<>(one.size() >= other.size() ? one : other);
+    for (int i = 0; i < Math.min(one.size(), other.size()); i++) {
+      both.set(i, join.apply(one.get(i), other.get(i)));
+    }
+    return both;
   }
 
   private double secondsFrom(long earlierMillis) {

@@ -1,13 +1,17 @@
 package io.evenkeel.bench;
 
+import com.carrotsearch.hppc.LongArrayList;
 import io.evenkeel.bench.oracle.Answer;
 import io.evenkeel.bench.oracle.Verdict;
 import io.evenkeel.bench.oracle.Verdict.Outcome;
 import io.evenkeel.corpus.Search;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 
 /** Gathers a running step's events. Thread-safe. */
@@ -22,6 +26,7 @@ final class Tally {
   private final List<Slot> slots = new ArrayList<>();
   private final List<Answer> sample = new ArrayList<>();
   private final List<String> problems = new ArrayList<>();
+  private final LongArrayList fingerprints = new LongArrayList();
   private long resent;
   private long late;
   private long checkedExactly;
@@ -55,7 +60,9 @@ final class Tally {
     return broken || slow > slowAllowed;
   }
 
-  synchronized void searched(Search search, long dueNanos, long doneNanos, Verdict verdict) {
+  synchronized void searched(
+      Search search, long fingerprint, long dueNanos, long doneNanos, Verdict verdict) {
+    fingerprints.add(fingerprint);
     long micros = (doneNanos - dueNanos) / 1_000;
     Slot slot = slot(dueNanos);
     switch (verdict.outcome()) {
@@ -73,6 +80,11 @@ final class Tally {
       slow = slow + 1;
     }
     count(search, verdict);
+  }
+
+  /** A hash of each search that was sent. */
+  synchronized LongStream fingerprints() {
+    return Arrays.stream(fingerprints.buffer, 0, fingerprints.size());
   }
 
   synchronized void sampled(Answer answer) {
@@ -119,7 +131,14 @@ final class Tally {
         cpu.secondsByProcess(),
         cpu.ownSeconds(),
         slots.stream().map(Slot::second).toList(),
+        slots.stream().gather(Gatherers.windowFixed(60)).map(Tally::latency).toList(),
         List.copyOf(problems));
+  }
+
+  private static Latency latency(List<Slot> seconds) {
+    var sum = new Histogram(2);
+    seconds.forEach(second -> sum.add(second.searchMicros));
+    return Latency.of(sum);
   }
 
   private void count(Search search, Verdict verdict) {

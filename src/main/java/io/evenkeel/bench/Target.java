@@ -8,6 +8,7 @@ import io.evenkeel.client.Endpoint;
 import io.evenkeel.client.Request;
 import io.evenkeel.client.Response;
 import io.evenkeel.corpus.Corpus;
+import io.evenkeel.local.Wait;
 import java.time.Duration;
 import java.util.function.Predicate;
 
@@ -27,6 +28,23 @@ public final class Target implements AutoCloseable {
     client = new ClusterClient(endpoint);
     String tagline = client.send(Request.get("/")).orThrow().json().path("tagline").asText();
     isOpenSearch = tagline.startsWith("The OpenSearch Project");
+  }
+
+  /** Waits for a cluster that may not be listening yet to turn green. */
+  static void awaitCluster(Endpoint endpoint, Duration limit) {
+    try (var client = new ClusterClient(endpoint)) {
+      if (!Wait.until(limit, () -> isGreen(client))) {
+        throw new CommandException("The cluster was not green within " + limit.toSeconds() + " s.");
+      }
+    }
+  }
+
+  private static boolean isGreen(ClusterClient client) {
+    try {
+      return client.send(Request.get("/_cluster/health?wait_for_status=green&timeout=1s")).ok();
+    } catch (CommandException unreachable) {
+      return false;
+    }
   }
 
   String engine() {

@@ -10,10 +10,10 @@ public sealed interface Author permits MadeUpTexts, RealTexts {
     final int employer;
     final Topic topic;
     final int[] title;
-    final int[] description;
+    final Lazy<int[]> description;
     final Dice rest;
 
-    Draft(int employer, Topic topic, int[] title, int[] description, Dice rest) {
+    Draft(int employer, Topic topic, int[] title, Lazy<int[]> description, Dice rest) {
       this.employer = employer;
       this.topic = topic;
       this.title = title;

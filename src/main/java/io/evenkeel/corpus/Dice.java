@@ -18,7 +18,8 @@ final class Dice {
     EDIT(9),
     WRITE(10),
     SEARCH(11),
-    RETOUCH(12);
+    RETOUCH(12),
+    BODY(13);
 
     private final int salt;
 

@@ -14,7 +14,7 @@ public record Job(
     long number,
     long revision,
     int[] title,
-    int[] description,
+    Lazy<int[]> prose,
     int employer,
     int category,
     int specialty,
@@ -37,6 +37,11 @@ public record Job(
     return id(number);
   }
 
+  /** Made on first use: it is most of the cost of a listing, and many checks do without it. */
+  public int[] description() {
+    return prose.get();
+  }
+
   /** The inverse of {@link #id(long)}. */
   public static long number(String id) {
     if (!id.startsWith(ID_PREFIX)) {
@@ -47,6 +52,7 @@ public record Job(
 
   /** The listing as one line of JSON. No generated value needs escaping. */
   public byte[] json() {
+    int[] description = description();
     int words = title.length + description.length;
     byte[] out =
         new byte[MAX_OTHER_BYTES + spelling.bytes(title) + spelling.bytes(description) + 2 * words];

@@ -1,6 +1,7 @@
 package io.evenkeel.corpus;
 
 import io.evenkeel.corpus.Dice.Purpose;
+import java.util.function.Supplier;
 
 /**
  * Invents texts. A third of each description is its employer's boilerplate, and some listings come
@@ -30,14 +31,19 @@ record MadeUpTexts(int words) implements Author {
     int houseCategory = Topic.drawCategory(house);
     Topic topic = text.percent(70) ? Topic.drawIn(houseCategory, text) : Topic.draw(text);
     int[] title = Prose.title(topic, text);
-
+    long bodyNumber = text.bits();
     int bodyWords = around(words - words / 3, text);
-    int[] description = new int[bodyWords + around(words / 3, house)];
-    Prose.body(description, bodyWords, topic, text);
-    var edit = new Dice(seed + revision, Purpose.RETOUCH, number);
-    Prose.retouch(description, bodyWords, edit, Vocabulary::draw);
-    Prose.boilerplate(description, bodyWords, new Dice(seed, Purpose.BOILERPLATE, employer));
-    return new Draft(employer, topic, title, description, text);
+    int length = bodyWords + around(words / 3, house);
+    Supplier<int[]> describe =
+        () -> {
+          int[] description = new int[length];
+          Prose.body(description, bodyWords, topic, new Dice(seed, Purpose.BODY, bodyNumber));
+          var edit = new Dice(seed + revision, Purpose.RETOUCH, number);
+          Prose.retouch(description, bodyWords, edit, Vocabulary::draw);
+          Prose.boilerplate(description, bodyWords, new Dice(seed, Purpose.BOILERPLATE, employer));
+          return description;
+        };
+    return new Draft(employer, topic, title, new Lazy<>(describe), text);
   }
 
   private static int around(int mean, Dice dice) {

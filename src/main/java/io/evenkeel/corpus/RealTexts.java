@@ -80,15 +80,20 @@ public final class RealTexts implements Author {
   @Override
   public Draft draft(long seed, long number, long revision) {
     int original = (int) (number % size());
-    int[] description = descriptions.get(original);
+    var text = new Dice(seed, Purpose.TEXT, original);
+    int employer = Corpus.drawEmployer(text);
+    var description = new Lazy<>(() -> describe(seed, number, revision));
+    return new Draft(employer, Topic.draw(text), titles.get(original), description, text);
+  }
+
+  private int[] describe(long seed, long number, long revision) {
+    int[] description = descriptions.get((int) (number % size()));
     if (number >= size() || revision > 0) {
       description = description.clone();
       var edit = new Dice(seed + revision, Purpose.RETOUCH, number);
       Prose.retouch(description, description.length, edit, this::drawWord);
     }
-    var text = new Dice(seed, Purpose.TEXT, original);
-    int employer = Corpus.drawEmployer(text);
-    return new Draft(employer, Topic.draw(text), titles.get(original), description, text);
+    return description;
   }
 
   private int drawWord(Dice dice) {

@@ -25,6 +25,10 @@ public record Search(
 
   public static final int TITLE_BOOST = 3;
 
+  /** What a page of results shows, and the revision that tells a checker which text it was. */
+  public static final List<String> SHOWN_FIELDS =
+      List.of("title", "employer", "city", "salary", "posted", "revision");
+
   /** The body of a {@code _search} request. */
   public String json() {
     return SearchJson.of(this);

@@ -17,8 +17,7 @@ import java.util.stream.Stream;
  * are written with single quotes, which are swapped at the end.
  */
 final class SearchJson {
-  /** What a page of results shows, and the revision that tells a checker which text it was. */
-  private static final String SOURCE = "['title','employer','city','salary','posted','revision']";
+  private static final String SOURCE = list(Search.SHOWN_FIELDS.stream());
 
   private SearchJson() {}
 

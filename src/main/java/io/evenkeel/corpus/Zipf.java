@@ -46,6 +46,8 @@ public final class Zipf {
   public int draw(long bits) {
     int rank = (int) (((bits >>> 32) * columns.length) >>> 32);
     long column = columns[rank];
-    return (bits & Integer.MAX_VALUE) < column >>> 32 ? rank : (int) column;
+    // Without a branch, which could not be predicted, successive draws' cache misses overlap.
+    int keep = (int) (((bits & Integer.MAX_VALUE) - (column >>> 32)) >> 63);
+    return (rank & keep) | ((int) column & ~keep);
   }
 }

@@ -8,7 +8,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +42,26 @@ class BenchIT {
                 assertThat(step.writing().visibility().count()).isPositive();
               });
     }
+  }
+
+  @Test
+  void listingsAndSearchesFromARealFileAreCheckedToo() throws IOException {
+    var rows = new StringBuilder("id,Job title,Duties\n");
+    var duties =
+        Arrays.asList(
+            "Drive the café's van", "and keep a log", "of 3.5 tonnes", "在夜间", "with care");
+    for (int row = 0; row < 40; row++) {
+      Collections.shuffle(duties, new Random(row));
+      rows.append("%d,Driver grade %d,%s\n".formatted(row, row % 7, String.join(" ", duties)));
+    }
+    Path file = Files.writeString(dir.resolve("jobs.csv"), rows);
+
+    Result result = bench("--warm-up 0 --seconds 3 --rate 40 --from " + file);
+
+    assertThat(result.corpus().words()).isEqualTo(16);
+    Step step = result.firstStep().orElseThrow();
+    assertThat(step.count(Outcome.WRONG)).as("%s", step.problems()).isZero();
+    assertThat(step.checkedExactly()).isPositive();
   }
 
   @Test
@@ -79,7 +102,7 @@ class BenchIT {
     Files.deleteIfExists(file);
     var arguments = new ArrayList<>(List.of(options.split(" ")));
     arguments.addAll(List.of("--listings", "2000", "--words", "60", "--json", file.toString()));
-    arguments.addAll(List.of("--url", cluster.url().toString()));
+    arguments.addAll(List.of("--rehearse", "0", "--url", cluster.url().toString()));
     new CommandLine(new BenchCommand()).execute(arguments.toArray(String[]::new));
     return Result.read(file);
   }

@@ -130,7 +130,7 @@ class CorpusTest {
       checksum.update(corpus.job(number, number % 3).json());
       checksum.update(searches.search(number).json().getBytes(UTF_8));
     }
-    assertThat(checksum.getValue()).isEqualTo(3_941_681_646L);
+    assertThat(checksum.getValue()).isEqualTo(2_972_106_784L);
   }
 
   private long distinctOf(Mix mix, int count) {

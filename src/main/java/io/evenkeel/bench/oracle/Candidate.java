@@ -2,6 +2,7 @@ package io.evenkeel.bench.oracle;
 
 import io.evenkeel.corpus.Job;
 import io.evenkeel.corpus.Keyword;
+import io.evenkeel.corpus.Lazy;
 import io.evenkeel.corpus.Point;
 import io.evenkeel.corpus.Search;
 import io.evenkeel.corpus.Search.Fields;
@@ -10,7 +11,7 @@ import io.evenkeel.corpus.Search.Text;
 import java.util.List;
 
 /** One revision of a listing, ready to be held against searches. */
-record Candidate(Job job, Words title, Words description) {
+record Candidate(Job job, Words title, Lazy<Words> prose) {
   private static final double EARTH_RADIUS_METRES = 6_371_008.8;
   private static final double METRES_PER_DEGREE = Math.toRadians(EARTH_RADIUS_METRES);
 
@@ -18,7 +19,11 @@ record Candidate(Job job, Words title, Words description) {
   private static final double EDGE_METRES = 2;
 
   Candidate(Job job) {
-    this(job, new Words(job.title()), new Words(job.description()));
+    this(job, new Words(job.title()), new Lazy<>(() -> new Words(job.description())));
+  }
+
+  Words description() {
+    return prose.get();
   }
 
   boolean mayMatch(Search search) {
@@ -39,7 +44,7 @@ record Candidate(Job job, Words title, Words description) {
   }
 
   boolean descriptionMatches(Text text) {
-    return text.fields() != Fields.TITLE && description.matches(text);
+    return text.fields() != Fields.TITLE && description().matches(text);
   }
 
   private boolean matches(Search search, double marginMetres) {

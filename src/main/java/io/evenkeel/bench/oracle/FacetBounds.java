@@ -21,12 +21,7 @@ final class FacetBounds {
 
   FacetBounds(Facet facet) {
     this.facet = facet;
-    keys =
-        switch (facet) {
-          case Facet.Top top -> top.keyword().names();
-          case Facet.SalaryBands _ ->
-              IntStream.range(0, FLOORS.size()).mapToObj(Integer::toString).toList();
-        };
+    keys = keysOf(facet);
     sure = new int[keys.size()];
     possible = new int[keys.size()];
   }
@@ -34,8 +29,8 @@ final class FacetBounds {
   void add(List<Candidate> matching, boolean isSure) {
     int[] buckets =
         matching.size() == 1
-            ? new int[] {bucketOf(matching.getFirst().job())}
-            : matching.stream().mapToInt(each -> bucketOf(each.job())).distinct().toArray();
+            ? new int[] {bucketOf(facet, matching.getFirst().job())}
+            : matching.stream().mapToInt(each -> bucketOf(facet, each.job())).distinct().toArray();
     for (int bucket : buckets) {
       if (bucket != NO_BUCKET) {
         possible[bucket]++;
@@ -80,7 +75,16 @@ final class FacetBounds {
     return Optional.empty();
   }
 
-  private int bucketOf(Job job) {
+  static List<String> keysOf(Facet facet) {
+    return switch (facet) {
+      case Facet.Top top -> top.keyword().names();
+      case Facet.SalaryBands _ ->
+          IntStream.range(0, FLOORS.size()).mapToObj(Integer::toString).toList();
+    };
+  }
+
+  /** The position of a listing's key, or a negative number if it has none. */
+  static int bucketOf(Facet facet, Job job) {
     return switch (facet) {
       case Facet.Top(Keyword keyword, int _) -> keyword.of(job);
       case Facet.SalaryBands _ -> {

@@ -15,6 +15,7 @@ import io.evenkeel.corpus.Job;
 import io.evenkeel.corpus.Keyword;
 import io.evenkeel.corpus.Search;
 import io.evenkeel.corpus.Search.Order;
+import io.evenkeel.corpus.Searches;
 import io.evenkeel.corpus.Vocabulary;
 import io.evenkeel.corpus.Write;
 import io.evenkeel.corpus.Writes;
@@ -49,6 +50,40 @@ class OracleTest {
   void passesRightAnswers() {
     assertThat(judge(NEWEST, answer(NEWEST), 0)).isEqualTo(CORRECT);
     assertThat(judge(BEST, answer(BEST), 0)).isEqualTo(CORRECT);
+  }
+
+  @Test
+  void passesModelAnswersOfEveryShape() {
+    var model = new ModelAnswers(CORPUS);
+    var searches = new Searches(CORPUS, Searches.Mix.FULL, 1);
+    List<Answer> answers =
+        LongStream.range(0, 500)
+            .mapToObj(searches::search)
+            .map(search -> at(search, model.answer(search), 0))
+            .toList();
+
+    assertThat(answers).extracting(oracle::checkQuickly).containsOnly(Verdict.CORRECT);
+    assertThat(oracle.checkExactly(answers)).containsOnly(Verdict.CORRECT);
+  }
+
+  @Test
+  void catchesAnEngineThatIgnoresAShouldClause() {
+    var phrase =
+        new Search.Text(Vocabulary.ranks("travel nurse"), Search.Match.PHRASE, Search.Fields.BOTH);
+    var boosted =
+        new Search(
+            CORPUS.spelling(),
+            BEST.must(),
+            List.of(phrase),
+            List.of(),
+            Order.RELEVANCE,
+            0,
+            10,
+            null,
+            BEST.facets());
+
+    assertThat(judge(boosted, answer(boosted), 0)).isEqualTo(CORRECT);
+    assertThat(judge(boosted, answer(BEST), 0)).isEqualTo(WRONG);
   }
 
   @Test
