@@ -7,17 +7,25 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The store's format: a magic number and a format version, then records, each after its length and
- * its CRC-32C. Reading stops at the first record that is cut short or damaged. What comes before it
- * is an old disk at worst, which every start allows for.
+ * its CRC-32C. Reading stops at the first record that is cut short or fails its check. If no sound
+ * record follows, that is a torn tail, and what comes before is an old disk at worst, which every
+ * start allows for. Otherwise the file is damaged, and counts as empty: it could lack any number of
+ * committed entries.
  */
 final class RecordFile {
-  static final int FORMAT = 3;
+  static final int FORMAT = 4;
+
+  /** It lacks one kind of command, and is otherwise the same. */
+  private static final int OLDEST_FORMAT = 3;
+
   static final Codec<Stored> CODEC = Codec.of(Stored.class);
 
   private static final Logger LOG = LoggerFactory.getLogger(RecordFile.class);
@@ -41,24 +49,32 @@ final class RecordFile {
       checkHeader(in);
     }
     int good = in.position();
-    while (in.remaining() >= HEADER_BYTES) {
-      int length = in.getInt();
-      int checksum = in.getInt();
-      if (length <= 0 || length > in.remaining()) {
-        break;
-      }
-      byte[] payload = new byte[length];
-      in.get(payload);
-      if (checksum(payload) != checksum) {
-        break;
-      }
+    for (byte[] payload;
+        (payload = payloadAt(in, good)) != null;
+        good += HEADER_BYTES + payload.length) {
       records.add(CODEC.decode(payload));
-      good = in.position();
+    }
+    if (IntStream.range(good, in.limit()).anyMatch(at -> payloadAt(in, at) != null)) {
+      LOG.error(
+          "{} is damaged at byte {}. It counts as empty, until a leader replaces it", disk, good);
+      return List.of();
     }
     if (good < in.limit()) {
-      LOG.warn("Ignoring the last {} bytes of {}: cut short or damaged", in.limit() - good, disk);
+      LOG.warn("Ignoring the last {} bytes of {}, which are cut short", in.limit() - good, disk);
     }
     return records;
+  }
+
+  /** Null unless a whole, sound record starts there. */
+  private static byte @Nullable [] payloadAt(ByteBuffer in, int at) {
+    int room = in.limit() - at - HEADER_BYTES;
+    int length = room > 0 ? in.getInt(at) : 0;
+    if (length <= 0 || length > room) {
+      return null;
+    }
+    byte[] payload = new byte[length];
+    in.get(at + HEADER_BYTES, payload);
+    return checksum(payload) == in.getInt(at + Integer.BYTES) ? payload : null;
   }
 
   private void checkHeader(ByteBuffer in) {
@@ -67,10 +83,10 @@ final class RecordFile {
           disk + " is not a coordinator's store. Move it away to rejoin from the others.");
     }
     int format = in.getInt();
-    if (format != FORMAT) {
+    if (format < OLDEST_FORMAT || format > FORMAT) {
       throw new IllegalStateException(
-          "%s has format %d, and this release reads only format %d."
-              .formatted(disk, format, FORMAT));
+          "%s has format %d, and this release reads only formats %d to %d."
+              .formatted(disk, format, OLDEST_FORMAT, FORMAT));
     }
   }
 

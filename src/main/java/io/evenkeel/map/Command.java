@@ -5,6 +5,21 @@ import java.util.List;
 
 /** A request to change the map. Each is harmless when it arrives late or twice. */
 public sealed interface Command {
+  /** Changes nothing. Its outcome tells the newest version. */
+  Command NOTHING = new PinWords(List.of(), List.of());
+
+  /**
+   * A person's command, which does not say what it expects to find. It travels in an {@link AsOf},
+   * or a late copy could take effect after the person was told that it was refused.
+   */
+  sealed interface Order extends Command {}
+
+  /**
+   * An order that is judged against exactly that version of the map, and is outdated at any other.
+   * So every copy of it that is judged at all meets the same fate.
+   */
+  record AsOf(long mapVersion, Order order) implements Command {}
+
   /** Announces a run of a server. It changes no in-sync set. */
   record RegisterServer(String name, Address address, String machine, String zone, long bootId)
       implements Command {}
@@ -39,7 +54,7 @@ public sealed interface Command {
    * @param requestId random, so that a repeat is told from another client's request
    */
   record CreateIndex(String name, String definition, long createdMillis, long requestId)
-      implements Command {}
+      implements Order {}
 
   /** Replaces the definition, if the mapping version is still {@code mappingVersion}. */
   record UpdateIndex(long indexId, int mappingVersion, String definition) implements Command {}
@@ -48,16 +63,16 @@ public sealed interface Command {
   record DeleteIndex(long indexId) implements Command {}
 
   /** Starts to hand over the groups of the server with that id. It is gone once it has none. */
-  record Drain(int server) implements Command {}
+  record Drain(int server) implements Order {}
 
   /** Gives up on the disk of the server with that id: no group waits for it any more. */
-  record DeclareLost(int server) implements Command {}
+  record DeclareLost(int server) implements Order {}
 
   /** Ends the filling of that run of a server. */
   record Filled(Replica replica) implements Command {}
 
   /** Adds words to the pinned ones, and removes others. */
-  record PinWords(List<String> pin, List<String> unpin) implements Command {}
+  record PinWords(List<String> pin, List<String> unpin) implements Order {}
 
   /** The leading coordinator's finding that a run of a server does or does not answer. */
   record MarkServer(Replica replica, boolean answers) implements Command {}

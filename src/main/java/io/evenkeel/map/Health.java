@@ -28,9 +28,11 @@ public record Health(
 
   /** From worst to best. */
   public enum Status {
-    /** Some share cannot be answered. */
+    /** Some share cannot be answered, or some group refuses writes. */
     RED,
-    /** Every share can be answered, but some group lacks a member or some server is filling. */
+    /**
+     * Everything can be read and written, but some group lacks a member or some server is filling.
+     */
     YELLOW,
     /** Every group has all its members in sync. */
     GREEN;
@@ -69,7 +71,7 @@ public record Health(
     describeWork(map, problems);
     boolean allWhole = whole.size() == map.groups().size();
     return new Health(
-        !unreadable.isEmpty() ? Status.RED : allWhole ? Status.GREEN : Status.YELLOW,
+        !unwritable.isEmpty() ? Status.RED : allWhole ? Status.GREEN : Status.YELLOW,
         problems,
         map.groups().size(),
         whole.size(),
@@ -114,7 +116,7 @@ public record Health(
         count(groups.size())
             + " without a running copy, so searches are partial. "
             + (awaited.isEmpty()
-                ? "The servers are comparing their logs."
+                ? "The servers are comparing their logs. If this lasts, the disks that had the last writes came back empty or damaged, and the servers' logs name them."
                 : "Start " + names(map, awaited) + ", or use declare-lost if the disk is gone."));
   }
 

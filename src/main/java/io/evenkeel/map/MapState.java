@@ -65,7 +65,10 @@ public final class MapState {
         map, List.copyOf(draining), new TreeMap<>(membersChangedAt), List.copyOf(recentCreations));
   }
 
-  /** Applies each command on its own, in order, adoptions first. Together they make one version. */
+  /**
+   * Applies each command on its own: adoptions, then orders, then the rest in turn. Together they
+   * make one version.
+   */
   public Result apply(List<Command> batch) {
     long versionBefore = map.version();
     for (Command command : batch) {
@@ -75,9 +78,13 @@ public final class MapState {
     }
     boolean adopted = map.version() != versionBefore;
     var draft = new Draft(map);
-    var rejections = new ArrayList<@Nullable Rejection>();
-    for (Command command : batch) {
-      rejections.add(attempt(draft, command));
+    var rejections = new @Nullable Rejection[batch.size()];
+    for (boolean orders : List.of(true, false)) {
+      for (int i = 0; i < batch.size(); i++) {
+        if (batch.get(i) instanceof Command.AsOf == orders) {
+          rejections[i] = attempt(draft, batch.get(i));
+        }
+      }
     }
     MapDelta delta = draft.delta();
     map = delta == null ? map : delta.applyTo(map);
@@ -110,6 +117,11 @@ public final class MapState {
         case Command.DeleteIndex delete -> index.delete(delete);
         case Command.PinWords pin -> index.pin(pin);
         case Command.Adopt _ -> {}
+        case Command.AsOf(long version, Command.Order order) -> {
+          boolean current = version == map.version() && draft.delta() == null;
+          Rejection.unless(current, Outcome.Reason.OUTDATED, "the map has changed");
+          return attempt(draft, order);
+        }
       }
       return null;
     } catch (Rejection rejection) {

@@ -18,6 +18,8 @@ public sealed interface Outcome {
   enum Reason {
     /** The map has moved on from what the command expected. */
     CONFLICT,
+    /** An order named another version. {@link RemoteCoordinators} sends it again. */
+    OUTDATED,
     /** It names a server or index that does not exist. */
     NOT_FOUND,
     /** The cluster already holds an index. */

@@ -47,7 +47,24 @@ public final class RemoteCoordinators implements CoordinatorClient {
 
   @Override
   public CompletableFuture<Outcome> submit(Command command) {
-    return enqueue(command, false);
+    return command instanceof Command.Order order && !order.equals(Command.NOTHING)
+        ? order(order, maps.current().version(), loop.nowNanos())
+        : enqueue(command, false);
+  }
+
+  /** Sends the order as of each newer version in turn, until one of them judges it. */
+  private CompletableFuture<Outcome> order(Command.Order order, long version, long sinceNanos) {
+    return enqueue(new Command.AsOf(version, order), false)
+        .thenCompose(
+            outcome -> {
+              if (!(outcome instanceof Outcome.Rejected rejected)
+                  || rejected.reason() != Outcome.Reason.OUTDATED) {
+                return CompletableFuture.completedFuture(outcome);
+              }
+              return loop.nowNanos() - sinceNanos > PATIENCE_NANOS
+                  ? CompletableFuture.completedFuture(new Outcome.Unknown())
+                  : order(order, rejected.version(), sinceNanos);
+            });
   }
 
   private CompletableFuture<Outcome> enqueue(Command command, boolean relayed) {

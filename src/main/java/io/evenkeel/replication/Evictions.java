@@ -39,6 +39,20 @@ final class Evictions {
     return true;
   }
 
+  /** Proposes a set without this member, whose copy is wrong. */
+  void leave() {
+    Group group = member.group();
+    List<Replica> others =
+        group.inSync().stream()
+            .filter(each -> !each.equals(host.self) && !host.ended(each))
+            .toList();
+    if (others.isEmpty()) {
+      // A set cannot be empty. Ending the run makes the group recover from its other holders.
+      throw host.store.condemn("its copy of group " + group.id() + " is wrong");
+    }
+    member.proposer.change(group, leaderOf(group, others), others, false, "leaving, to be copied");
+  }
+
   /** The others may be a majority that is alive, and must get there first however patient it is. */
   private long minoritySilenceNanos(List<Replica> peers) {
     long headStart =

@@ -5,6 +5,7 @@ import io.evenkeel.map.Replica;
 import io.evenkeel.replication.PeerMessage.Append;
 import io.evenkeel.replication.PeerMessage.CopyPiece;
 import io.evenkeel.replication.PeerMessage.CopyTaken;
+import io.evenkeel.replication.PeerMessage.Differs;
 import io.evenkeel.replication.PeerMessage.GroupMessage;
 import io.evenkeel.replication.PeerMessage.LogReport;
 import io.evenkeel.replication.PeerMessage.Mismatch;
@@ -48,6 +49,10 @@ final class Member implements GroupLog.Observer {
   private @Nullable Pledge pledge;
   private volatile @Nullable Leader leader;
   private Follower follower;
+
+  /** Whether the scrub has found this copy wrong, and the member has yet to leave the set. */
+  private boolean unsound;
+
   private volatile @Nullable Standing standing;
 
   @SuppressWarnings("NullAway.Init") // The log and what goes with it are set by use().
@@ -107,7 +112,7 @@ final class Member implements GroupLog.Observer {
   }
 
   boolean inSync() {
-    return group.inSync().contains(host.self) && !host.ended(host.self);
+    return group.inSync().contains(host.self) && !host.ended(host.self) && !unsound;
   }
 
   long searchable() {
@@ -146,6 +151,11 @@ final class Member implements GroupLog.Observer {
       pledge = null;
       follower = new Follower(this);
       LOG.debug("Group {} is at epoch {} with {}", id, next.epoch(), next.inSyncServers());
+    }
+    if (unsound && !next.inSync().contains(host.self)) {
+      unsound = false;
+      suspend();
+      use(false);
     }
     if (standing == null && inSync() && Math.max(searchable(), 0) < releases.released()) {
       // A refresh may have passed this member over while it was only pledged.
@@ -199,8 +209,17 @@ final class Member implements GroupLog.Observer {
         }
       }
       case CopyPiece piece -> {
-        if (obeys(piece, piece.toBoot()) && !inSync()) {
+        if (obeys(piece, piece.toBoot()) && !inSync() && !unsound) {
           copy.receive(piece);
+        }
+      }
+      case Differs verdict -> {
+        if (obeys(verdict, verdict.toBoot()) && inSync()) {
+          LOG.error(
+              "This server's copy of group {} differs from the others', and will be replaced", id);
+          unsound = true;
+          resign();
+          publish();
         }
       }
       case LogReport report -> recovery.receive(report);
@@ -239,7 +258,9 @@ final class Member implements GroupLog.Observer {
       boolean whole = group.inSyncServers().containsAll(group.members());
       log.trim(host.parts.limits().keptLogBytes() / (whole ? 256 : 1));
     }
-    if (!inSync()) {
+    if (unsound) {
+      evictions.leave();
+    } else if (!inSync()) {
       recovery.tick();
     } else if (!evictions.tick() && leader != null) {
       leader.tendSet();
@@ -272,6 +293,7 @@ final class Member implements GroupLog.Observer {
   @Override
   public void applied(long position, List<Change> changes) {
     host.parts.listener().applied(id, position, changes);
+    releases.applied(position, changes);
   }
 
   @Override

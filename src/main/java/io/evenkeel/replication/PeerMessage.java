@@ -5,6 +5,7 @@ import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.Request;
 import io.evenkeel.store.Disk;
 import io.evenkeel.store.Entry;
+import io.evenkeel.store.GroupSlice;
 import io.evenkeel.store.GroupState;
 import io.evenkeel.store.LogPoint;
 import java.util.List;
@@ -45,6 +46,16 @@ sealed interface PeerMessage extends Message {
   /** The last committed point, or null if the server cannot vouch for what it has known. */
   record KnownCommit(@Nullable LogPoint point) {
     static final KnownCommit UNKNOWN = new KnownCommit(null);
+  }
+
+  /** Asks one run of a server for the digest of a part of a group, as of a position in its log. */
+  record ReadSlice(int group, long toBoot, long position, GroupSlice.Part part)
+      implements PeerMessage, Request<GroupSlice.Digest> {
+    /** So that it arrives before the entries after that position. */
+    @Override
+    public boolean bulky() {
+      return true;
+    }
   }
 
   /** What a server says of itself. */
@@ -124,6 +135,9 @@ sealed interface PeerMessage extends Message {
       implements GroupMessage {
     static final long NOWHERE = -1;
   }
+
+  /** The scrub has found that the receiver's copy differs from the other members'. */
+  record Differs(int group, long epoch, Replica from, long toBoot) implements GroupMessage {}
 
   /** A follower has just learned of the epoch, and may have dropped what was sent before. */
   record Ready(int group, long epoch, Replica from) implements GroupMessage {}

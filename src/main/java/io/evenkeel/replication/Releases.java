@@ -1,12 +1,15 @@
 package io.evenkeel.replication;
 
+import io.evenkeel.store.Change;
 import io.evenkeel.store.IndexProgress;
 import java.util.ArrayDeque;
+import java.util.List;
 
 /**
  * Decides when this member lets writes be acknowledged, and knows which of those its index may
  * still lack. A write is acknowledged only after every member has released it, so counting the 2
- * seconds from the release errs on the safe side.
+ * seconds from the release errs on the safe side. A delete gets no such time: it is released only
+ * once it is searchable.
  */
 final class Releases {
   /**
@@ -26,6 +29,9 @@ final class Releases {
   private final Host host;
   private final int group;
   private final ArrayDeque<Release> unsearchable = new ArrayDeque<>();
+
+  /** The positions of the applied entries that delete a listing and are not yet released. */
+  private final ArrayDeque<Long> deletes = new ArrayDeque<>();
 
   private long due;
   private long released;
@@ -58,12 +64,27 @@ final class Releases {
     publish();
   }
 
+  /** Notes an entry that the index has just been given. */
+  void applied(long position, List<Change> changes) {
+    if (changes.stream().anyMatch(Change::isDelete)) {
+      deletes.add(position);
+      host.index.hurry();
+    }
+  }
+
   /** Releases what the index can take. One that is being rebuilt holds nothing up: others cover. */
   void update(long applied) {
     long now = host.now();
     long searchable = host.index.searchablePosition(group);
     boolean free = searchable == IndexProgress.NOT_READY || host.index.keepsUp();
     long target = free ? applied : Math.min(applied, searchable);
+    while (!deletes.isEmpty() && deletes.getFirst() <= target) {
+      if (searchable == IndexProgress.NOT_READY || searchable >= deletes.getFirst()) {
+        due = Math.max(due, deletes.removeFirst());
+      } else {
+        target = deletes.getFirst() - 1;
+      }
+    }
     if (target > released) {
       released = target;
       unsearchable.add(new Release(target, now + Timing.VISIBILITY));

@@ -110,6 +110,7 @@ public final class Replication implements ShareGuard, Mover {
     parts.calls.serve(ScanGroup.class, loop, reads::scan);
     parts.calls.serve(AskCommit.class, loop, reads::testify);
     parts.calls.serve(AwaitSearchable.class, loop, refreshes::await);
+    new Scrub(host, members).start();
     parts.index.onProgress(this::indexProgressed);
     loop.execute(this::tick);
   }

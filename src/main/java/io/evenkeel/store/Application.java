@@ -97,7 +97,7 @@ final class Application {
     Change earlier = latest.get(edit.id());
     Listing before = earlier != null ? earlier.after() : store.read(key, RecordStore.LISTING);
     if (before == null) {
-      throw store.disk().condemn("group " + group + " lacks a listing that its log edits");
+      throw store.condemn("group " + group + " lacks a listing that its log edits");
     }
     return before;
   }

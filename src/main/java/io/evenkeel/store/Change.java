@@ -15,6 +15,11 @@ public record Change(@Nullable Listing before, @Nullable Listing after) {
     return after != null ? after : Objects.requireNonNull(before);
   }
 
+  /** Whether a listing became a tombstone. */
+  public boolean isDelete() {
+    return before != null && !before.deleted() && after != null && after.deleted();
+  }
+
   /** Whether only the owner changed. */
   public boolean isMove() {
     return before != null && after != null && before.seqNo() == after.seqNo();

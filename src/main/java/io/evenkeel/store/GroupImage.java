@@ -14,7 +14,7 @@ public final class GroupImage implements AutoCloseable {
 
   public GroupImage(RecordStore store, int group) {
     cursor = store.cursor(Keys.group(group), Keys.group(group + 1));
-    state = Objects.requireNonNullElse(RecordStore.stateAt(cursor, group), GroupState.EMPTY);
+    state = Objects.requireNonNullElse(store.stateAt(cursor, group), GroupState.EMPTY);
     cursor.seek(Keys.of(group, Keys.LISTING));
   }
 

@@ -1,7 +1,5 @@
 package io.evenkeel.store;
 
-import static java.util.Objects.requireNonNull;
-
 import io.evenkeel.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +24,8 @@ public final class GroupLog {
     void advanced();
   }
 
+  private record Stop(long position, Runnable task) {}
+
   private static final long APPLIED_AT_ONCE_BYTES = 2 << 20;
 
   private final RecordStore store;
@@ -42,6 +42,7 @@ public final class GroupLog {
   private long durable;
   private long tailBytes;
   private int truncations;
+  private @Nullable Stop stop;
   private boolean applying;
   private boolean closed;
   private LogPoint nextStart;
@@ -82,12 +83,20 @@ public final class GroupLog {
   }
 
   private void load() {
-    start = requireNonNull(store.read(Keys.of(group, Keys.LOG_START), RecordStore.POINT));
+    LogPoint stored = store.read(Keys.of(group, Keys.LOG_START), RecordStore.POINT);
+    if (stored == null || stored.position() > applied()) {
+      throw store.condemn("group " + group + " lacks the start of its log");
+    }
+    start = stored;
     receipts.load();
     byte[] from = Keys.entry(group, applied() + 1);
     try (Disk.Cursor cursor = store.disk().cursor(Disk.Table.LOG, from, Keys.group(group + 1))) {
       for (Disk.Row row; (row = cursor.next()) != null; ) {
-        hold(RecordStore.ENTRY.decode(row.value()));
+        Entry entry = store.decode(RecordStore.ENTRY, row.value());
+        if (entry.position() != last().position() + 1) {
+          throw lacks(last().position() + 1);
+        }
+        hold(entry);
       }
     }
     durable = last().position();
@@ -152,9 +161,13 @@ public final class GroupLog {
     }
     byte[] bytes = store.disk().get(Disk.Table.LOG, Keys.entry(group, position));
     if (bytes == null) {
-      throw store.disk().condemn("group " + group + " lacks log entry " + position);
+      throw lacks(position);
     }
-    return RecordStore.ENTRY.decode(bytes);
+    return store.decode(RecordStore.ENTRY, bytes);
+  }
+
+  private StoreException lacks(long position) {
+    return store.condemn("group " + group + " lacks log entry " + position);
   }
 
   /** The listing as of a position that is not before the applied one. Any thread may ask. */
@@ -239,11 +252,20 @@ public final class GroupLog {
       }
       changes.add(application.add(entry));
       bytes += entry.bytes();
+      if (stop != null && stop.position == entry.position()) {
+        break;
+      }
     }
     if (!changes.isEmpty()) {
       applying = true;
       bytesAfterNextStart += bytes;
-      store.disk().write(application.finish(), onLoop(() -> finish(application.state(), changes)));
+      Runnable done = onLoop(() -> finish(application.state(), changes));
+      if (application.state().applied().epoch() == state.applied().epoch()) {
+        store.disk().write(application.finish(), done);
+      } else {
+        // Knowing that this epoch has committed spares a recovery the wait for old leases.
+        store.disk().writeAndSync(application.finish(), done);
+      }
     }
   }
 
@@ -254,10 +276,28 @@ public final class GroupLog {
     done.clear();
     state = newState;
     applying = false;
+    runIfStopped();
     for (List<Change> each : changes) {
       observer.applied(++position, each);
     }
     observer.advanced();
+  }
+
+  /**
+   * Runs the task when the store shows the group at exactly that position, or never if applying has
+   * passed it. It replaces any earlier task.
+   */
+  public void whenAt(long position, Runnable task) {
+    stop = new Stop(position, task);
+    runIfStopped();
+  }
+
+  private void runIfStopped() {
+    if (stop != null && stop.position == applied() && !applying && !closed) {
+      Runnable task = stop.task;
+      stop = null;
+      task.run();
+    }
   }
 
   /** Drops old entries, leaving from one to two times that many bytes of applied ones. */

@@ -29,6 +29,14 @@ final class Keys {
     return ByteBuffer.wrap(key).getInt();
   }
 
+  static int kindOf(byte[] key) {
+    return key[Integer.BYTES];
+  }
+
+  static byte[] followedBy(byte[] prefix, long number) {
+    return ByteBuffer.allocate(prefix.length + Long.BYTES).put(prefix).putLong(number).array();
+  }
+
   static byte[] of(int group, int kind, long... numbers) {
     return start(group, kind, 0, numbers).array();
   }

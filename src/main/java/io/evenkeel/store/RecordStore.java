@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.ByteWriter;
 import io.evenkeel.wire.Codec;
+import io.evenkeel.wire.MalformedException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -92,7 +93,7 @@ public final class RecordStore implements RecordReader, AutoCloseable {
       @Override
       public @Nullable Listing next() {
         Disk.Row row = state == null ? null : cursor.next();
-        return row == null ? null : LISTING.decode(row.value());
+        return row == null ? null : decode(LISTING, row.value());
       }
 
       @Override
@@ -135,6 +136,11 @@ public final class RecordStore implements RecordReader, AutoCloseable {
     disk.write(wipe(group), whenGone);
   }
 
+  /** Fails the store as damaged, so that the next run starts without it. Returns what to throw. */
+  public StoreException condemn(String why) {
+    return disk.condemn(why);
+  }
+
   /** Completes when the disk fails. */
   public CompletableFuture<StoreException> failure() {
     return disk.failure();
@@ -151,7 +157,15 @@ public final class RecordStore implements RecordReader, AutoCloseable {
 
   <T> @Nullable T read(byte[] key, Codec<T> codec) {
     byte[] value = disk.get(Disk.Table.RECORDS, key);
-    return value == null ? null : codec.decode(value);
+    return value == null ? null : decode(codec, value);
+  }
+
+  <T> T decode(Codec<T> codec, byte[] stored) {
+    try {
+      return codec.decode(stored);
+    } catch (MalformedException e) {
+      throw disk.condemn("it holds an unreadable record: " + e.getMessage());
+    }
   }
 
   Disk.Cursor cursor(byte[] from, byte[] to) {
@@ -159,10 +173,10 @@ public final class RecordStore implements RecordReader, AutoCloseable {
   }
 
   /** Reads a group's state from a cursor at its start. A half-made copy has none. */
-  static @Nullable GroupState stateAt(Disk.Cursor cursor, int group) {
+  @Nullable GroupState stateAt(Disk.Cursor cursor, int group) {
     Disk.Row row = cursor.next();
     boolean found = row != null && Arrays.equals(row.key(), Keys.of(group, Keys.STATE));
-    return row != null && found ? STATE.decode(row.value()) : null;
+    return row != null && found ? decode(STATE, row.value()) : null;
   }
 
   /** Encodes into a buffer that starts large enough, which saves copying as it grows. */

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,20 +17,15 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
-import org.rocksdb.Status;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The disk of a real server: one RocksDB, in a folder of its own. */
 public final class RocksDisk implements Disk {
-  private static final Logger LOG = LoggerFactory.getLogger(RocksDisk.class);
-  private static final String DAMAGE_MARK = "DAMAGED";
-
   private interface Reading<T extends @Nullable Object> {
     T read() throws RocksDBException;
   }
 
-  private final Path folder;
+  private final RocksFolder folder;
+  private final SyncMark mark;
   private final RocksSettings settings;
   private final RocksDB db;
   private final RocksTables tables = new RocksTables(new ArrayList<>());
@@ -42,61 +38,47 @@ public final class RocksDisk implements Disk {
   private final StampedLock closing = new StampedLock();
   private boolean closed;
 
-  private RocksDisk(Path folder) throws RocksDBException {
+  private RocksDisk(RocksFolder folder) throws IOException, RocksDBException {
     this.folder = folder;
-    settings = new RocksSettings();
+    mark = new SyncMark(folder.path());
+    OptionalLong synced = mark.read();
+    settings = new RocksSettings(synced.isPresent());
     try {
-      db =
-          RocksDB.open(settings.database(), folder.toString(), settings.tables(), tables.handles());
+      folder.check(settings, synced);
+      String path = folder.path().toString();
+      db = RocksDB.open(settings.database(), path, settings.tables(), tables.handles());
     } catch (RocksDBException e) {
       settings.close();
+      mark.close();
       throw e;
     }
-    janitor = new RocksJanitor(db, tables.of(Table.RECORDS), this::failed);
-    writer = new RocksWriter(db, tables, janitor::recordsDropped, this::failed);
+    janitor = new RocksJanitor(db, tables, mark, this::failed);
+    writer = new RocksWriter(db, tables, mark, janitor::recordsDropped, this::failed);
+    // Opening has synced all that it replayed. An empty write brings the mark up to that.
+    writer.add(List.of(), true, () -> {});
   }
 
   /**
    * Opens or creates the store. A damaged one is moved to a folder beside it, and an empty one
    * takes its place, to be filled from the other servers.
    */
-  public static RocksDisk open(Path folder) {
+  public static RocksDisk open(Path path) {
+    var folder = new RocksFolder(path);
     try {
       RocksSettings.loadLibrary();
-      Files.createDirectories(folder);
-      if (Files.exists(folder.resolve(DAMAGE_MARK))) {
-        setAside(folder, "a read found it damaged");
-      }
+      Files.createDirectories(path);
       try {
         return new RocksDisk(folder);
       } catch (RocksDBException e) {
-        if (!isDamage(e)) {
+        if (!RocksFolder.isDamage(e)) {
           throw e;
         }
-        setAside(folder, String.valueOf(e.getMessage()));
+        folder.setAside(String.valueOf(e.getMessage()));
         return new RocksDisk(folder);
       }
     } catch (IOException | RocksDBException e) {
-      throw new StoreException("cannot open the record store in " + folder + ": " + e, e);
+      throw new StoreException("cannot open the record store in " + path + ": " + e, e);
     }
-  }
-
-  private static void setAside(Path folder, String why) throws IOException {
-    Path aside;
-    int number = 1;
-    do {
-      aside = folder.resolveSibling(folder.getFileName() + ".damaged-" + number++);
-    } while (Files.exists(aside));
-    LOG.error("The record store is damaged ({}). Moving it to {} and starting empty", why, aside);
-    Files.move(folder, aside);
-    Files.createDirectories(folder);
-  }
-
-  private static boolean isDamage(RocksDBException e) {
-    Status status = e.getStatus();
-    return status != null
-        && (status.getCode() == Status.Code.Corruption
-            || String.valueOf(e.getMessage()).contains("No such file"));
   }
 
   @Override
@@ -138,7 +120,10 @@ public final class RocksDisk implements Disk {
         tables.handles().forEach(ColumnFamilyHandle::close);
         db.close();
         settings.close();
+        mark.close();
       }
+    } catch (IOException e) {
+      failed(e);
     } finally {
       closing.unlockWrite(stamp);
     }
@@ -161,7 +146,7 @@ public final class RocksDisk implements Disk {
   }
 
   /** Does now what is otherwise done every few seconds. */
-  void tidy() {
+  void tidy() throws RocksDBException {
     janitor.tidy();
   }
 
@@ -170,16 +155,16 @@ public final class RocksDisk implements Disk {
     return fail(new StoreException("the record store is damaged: " + why, null), true);
   }
 
-  private StoreException failed(RocksDBException cause) {
+  private StoreException failed(Exception cause) {
     return fail(
         new StoreException("the record store failed: " + cause.getMessage(), cause),
-        isDamage(cause));
+        RocksFolder.isDamage(cause));
   }
 
   private StoreException fail(StoreException problem, boolean damaged) {
     if (damaged) {
       try {
-        Files.writeString(folder.resolve(DAMAGE_MARK), problem.getMessage() + "\n");
+        folder.markDamaged(String.valueOf(problem.getMessage()));
       } catch (IOException e) {
         problem.addSuppressed(e);
       }
@@ -193,6 +178,11 @@ public final class RocksDisk implements Disk {
     private final ReadOptions options;
     private final RocksIterator iterator;
 
+    /**
+     * Where the next read starts. Seeking reads the disk, so it is left to the thread that reads.
+     */
+    private byte @Nullable [] sought;
+
     RocksCursor(Table table, byte[] to) {
       end = new Slice(to);
       options = new ReadOptions().setIterateUpperBound(end).setFillCache(false);
@@ -202,11 +192,7 @@ public final class RocksDisk implements Disk {
 
     @Override
     public void seek(byte[] key) {
-      whileOpen(
-          () -> {
-            iterator.seek(key);
-            return this;
-          });
+      sought = key;
     }
 
     @Override
@@ -215,6 +201,10 @@ public final class RocksDisk implements Disk {
     }
 
     private @Nullable Row advance() throws RocksDBException {
+      if (sought != null) {
+        iterator.seek(sought);
+        sought = null;
+      }
       if (!iterator.isValid()) {
         iterator.status();
         return null;

@@ -1,37 +1,77 @@
 package io.evenkeel.store;
 
+import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /**
- * Gets back the space of replaced and deleted values. RocksDB's blob collection rewrites the oldest
- * files at every compaction, garbage or not, so it is on only while there is garbage to collect.
+ * Gets back the space of replaced and deleted values, checks the table files, and keeps the {@link
+ * SyncMark} on disk.
+ *
+ * <p>RocksDB's own blob collection rewrites the oldest files at every compaction, garbage or not,
+ * and never starts a compaction itself. So it is off, except for the compactions started here.
  */
 final class RocksJanitor implements AutoCloseable {
-  private static final long PERIOD_SECONDS = 10;
-  private static final long WORTHWHILE_BYTES = 16 << 20;
+  private interface Chore {
+    void run() throws RocksDBException, IOException;
+  }
+
+  private static final long WORTHWHILE_BYTES = 4 << 20;
+
+  /** Collecting starts when one byte in this many is garbage, and goes on until one in the next. */
+  private static final int START_ONE_IN = 4;
+
+  private static final int STOP_ONE_IN = 8;
+
+  /** The same for both after a drop, which is rare and is often made to get space back. */
+  private static final int DROPPED_ONE_IN = 32;
 
   private final RocksDB db;
+  private final RocksTables tables;
   private final ColumnFamilyHandle records;
-  private final Consumer<RocksDBException> onFailure;
+  private final Consumer<Exception> onFailure;
   private final AtomicBoolean recordsDropped = new AtomicBoolean();
-  private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("store-janitor").daemon().factory());
-  private boolean collecting;
 
-  RocksJanitor(RocksDB db, ColumnFamilyHandle records, Consumer<RocksDBException> onFailure) {
+  /** Two, so that the mark never waits for a compaction. */
+  private final ScheduledExecutorService threads =
+      Executors.newScheduledThreadPool(
+          2, Thread.ofPlatform().name("store-janitor").daemon().factory());
+
+  private int toleratedOneIn = START_ONE_IN;
+
+  RocksJanitor(RocksDB db, RocksTables tables, SyncMark mark, Consumer<Exception> onFailure) {
     this.db = db;
-    this.records = records;
+    this.tables = tables;
     this.onFailure = onFailure;
-    thread.scheduleWithFixedDelay(this::tidy, PERIOD_SECONDS, PERIOD_SECONDS, TimeUnit.SECONDS);
+    records = tables.of(Disk.Table.RECORDS);
+    every(Duration.ofSeconds(1), mark::force);
+    every(Duration.ofSeconds(10), this::tidy);
+    // The scrub reads every listing, but no log entry or receipt.
+    every(Duration.ofHours(1), db::verifyChecksum);
+  }
+
+  private void every(Duration period, Chore chore) {
+    Runnable task =
+        () -> {
+          try {
+            chore.run();
+          } catch (RocksDBException | IOException e) {
+            onFailure.accept(e);
+          }
+        };
+    var _ =
+        threads.scheduleWithFixedDelay(
+            task, period.toNanos(), period.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   /** Notes that a range of records was deleted, whose space must not wait for further writes. */
@@ -39,31 +79,50 @@ final class RocksJanitor implements AutoCloseable {
     recordsDropped.set(true);
   }
 
-  synchronized void tidy() {
-    try {
-      long bytes = db.getLongProperty(records, "rocksdb.live-blob-file-size");
-      if (recordsDropped.getAndSet(false) && bytes > WORTHWHILE_BYTES) {
-        db.compactRange(records);
-        return;
+  synchronized void tidy() throws RocksDBException {
+    if (recordsDropped.getAndSet(false) && blobBytes() > WORTHWHILE_BYTES) {
+      // Only a compaction finds out which blobs the deleted range held.
+      for (ColumnFamilyHandle table : tables.handles()) {
+        db.compactRange(table);
       }
-      long garbage = db.getLongProperty(records, "rocksdb.live-blob-file-garbage-size");
-      collect(garbage > Math.max(WORTHWHILE_BYTES, bytes / 4));
-    } catch (RocksDBException e) {
-      onFailure.accept(e);
+      toleratedOneIn = DROPPED_ONE_IN;
+    }
+    long garbage = db.getLongProperty(records, "rocksdb.live-blob-file-garbage-size");
+    if (garbage > Math.max(WORTHWHILE_BYTES, blobBytes() / toleratedOneIn)) {
+      toleratedOneIn = Math.max(toleratedOneIn, STOP_ONE_IN);
+      rewriteOldestBlobs();
+    } else {
+      toleratedOneIn = START_ONE_IN;
     }
   }
 
-  private void collect(boolean wanted) throws RocksDBException {
-    if (wanted != collecting) {
-      collecting = wanted;
-      db.setOptions(
-          records,
-          MutableColumnFamilyOptions.builder().setEnableBlobGarbageCollection(wanted).build());
+  private long blobBytes() throws RocksDBException {
+    return db.getLongProperty(records, "rocksdb.live-blob-file-size");
+  }
+
+  /** Takes a quarter of the files and one more, which bounds the spare disk that it needs. */
+  private void rewriteOldestBlobs() throws RocksDBException {
+    long files = db.getLongProperty(records, "rocksdb.num-blob-files");
+    collect(Math.min(1, 0.25 + 1.0 / files));
+    try (var everything =
+        new CompactRangeOptions()
+            .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized)) {
+      db.compactRange(records, null, null, everything);
     }
+    collect(0);
+  }
+
+  private void collect(double partOfFiles) throws RocksDBException {
+    db.setOptions(
+        records,
+        MutableColumnFamilyOptions.builder()
+            .setEnableBlobGarbageCollection(partOfFiles > 0)
+            .setBlobGarbageCollectionAgeCutoff(partOfFiles)
+            .build());
   }
 
   @Override
   public void close() {
-    thread.close();
+    threads.close();
   }
 }

@@ -1,11 +1,13 @@
 package io.evenkeel.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Properties;
 import java.util.stream.Stream;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -18,6 +20,7 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
+import org.rocksdb.WALRecoveryMode;
 
 /** RocksDB's native library and options, sized so that an idle server stays small. */
 final class RocksSettings implements AutoCloseable {
@@ -31,20 +34,38 @@ final class RocksSettings implements AutoCloseable {
   /** Entries soon die, and a blob file would stay until the last of its entries had. */
   private final ColumnFamilyOptions log = table().setLevel0FileNumCompactionTrigger(2);
 
-  private final DBOptions database =
-      new DBOptions()
-          .setCreateIfMissing(true)
-          .setCreateMissingColumnFamilies(true)
-          .setMaxBackgroundJobs(2)
-          .setMaxFileOpeningThreads(1)
-          .setMaxTotalWalSize(64 * MIB)
-          // RocksDB reserves about a write buffer of disk for each file that it starts.
-          .setAllowFAllocate(false)
-          .setBytesPerSync(MIB)
-          .setStatsDumpPeriodSec(0)
-          .setStatsPersistPeriodSec(0)
-          .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
-          .setKeepLogFileNum(2);
+  private final DBOptions database;
+
+  /**
+   * Chooses how much of a log's unreadable end is forgiven.
+   *
+   * @param marked whether a {@link SyncMark} tells a torn tail from damage. Without one, only a
+   *     record that the file's end cuts short counts as torn
+   */
+  RocksSettings(boolean marked) {
+    // Each log file then names the one before it, so that a missing one is noticed.
+    var tracking = new Properties();
+    tracking.setProperty("track_and_verify_wals", "true");
+    tracking.setProperty("track_and_verify_wals_in_manifest", "true");
+    database =
+        requireNonNull(DBOptions.getDBOptionsFromProps(tracking))
+            .setWalRecoveryMode(
+                marked
+                    ? WALRecoveryMode.PointInTimeRecovery
+                    : WALRecoveryMode.TolerateCorruptedTailRecords)
+            .setCreateIfMissing(true)
+            .setCreateMissingColumnFamilies(true)
+            .setMaxBackgroundJobs(2)
+            .setMaxFileOpeningThreads(1)
+            .setMaxTotalWalSize(64 * MIB)
+            // RocksDB reserves about a write buffer of disk for each file that it starts.
+            .setAllowFAllocate(false)
+            .setBytesPerSync(MIB)
+            .setStatsDumpPeriodSec(0)
+            .setStatsPersistPeriodSec(0)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setKeepLogFileNum(2);
+  }
 
   /**
    * Loads the library from a folder that is deleted at once. RocksDB's own way deletes its copy
@@ -89,7 +110,7 @@ final class RocksSettings implements AutoCloseable {
         .setEnableBlobFiles(true)
         .setMinBlobSize(256)
         .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
-        .setBlobGarbageCollectionAgeCutoff(0.25)
+
         // Spares nearly every read a walk through the write buffer.
         .setMemtablePrefixBloomSizeRatio(0.005)
         .setMemtableWholeKeyFiltering(true);

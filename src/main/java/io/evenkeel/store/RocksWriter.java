@@ -1,5 +1,6 @@
 package io.evenkeel.store;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -19,7 +20,7 @@ final class RocksWriter implements AutoCloseable {
   private record Job(List<Disk.Step> steps, boolean sync, Runnable done) {}
 
   private interface Work {
-    void run(List<Job> jobs) throws RocksDBException;
+    void run(List<Job> jobs) throws RocksDBException, IOException;
   }
 
   private static final long BATCH_BYTES = 256 << 10;
@@ -27,7 +28,8 @@ final class RocksWriter implements AutoCloseable {
 
   private final RocksDB db;
   private final RocksTables tables;
-  private final Consumer<RocksDBException> onFailure;
+  private final SyncMark mark;
+  private final Consumer<Exception> onFailure;
   private final Runnable onRecordsDropped;
   private final WriteOptions unsynced = new WriteOptions();
   private final BlockingQueue<Job> toWrite = new LinkedBlockingQueue<>();
@@ -40,11 +42,13 @@ final class RocksWriter implements AutoCloseable {
   RocksWriter(
       RocksDB db,
       RocksTables tables,
+      SyncMark mark,
       Runnable onRecordsDropped,
-      Consumer<RocksDBException> onFailure) {
+      Consumer<Exception> onFailure) {
     this.onRecordsDropped = onRecordsDropped;
     this.db = db;
     this.tables = tables;
+    this.mark = mark;
     this.onFailure = onFailure;
     ended =
         CompletableFuture.allOf(
@@ -62,7 +66,7 @@ final class RocksWriter implements AutoCloseable {
         () -> {
           try {
             drain(queue, work);
-          } catch (RocksDBException e) {
+          } catch (RocksDBException | IOException e) {
             onFailure.accept(e);
           } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -75,7 +79,7 @@ final class RocksWriter implements AutoCloseable {
   }
 
   private static void drain(BlockingQueue<Job> queue, Work work)
-      throws InterruptedException, RocksDBException {
+      throws InterruptedException, RocksDBException, IOException {
     for (boolean last = false; !last; ) {
       var jobs = new ArrayList<Job>();
       jobs.add(queue.take());
@@ -129,8 +133,10 @@ final class RocksWriter implements AutoCloseable {
     }
   }
 
-  private void sync(List<Job> jobs) throws RocksDBException {
+  private void sync(List<Job> jobs) throws RocksDBException, IOException {
+    long written = db.getLatestSequenceNumber();
     db.syncWal();
+    mark.write(written);
     jobs.forEach(job -> job.done.run());
   }
 

@@ -53,6 +53,19 @@ class LogStoreTest {
   }
 
   @Test
+  void aFileThatIsDamagedBeforeItsLastRecordVouchesForNothing() {
+    filled(disk);
+    byte[] whole = disk.read();
+    int lastRecord = 8 + RecordFile.CODEC.encode(entry(4, 1)).length;
+    for (int at = 8; at < whole.length - lastRecord; at++) {
+      byte[] damaged = whole.clone();
+      damaged[at] ^= 0x10;
+      disk.replace(damaged);
+      assertThat(open(disk)).as("byte " + at).isNull();
+    }
+  }
+
+  @Test
   void aCheckpointKeepsLaterEntriesOnlyIfTheyFollowFromIt() {
     filled(disk).persistSnapshotChunk(checkpoint(new Position(1, 2)).chunk());
     assertThat(open(disk).last()).isEqualTo(new Position(1, 4));
@@ -79,7 +92,7 @@ class LogStoreTest {
   void theRecordsChangeOnlyWithTheFormatNumber() {
     assertThat(RecordFile.FORMAT + ":" + Hashes.of(RecordFile.CODEC.describe()))
         .as(RecordFile.CODEC.describe())
-        .isEqualTo("3:2399536484190045545");
+        .isEqualTo("4:5521972116038489105");
   }
 
   private static LogStore filled(Disk disk) {

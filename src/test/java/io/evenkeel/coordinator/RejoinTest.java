@@ -3,11 +3,13 @@ package io.evenkeel.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.coordinator.RaftPacket.Append;
+import io.evenkeel.map.Command;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.sim.SimCoordinators;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -332,5 +334,24 @@ class RejoinTest {
       IntStream.range(0, count).forEach(rig.coordinators::start);
     }
     assertThat(rig.leadersMap().pinnedWords()).hasSize(3);
+  }
+
+  @Test
+  void aLateCopyOfARefusedOrderChangesNothing() {
+    var rig = new Rig(1, 3);
+    Address client = rig.client.node().self();
+    rig.submit(new Command.CreateIndex("jobs", "{}", 0, 1));
+    var late = new ArrayList<Runnable>();
+    rig.world.filter(
+        (from, to, message) ->
+            from.equals(client) && !late.add(() -> rig.client.node().send(to, message)));
+    assertThat(rig.submit(new Command.CreateIndex("refused", "{}", 0, 2)))
+        .isInstanceOf(Outcome.Rejected.class);
+    rig.world.filter((_, _, _) -> false);
+    rig.submit(new Command.DeleteIndex(rig.leadersMap().index().id()));
+
+    late.forEach(Runnable::run);
+    rig.world.runFor(LONG);
+    assertThat(rig.leadersMap().index()).isNull();
   }
 }

@@ -194,7 +194,7 @@ class MapStateTest {
     accept(change(0));
     accept(new Command.MarkServer(new Replica(1, 1), false));
     Health oneCopy = Health.of(state.map(), 5);
-    assertThat(oneCopy.status()).isEqualTo(Health.Status.YELLOW);
+    assertThat(oneCopy.status()).as("writes are refused").isEqualTo(Health.Status.RED);
     assertThat(String.join(" ", oneCopy.problems()))
         .contains("writes there are refused", "Down: server-1", "up to date on server-2");
 
@@ -267,5 +267,18 @@ class MapStateTest {
         .isInstanceOfSatisfying(
             Outcome.Rejected.class, r -> assertThat(r.reason()).isEqualTo(reason));
     assertThat(state.snapshot()).isEqualTo(before);
+  }
+
+  @Test
+  void aRefusedOrderCannotTakeEffectLater() {
+    accept(change(0));
+    var lost = new Command.AsOf(state.map().version(), new Command.DeclareLost(0));
+    reject(lost, INVALID);
+
+    var down = new Command.MarkServer(state.map().server(0).replica(), false);
+    assertThat(state.apply(List.of(down, lost)).outcomes().getLast())
+        .isInstanceOf(Outcome.Rejected.class);
+    reject(lost, Outcome.Reason.OUTDATED);
+    assertThat(state.map().server(0).state()).isEqualTo(State.DOWN);
   }
 }

@@ -5,6 +5,7 @@ import static io.evenkeel.replication.Rig.written;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.replication.PeerMessage.Append;
+import io.evenkeel.runtime.Message;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -217,12 +218,22 @@ class FailoverTest {
   }
 
   @Test
-  void anIdleServerSendsOnlyOneHeartbeatPerNeighbourHoweverManyGroupsTheyShare() {
+  void anIdleServerSendsOneHeartbeatPerNeighbourHoweverManyGroupsTheyShare() {
     var many = new Rig(3, 24, 1);
     long before = many.server(0).node().messagesSent();
 
+    var heartbeats = new ArrayList<Message>();
+    many.world.filter(
+        (from, _, message) ->
+            from.equals(many.address(0))
+                && message instanceof PeerMessage.Heartbeat
+                && !heartbeats.add(message));
+
     many.run(10);
 
-    assertThat(many.server(0).node().messagesSent() - before).isBetween(78L, 82L);
+    assertThat(heartbeats).hasSizeBetween(78, 82);
+    assertThat(many.server(0).node().messagesSent() - before - heartbeats.size())
+        .as("the scrub's, a slice a second")
+        .isLessThanOrEqualTo(20);
   }
 }

@@ -307,4 +307,21 @@ class WritesTest {
 
     assertThat(found).containsExactlyInAnyOrderElementsOf(ids.subList(1, 100));
   }
+
+  @Test
+  void aDeleteIsAcknowledgedOnlyOnceNoMembersIndexShowsTheListing() {
+    rig.put("a", "one");
+    rig.run(1);
+    SimIndex slow = rig.server(rig.follower(0)).index();
+    slow.stall(false);
+    var delete = rig.send(WriteOp.delete(rig.indexId(), "a", Condition.NONE));
+    rig.run(0.5);
+    rig.kill(rig.leader());
+    rig.run(5);
+    assertThat(delete).as("also under a new leader, which answers the retry").isNotDone();
+
+    slow.resume();
+    Rig.written(rig.await(delete));
+    assertThat(slow.searchable(0)).isEmpty();
+  }
 }

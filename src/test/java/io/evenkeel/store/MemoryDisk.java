@@ -55,6 +55,15 @@ public final class MemoryDisk {
     return backup;
   }
 
+  /** Makes the disk hold that listing behind its server's back, or else nothing for its id. */
+  public void tamper(int group, Listing listing, boolean holds) {
+    byte[] key = Keys.listing(group, listing.indexId(), listing.hash(), listing.id());
+    var step =
+        holds ? RecordStore.put(key, RecordStore.LISTING.encode(listing)) : RecordStore.delete(key);
+    syncAll();
+    List.of(visible, durable).forEach(tables -> apply(List.of(step), tables));
+  }
+
   /** The longest that a sync takes. */
   public void syncTime(Duration time) {
     syncTime = time;

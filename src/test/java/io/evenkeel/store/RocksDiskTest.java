@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksDiskTest {
@@ -111,19 +112,21 @@ class RocksDiskTest {
   }
 
   private void storeALargeValue() {
-    byte[] value = new byte[20_000];
-    new SplittableRandom(1).nextBytes(value);
     try (Disk disk = RocksDisk.open(folder())) {
-      sync(disk, List.of(RecordStore.put(key(1), value)));
+      sync(disk, List.of(RecordStore.put(key(1), noise(20_000))));
     }
     // Opening moves what the write-ahead log holds into table and blob files.
     RocksDisk.open(folder()).close();
   }
 
-  private Path fileEndingIn(String suffix) throws IOException {
+  private List<Path> filesEndingIn(String suffix) throws IOException {
     try (Stream<Path> files = Files.list(folder())) {
-      return files.filter(file -> file.toString().endsWith(suffix)).findFirst().orElseThrow();
+      return files.filter(file -> file.toString().endsWith(suffix)).sorted().toList();
     }
+  }
+
+  private Path fileEndingIn(String suffix) throws IOException {
+    return filesEndingIn(suffix).getFirst();
   }
 
   private void assertSetAsideAndEmpty() {
@@ -171,20 +174,144 @@ class RocksDiskTest {
     assertSetAsideAndEmpty();
   }
 
-  @Test
-  void deletedRecordsGiveTheirSpaceBackWithoutFurtherWrites() throws IOException {
-    byte[] value = new byte[1 << 20];
-    new SplittableRandom(1).nextBytes(value);
+  @ParameterizedTest
+  @ValueSource(ints = {8, 6, 1})
+  void droppedGroupsGiveTheirSpaceBackWithoutFurtherWrites(int dropped) throws Exception {
     try (RocksDisk disk = RocksDisk.open(folder())) {
-      for (int i = 0; i < 120; i++) {
-        sync(disk, List.of(RecordStore.put(key(i), value)));
+      // As in a load, every blob file holds some of each of the eight groups.
+      for (int i = 0; i < 96; i++) {
+        sync(disk, List.of(RecordStore.put(Keys.of(i % 8, Keys.LISTING, i), noise(1 << 20))));
       }
-      sync(disk, List.of(new Disk.Step.DeleteRange(RECORDS, key(0), key(200))));
-      disk.tidy();
+      for (int group = 0; group < dropped; group++) {
+        sync(disk, RecordStore.wipe(group));
+      }
+      for (int round = 0; round < 6; round++) {
+        disk.tidy();
+      }
+      assertThat(rows(disk, RECORDS)).hasSize(12 * (8 - dropped));
     }
+    long blobBytes =
+        filesEndingIn(".blob").stream().mapToLong(file -> file.toFile().length()).sum();
+    assertThat(blobBytes >> 20).isLessThanOrEqualTo(12 * (8 - dropped) + 4);
+  }
 
-    try (Stream<Path> files = Files.list(folder())) {
-      assertThat(files).noneMatch(file -> file.toString().endsWith(".blob"));
+  private static byte[] noise(int length) {
+    byte[] value = new byte[length];
+    new SplittableRandom(1).nextBytes(value);
+    return value;
+  }
+
+  /** Leaves two live log files: one table has been flushed, and the other still needs the older. */
+  private void storeAcrossTwoLogFiles(int laterWrites) throws Exception {
+    try (RocksDisk disk = RocksDisk.open(folder())) {
+      for (int i = 0; i < 20; i++) {
+        sync(disk, List.of(RecordStore.put(key(i), noise(2_000))));
+      }
+      for (int i = 0; filesEndingIn(".log").size() < 2; i++) {
+        sync(disk, List.of(new Disk.Step.Put(Disk.Table.LOG, key(i), noise(1 << 20))));
+      }
+      while (filesEndingIn(".sst").isEmpty()) {
+        Thread.sleep(10);
+      }
+      for (int i = 0; i < laterWrites; i++) {
+        sync(disk, List.of(RecordStore.put(key(20 + i), noise(2_000))));
+      }
+    }
+    assertThat(filesEndingIn(".log")).hasSize(2);
+  }
+
+  /** Ways to lose synced writes from a log file. */
+  enum Harm {
+    DELETED,
+    EMPTIED,
+    HALVED,
+    BIT_IN_THE_MIDDLE,
+    BIT_IN_THE_LAST_WRITE;
+
+    void inflict(Path file) throws IOException {
+      byte[] bytes = Files.readAllBytes(file);
+      switch (this) {
+        case DELETED -> Files.delete(file);
+        case EMPTIED -> Files.write(file, new byte[0]);
+        case HALVED -> Files.write(file, Arrays.copyOf(bytes, bytes.length / 2));
+        case BIT_IN_THE_MIDDLE, BIT_IN_THE_LAST_WRITE -> {
+          bytes[this == BIT_IN_THE_MIDDLE ? bytes.length / 2 : bytes.length - 500] ^= 1;
+          Files.write(file, bytes);
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anOlderLogFileThatLostSyncedWritesIsDamage(Harm harm) throws Exception {
+    storeAcrossTwoLogFiles(harm == Harm.DELETED ? 0 : 20);
+    harm.inflict(filesEndingIn(".log").getFirst());
+
+    assertSetAsideAndEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theNewestLogFileThatLostSyncedWritesIsDamageAndIsKeptAsItWas(Harm harm) throws Exception {
+    storeAcrossTwoLogFiles(20);
+    Path older = filesEndingIn(".log").getFirst();
+    long olderBytes = Files.size(older);
+    harm.inflict(filesEndingIn(".log").getLast());
+
+    assertSetAsideAndEmpty();
+    assertThat(parent.resolve("records.damaged-1").resolve(older.getFileName()))
+        .hasSize(olderBytes);
+  }
+
+  @Test
+  void aDamagedLogIsNoticedWithoutTheMarkToo() throws Exception {
+    storeAcrossTwoLogFiles(20);
+    Files.delete(folder().resolve(SyncMark.NAME));
+    Harm.BIT_IN_THE_MIDDLE.inflict(filesEndingIn(".log").getLast());
+
+    assertSetAsideAndEmpty();
+  }
+
+  /** A power loss can keep any of the unsynced pages, so sound records may follow a torn one. */
+  @ParameterizedTest
+  @EnumSource(names = {"HALVED", "BIT_IN_THE_MIDDLE", "BIT_IN_THE_LAST_WRITE"})
+  void whatHappensToWritesThatWereNeverSyncedIsNoDamage(Harm harm) throws IOException {
+    byte[] markThen;
+    try (Disk disk = RocksDisk.open(folder())) {
+      sync(disk, List.of(RecordStore.put(key(0), key(0))));
+      markThen = Files.readAllBytes(folder().resolve(SyncMark.NAME));
+      for (int i = 1; i < 100; i++) {
+        disk.write(List.of(RecordStore.put(key(i), noise(2_000))), () -> {});
+      }
+    }
+    Files.write(folder().resolve(SyncMark.NAME), markThen);
+    harm.inflict(fileEndingIn(".log"));
+
+    for (int opening = 0; opening < 3; opening++) {
+      try (Disk disk = RocksDisk.open(folder())) {
+        assertThat(disk.get(RECORDS, key(0))).isEqualTo(key(0));
+        assertThat(disk.get(RECORDS, key(99))).isNull();
+        sync(disk, List.of(RecordStore.put(key(100 + opening), key(0))));
+      }
+    }
+    assertThat(parent.resolve("records.damaged-1")).doesNotExist();
+  }
+
+  @Test
+  void aGroupWhoseLogHasAGapFailsTheStore() {
+    try (RecordStore store = RecordStore.open(folder(), "ours")) {
+      var second = new Entry(new LogPoint(1, 2), Marks.NONE, List.of(), null);
+      sync(store.disk(), RecordStore.begin(0, GroupState.EMPTY));
+      sync(
+          store.disk(),
+          List.of(
+              new Disk.Step.Put(
+                  Disk.Table.LOG, Keys.entry(0, 2), RecordStore.ENTRY.encode(second))));
+
+      assertThatThrownBy(() -> GroupLog.open(store, 0, null, null))
+          .hasMessageContaining("lacks log entry 1");
+      assertThat(store.failure()).isDone();
     }
   }
 

@@ -1,0 +1,86 @@
+package io.evenkeel.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.Command;
+import io.evenkeel.replication.PeerMessage.Differs;
+import io.evenkeel.store.Listing;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Copies that differ though every checksum holds. */
+class ScrubTest {
+  private final Rig rig = new Rig();
+  private final List<String> ids = rig.load("id", 600);
+
+  private void lose(int server, String id) {
+    rig.disk(server).tamper(0, rig.stored(server, id), false);
+  }
+
+  private void writeFor(int seconds) {
+    for (int i = 0; i < 50 * seconds; i++) {
+      rig.send(rig.op("busy" + i % 40, "text " + i));
+      rig.run(0.02);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aListingThatOneMemberLostComesBackWhileWritesGoOn(int server) {
+    lose(server, "id7");
+    writeFor(20);
+
+    rig.settle();
+    assertThat(rig.stored(server, "id7")).isNotNull();
+  }
+
+  @Test
+  void aListingThatOnlyTheLeaderStillHasIsDeletedThereToo() {
+    int leader = rig.leader();
+    Listing before = rig.stored(leader, "id7");
+    rig.delete("id7", Condition.NONE);
+    rig.disk(leader).tamper(0, before, true);
+    rig.run(20);
+
+    rig.settle();
+    assertThat(rig.get("id7")).isEqualTo("absent");
+  }
+
+  @Test
+  void everyListingIsInSomeSlice() {
+    int server = rig.follower(0);
+    for (int i = 0; i < ids.size(); i += 25) {
+      String id = ids.get(i);
+      lose(server, id);
+      rig.until(() -> rig.stored(server, id) != null);
+      rig.settle();
+    }
+  }
+
+  @Test
+  void inAGroupOfTwoTheCopyThatHasLostSomethingIsReplaced() {
+    int leader = rig.leader();
+    int other = rig.follower(0);
+    int third = rig.follower(1);
+    rig.coordinator.apply(new Command.SetMembers(0, rig.group().members(), List.of(leader, other)));
+    rig.kill(third);
+    rig.run(5);
+    lose(leader, "id7");
+    rig.run(30);
+
+    rig.settle();
+    assertThat(rig.stored(leader, "id7")).isNotNull();
+  }
+
+  @Test
+  void soundCopiesNeverDifferWhateverIsBeingWritten() {
+    var verdicts = new ArrayList<Differs>();
+    rig.world.filter((_, _, message) -> message instanceof Differs each && !verdicts.add(each));
+    writeFor(20);
+
+    assertThat(verdicts).isEmpty();
+  }
+}

@@ -1,0 +1,102 @@
+package io.evenkeel.store;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.client.Request;
+import io.evenkeel.local.LocalCluster;
+import io.evenkeel.local.NodeFolder;
+import io.evenkeel.testing.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Real servers whose record stores were harmed while they were stopped. */
+class DamagedStoresIT {
+  private static final int BULK = 200;
+
+  @AutoClose private final TestCluster cluster = TestCluster.start(3, 1);
+  private final LocalCluster local = cluster.local();
+  private int loaded;
+
+  @Test
+  void aServerThatLacksALogFileTakesNewCopies() throws IOException {
+    NodeFolder server = local.node("server-0");
+    while (logsOf(server).size() < 2) {
+      load(" ".repeat(20_000));
+    }
+    load("");
+    server.stop();
+    Files.delete(logsOf(server).getFirst());
+    local.up();
+
+    assertThat(server.data().resolve("records.damaged-1")).isDirectory();
+    assertAllAreFound();
+  }
+
+  @Test
+  void aDamagedLogVouchesForNothing() throws IOException, InterruptedException {
+    load("");
+    local.node("server-2").kill();
+    IntStream.range(0, 10).forEach(_ -> load(""));
+    NodeFolder damaged = local.node("server-0");
+    NodeFolder emptied = local.node("server-1");
+    List.of(damaged, emptied).forEach(NodeFolder::kill);
+    Path log = logsOf(damaged).getLast();
+    byte[] bytes = Files.readAllBytes(log);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(log, bytes);
+    Path backup = Files.move(emptied.data(), emptied.dir().resolve("backup"));
+    local.startAll();
+
+    for (int i = 0;
+        i < 300 && !Files.readString(damaged.log()).contains("came back without");
+        i++) {
+      Thread.sleep(100);
+    }
+    assertThat(cluster.send("GET", "/_cluster/health", "").json().path("status").asText())
+        .isEqualTo("red");
+    assertThat(cluster.send("GET", "/jobs/_doc/2000", "").status()).isEqualTo(503);
+
+    emptied.kill();
+    IOUtils.rm(emptied.data());
+    Files.move(backup, emptied.data());
+    local.startAll();
+    local.awaitHealth("yellow", Duration.ofMinutes(2));
+    assertAllAreFound();
+  }
+
+  private void load(String padding) {
+    String lines =
+        IntStream.range(loaded, loaded + BULK)
+            .mapToObj(
+                id ->
+                    "{'index': {'_id': '%d'}}\n{'title': 'nurse'%s}\n"
+                        .formatted(id, padding)
+                        .replace('\'', '"'))
+            .collect(joining());
+    var reply = cluster.client().send(Request.ndjson("/jobs/_bulk", lines)).orThrow().json();
+    assertThat(reply.path("errors").asBoolean()).isFalse();
+    loaded += BULK;
+  }
+
+  private void assertAllAreFound() {
+    String ids = IntStream.range(0, loaded).mapToObj(id -> "\"" + id + "\"").collect(joining(","));
+    var reply =
+        cluster.send("POST", "/jobs/_mget?_source=false", "{\"ids\": [" + ids + "]}").json();
+    assertThat(reply.findValuesAsText("found")).hasSize(loaded).containsOnly("true");
+  }
+
+  private static List<Path> logsOf(NodeFolder server) throws IOException {
+    try (Stream<Path> files = Files.list(server.data().resolve("records"))) {
+      return files.filter(file -> file.toString().endsWith(".log")).sorted().toList();
+    }
+  }
+}
