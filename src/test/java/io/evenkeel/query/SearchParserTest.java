@@ -246,6 +246,18 @@ class SearchParserTest {
   }
 
   @Test
+  void anUnfinishedPhraseIsMarkedOnlyWhereItStands() throws IOException {
+    byte[] source =
+        "{\"title\":\"Staff nurse needed now, no nights. New staff welcome\"}".getBytes(UTF_8);
+    SearchRequest request =
+        parse(
+            "{'query':{'match_phrase_prefix':{'all':'staff n'}},'highlight':{'fields':{'all':{}}}}");
+
+    assertThat(request.highlighter().highlight(source).get("all"))
+        .containsExactly("<em>Staff</em> <em>nurse</em> needed now, no nights. New staff welcome");
+  }
+
+  @Test
   void aFilteredSourceKeepsItsValuesByteForByte() {
     byte[] source =
         " { \"a\" : 1.50 ,\n\"b\":\"x\",\"c.d\": [1e3, {\"e\":null}],\"é\\\"\":\"\\u00e9\" } "

@@ -1,18 +1,20 @@
 package io.evenkeel.query.render;
 
+import io.evenkeel.query.render.Marks.Mark;
+import io.evenkeel.query.render.Passages.Passage;
 import io.evenkeel.schema.json.Options;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.lucene.internal.hppc.IntIntHashMap;
 import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
-import org.apache.lucene.search.uhighlight.Passage;
 import org.apache.lucene.search.uhighlight.PassageScorer;
 
 /**
  * How a field is cut into highlighted fragments.
  *
- * @param size the length to aim for, or 0 for one sentence each
+ * @param size the length to aim for, 0 for one sentence each, or {@link Passages#WHOLE}
  * @param count how many to show, or 0 for whole values
  * @param noMatchSize how much of the start to show if nothing matches
  */
@@ -35,7 +37,9 @@ record Fragments(
     HTML
   }
 
-  private record Fragment(String text, Passage passage, int place) {}
+  private static final PassageScorer SCORER = new PassageScorer();
+
+  private record Scored(Passage passage, float score) {}
 
   static Fragments parse(Options options) {
     options.allowOnly("type", "unified");
@@ -57,47 +61,80 @@ record Fragments(
     return fragments;
   }
 
-  /** The fragments to show, given each value's matches. */
-  List<String> cut(List<String> values, List<Passage> matches) {
-    List<Fragment> all = new ArrayList<>();
-    var scorer = new PassageScorer();
-    for (int i = 0; i < values.size(); i++) {
-      String value = values.get(i);
-      for (Passage passage : Passages.split(value, matches.get(i), count == 0 ? -1 : size)) {
-        passage.setScore(scorer.score(passage, value.length()));
-        all.add(new Fragment(value, passage, all.size()));
-      }
-    }
-    if (all.isEmpty() && noMatchSize > 0 && !values.isEmpty()) {
-      return List.of(encode(Passages.start(values.getFirst(), noMatchSize).trim()));
-    }
-    Stream<Fragment> best =
-        all.stream()
-            .sorted(Comparator.comparingDouble(fragment -> -fragment.passage().getScore()))
-            .limit(count == 0 ? Integer.MAX_VALUE : count);
-    return (bestFirst ? best : best.sorted(Comparator.comparingInt(Fragment::place)))
-        .map(this::format)
-        .toList();
+  /** The same for a field whose values are shown whole. */
+  Fragments uncut() {
+    return new Fragments(
+        preTag,
+        postTag,
+        Passages.WHOLE,
+        count,
+        noMatchSize,
+        bestFirst,
+        escapeHtml,
+        requireFieldMatch);
   }
 
-  private String format(Fragment fragment) {
-    Passage passage = fragment.passage();
-    String text = fragment.text();
-    var out = new StringBuilder();
-    int at = passage.getStartOffset();
-    for (int i = 0; i < passage.getNumMatches(); i++) {
-      int start = passage.getMatchStarts()[i];
-      int end = passage.getMatchEnds()[i];
-      while (i + 1 < passage.getNumMatches() && passage.getMatchStarts()[i + 1] < end) {
-        end = Math.max(end, passage.getMatchEnds()[++i]);
+  /** The fragments to show of a field's values. */
+  List<String> cut(List<String> values, List<Mark> marks) {
+    if (marks.isEmpty()) {
+      return noMatchSize == 0
+          ? List.of()
+          : values.stream()
+              .filter(value -> !value.isEmpty())
+              .limit(1)
+              .map(value -> encode(Passages.start(value, noMatchSize).trim()))
+              .toList();
+    }
+    String text = values.size() == 1 ? values.getFirst() : String.join(" ", values);
+    List<Passage> passages = Passages.split(values, marks, count == 0 ? Passages.WHOLE : size);
+    if (bestFirst || (count > 0 && passages.size() > count)) {
+      passages = best(passages, marks, text.length());
+    }
+    return passages.stream().map(passage -> format(text, passage)).toList();
+  }
+
+  /** Scores passages as Lucene does: for rare words, for many of them, and for coming early. */
+  private List<Passage> best(List<Passage> passages, List<Mark> marks, int textLength) {
+    IntIntHashMap inText = countWords(marks);
+    List<Scored> scored = new ArrayList<>();
+    for (Passage passage : passages) {
+      double sum = 0;
+      for (var word : countWords(passage.marks())) {
+        sum +=
+            SCORER.tf(word.value, passage.end() - passage.start())
+                * SCORER.weight(textLength, inText.get(word.key));
+      }
+      scored.add(new Scored(passage, (float) (sum * SCORER.norm(passage.start()))));
+    }
+    Stream<Passage> best =
+        scored.stream()
+            .sorted(Comparator.comparingDouble(each -> -each.score()))
+            .limit(count == 0 ? Integer.MAX_VALUE : count)
+            .map(Scored::passage);
+    return (bestFirst ? best : best.sorted(Comparator.comparingInt(Passage::start))).toList();
+  }
+
+  private static IntIntHashMap countWords(List<Mark> marks) {
+    var counts = new IntIntHashMap();
+    marks.forEach(mark -> counts.addTo(mark.word(), 1));
+    return counts;
+  }
+
+  private String format(String text, Passage passage) {
+    List<Mark> marks = passage.marks();
+    var out = new StringBuilder(2 * (passage.end() - passage.start()));
+    int at = passage.start();
+    for (int i = 0; i < marks.size(); i++) {
+      int start = marks.get(i).start();
+      int end = marks.get(i).end();
+      while (i + 1 < marks.size() && marks.get(i + 1).start() < end) {
+        end = Math.max(end, marks.get(++i).end());
       }
       out.append(encode(text.substring(at, start))).append(preTag);
       out.append(encode(text.substring(start, end))).append(postTag);
       at = end;
     }
-    return out.append(encode(text.substring(at, Math.max(at, passage.getEndOffset()))))
-        .toString()
-        .trim();
+    return out.append(encode(text.substring(at, Math.max(at, passage.end())))).toString().trim();
   }
 
   private String encode(String text) {

@@ -8,30 +8,27 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.analysis.TextReader;
 import io.evenkeel.schema.json.Glob;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.search.BooleanClause;
-import org.apache.lucene.search.BooleanQuery;
-import org.apache.lucene.search.Query;
-import org.apache.lucene.search.uhighlight.Passage;
-import org.apache.lucene.search.uhighlight.PassageFormatter;
-import org.apache.lucene.search.uhighlight.UnifiedHighlighter;
-import org.apache.lucene.search.uhighlight.WholeBreakIterator;
 import org.jspecify.annotations.Nullable;
 
 /** Marks a query's words in a hit's fields, as OpenSearch's unified highlighter does. */
 public final class Highlighter {
   private static final int MAX_FIELDS = 100;
 
-  private record Target(Analyzer analyzer, Query query, Fragments fragments) {}
+  private record Target(Analyzer analyzer, Sought sought, Fragments fragments) {}
 
   private final Schema schema;
+
+  /** Keeps only what gives values to the targets, which is quicker than to parse the rest. */
+  private final SourceFilter sources;
+
   private final Map<String, Target> targets = new LinkedHashMap<>();
 
   /** Reads the {@code highlight} of a search whose query is {@code query}. */
@@ -51,16 +48,35 @@ public final class Highlighter {
         add(new Glob(pattern), Fragments.parse(ParseContext.options(own, "highlight")), query);
       }
     }
+    List<Glob> paths =
+        schema.leaves().stream()
+            .filter(this::feedsATarget)
+            .map(field -> new Glob(field.path(), true))
+            .toList();
+    sources = new SourceFilter(!paths.isEmpty(), paths, List.of());
+  }
+
+  private boolean holdsATarget(Mapped.Leaf field) {
+    return targets.containsKey(field.path())
+        || field.subFields().stream().anyMatch(this::holdsATarget);
+  }
+
+  private boolean feedsATarget(Mapped.Leaf field) {
+    return holdsATarget(field)
+        || field.copyTo().stream()
+            .map(schema::field)
+            .filter(Objects::nonNull)
+            .anyMatch(this::holdsATarget);
   }
 
   private void add(Glob glob, Fragments fragments, Node query) {
     for (Mapped.Leaf field : schema.leaves()) {
       Analyzer analyzer = glob.matches(field.path()) ? analyzerOf(field.type()) : null;
       if (analyzer != null) {
-        var leaves = new BooleanQuery.Builder();
-        HighlightedLeaves.of(query, fragments.requireFieldMatch() ? field.path() : null)
-            .forEach(leaf -> leaves.add(leaf, BooleanClause.Occur.SHOULD));
-        targets.put(field.path(), new Target(analyzer, leaves.build(), fragments));
+        var sought = new Sought(query, fragments.requireFieldMatch() ? field.path() : null);
+        boolean whole = field.type() instanceof FieldType.Keyword;
+        targets.put(
+            field.path(), new Target(analyzer, sought, whole ? fragments.uncut() : fragments));
       }
       if (targets.size() > MAX_FIELDS) {
         throw ApiException.badRequest("[highlight] is limited to " + MAX_FIELDS + " fields");
@@ -79,41 +95,20 @@ public final class Highlighter {
 
   /** The fragments of each field that has any. */
   public Map<String, List<String>> highlight(byte[] source) throws IOException {
-    Map<String, List<String>> strings = schema.strings(source);
+    Map<String, List<String>> strings = schema.strings(sources.apply(source));
     Map<String, List<String>> result = new LinkedHashMap<>();
     for (Map.Entry<String, Target> entry : targets.entrySet()) {
       List<String> values = strings.getOrDefault(entry.getKey(), List.of());
-      List<Passage> matches = new ArrayList<>();
-      for (String value : values) {
-        matches.add(matches(entry.getKey(), entry.getValue(), value));
-      }
-      List<String> fragments = entry.getValue().fragments().cut(values, matches);
+      Target target = entry.getValue();
+      List<String> fragments =
+          target
+              .fragments()
+              .cut(values, Marks.in(values, TextReader.of(target.analyzer()), target.sought()));
+
       if (!fragments.isEmpty()) {
         result.put(entry.getKey(), fragments);
       }
     }
     return result;
-  }
-
-  /** All the matches in one value, as one passage. */
-  private static Passage matches(String field, Target target, String value) throws IOException {
-    var highlighter =
-        UnifiedHighlighter.builderWithoutSearcher(target.analyzer())
-            .withBreakIterator(WholeBreakIterator::new)
-            .withFieldMatcher(_ -> true)
-            .withWeightMatches(false)
-            .withMaxLength(1_000_000)
-            .withMaxNoHighlightPassages(0)
-            .withFormatter(new OnlyPassage())
-            .build();
-    Object found = highlighter.highlightWithoutSearcher(field, target.query(), value, 1);
-    return found instanceof Passage passage ? passage : new Passage();
-  }
-
-  private static final class OnlyPassage extends PassageFormatter {
-    @Override
-    public Object format(Passage[] passages, String content) {
-      return passages[0];
-    }
   }
 }

@@ -7,11 +7,23 @@ import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
+import org.apache.lucene.analysis.standard.StandardTokenizer;
+import org.apache.lucene.analysis.util.CharTokenizer;
+import org.jspecify.annotations.Nullable;
 
 /** An analyzer made of parts. */
 final class Chain extends Analyzer {
-  /** A token filter. {@code normalizes} marks those that also suit keywords and prefixes. */
-  record Step(UnaryOperator<TokenStream> wrap, boolean normalizes) {}
+  /**
+   * A token filter.
+   *
+   * @param normalizes whether it also suits keywords and prefixes
+   * @param joinsWords whether what it makes of a token can depend on the tokens around it
+   */
+  record Step(UnaryOperator<TokenStream> wrap, boolean normalizes, boolean joinsWords) {
+    Step(UnaryOperator<TokenStream> wrap, boolean normalizes) {
+      this(wrap, normalizes, false);
+    }
+  }
 
   private final List<UnaryOperator<Reader>> charFilters;
   private final Supplier<Tokenizer> tokenizer;
@@ -21,6 +33,17 @@ final class Chain extends Analyzer {
     this.charFilters = List.copyOf(charFilters);
     this.tokenizer = tokenizer;
     this.steps = List.copyOf(steps);
+  }
+
+  /** This chain without its character filters, or null if any other part looks across a space. */
+  @Nullable Analyzer wordByWord() {
+    var words = new Chain(List.of(), tokenizer, steps);
+    Tokenizer source = tokenizer.get();
+    boolean splits =
+        source instanceof StandardTokenizer
+            || source instanceof CharTokenizer
+            || source instanceof JobsTokenizer;
+    return splits && steps.stream().noneMatch(Step::joinsWords) ? words : null;
   }
 
   @Override

@@ -48,6 +48,9 @@ final class JobsTokenizer extends Tokenizer {
   /** Whether the character at {@code at} ended the pair that a query gave last. */
   private boolean paired;
 
+  /** The positions passed since the last token. */
+  private int owed;
+
   JobsTokenizer(boolean listings) {
     this.listings = listings;
   }
@@ -64,10 +67,11 @@ final class JobsTokenizer extends Tokenizer {
   @Override
   public void reset() throws IOException {
     super.reset();
-    text = input.readAllAsString();
+    text = Markup.read(input);
     at = 0;
     pairStart = -1;
     paired = false;
+    owed = 0;
   }
 
   @Override
@@ -78,33 +82,33 @@ final class JobsTokenizer extends Tokenizer {
       pairStart = -1;
       return true;
     }
-    int step = 1;
+
     if (paired && kindAt(characterEnd(at)) != Kind.UNSPACED) {
       at = characterEnd(at); // The last of a run is in a pair already, but has a position.
-      step = 2;
+      owed = 1;
     }
     paired = false;
     for (; at < text.length(); at = text.offsetByCodePoints(at, 1)) {
       int start = at;
       Kind kind = kindAt(start);
       if (kind == Kind.UNSPACED) {
-        unspaced(start, step);
+        unspaced(start);
         return true;
       } else if (kind == Kind.SPACED || startsDotNet(start)) {
         at = kind == Kind.SPACED ? wordEnd(start) : start + ".net".length();
-        emit(start, at, step);
+        emit(start, at, 1);
         return true;
       }
     }
     return false;
   }
 
-  private void unspaced(int start, int step) {
+  private void unspaced(int start) {
     at = characterEnd(start);
     boolean hasPair = kindAt(at) == Kind.UNSPACED;
     pairStart = listings && hasPair ? start : -1;
     paired = !listings && hasPair;
-    emit(start, paired ? characterEnd(at) : at, step);
+    emit(start, paired ? characterEnd(at) : at, 1);
   }
 
   private int characterEnd(int start) {
@@ -193,12 +197,14 @@ final class JobsTokenizer extends Tokenizer {
   private void emit(int start, int end, int step) {
     term.append(text, start, end);
     offsets.setOffset(correctOffset(start), correctOffset(end));
-    increment.setPositionIncrement(step);
+    increment.setPositionIncrement(owed + step);
+    owed = 0;
   }
 
   @Override
   public void end() throws IOException {
     super.end();
+    increment.setPositionIncrement(owed);
     offsets.setOffset(correctOffset(text.length()), correctOffset(text.length()));
     text = "";
   }

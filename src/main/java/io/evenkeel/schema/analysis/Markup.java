@@ -3,6 +3,7 @@ package io.evenkeel.schema.analysis;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -42,9 +43,16 @@ final class Markup {
     return new HTMLStripCharFilter(new Html4(text, source));
   }
 
-  private static String read(Reader in) {
+  /** As {@code readAllAsString}, whose large buffer costs more than a title's analysis. */
+  static String read(Reader in) {
     try {
-      return in.readAllAsString();
+      char[] buffer = new char[64];
+      int length = 0;
+      for (int read = 0; read >= 0; read = in.read(buffer, length, buffer.length - length)) {
+        length += read;
+        buffer = length < buffer.length ? buffer : Arrays.copyOf(buffer, 4 * length);
+      }
+      return new String(buffer, 0, length);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

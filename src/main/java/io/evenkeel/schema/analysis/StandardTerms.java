@@ -11,6 +11,7 @@ import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +39,18 @@ public final class StandardTerms {
 
   private static final byte[] KINDS = kinds();
 
+  private record Analyzed(BytesRef term, int startChar, int endChar) {}
+
   private final byte[] text;
   private final BytesRef slice;
-  private final Deque<BytesRef> analyzed = new ArrayDeque<>(0);
+  private final Deque<Analyzed> analyzed = new ArrayDeque<>(0);
   private int at;
+
+  /** How many more bytes than chars lie before {@code at}. */
+  private int extraBytes;
+
+  /** The last term, if it came from the analyzer. */
+  private @Nullable Analyzed last;
 
   public StandardTerms(String value) {
     text = value.getBytes(UTF_8);
@@ -59,6 +68,7 @@ public final class StandardTerms {
       int kind = kindAt(at);
       if ((kind & WORD) != 0) {
         if (scanWord()) {
+          last = null;
           return slice;
         }
       } else if (kind == FOREIGN) {
@@ -67,7 +77,18 @@ public final class StandardTerms {
         at++;
       }
     }
-    return analyzed.poll();
+    last = analyzed.poll();
+    return last == null ? null : last.term();
+  }
+
+  /** Where the last term starts in the string. */
+  public int startChar() {
+    return last == null ? slice.offset - extraBytes : last.startChar();
+  }
+
+  /** Where the last term ends in the string. */
+  public int endChar() {
+    return last == null ? slice.offset + slice.length - extraBytes : last.endChar();
   }
 
   /** Reads one word, lowering its case in place, and tells whether it is now in the slice. */
@@ -124,12 +145,17 @@ public final class StandardTerms {
       end++;
     }
     at = end;
-    try (TokenStream stream =
-        Analyzers.STANDARD.tokenStream("", new String(text, start, end - start, UTF_8))) {
+    var stretch = new String(text, start, end - start, UTF_8);
+    int base = start - extraBytes;
+    extraBytes += end - start - stretch.length();
+    try (TokenStream stream = Analyzers.STANDARD.tokenStream("", stretch)) {
+      OffsetAttribute offsets = stream.getAttribute(OffsetAttribute.class);
       CharTermAttribute term = stream.getAttribute(CharTermAttribute.class);
       stream.reset();
       while (stream.incrementToken()) {
-        analyzed.add(new BytesRef(term));
+        analyzed.add(
+            new Analyzed(
+                new BytesRef(term), base + offsets.startOffset(), base + offsets.endOffset()));
       }
       stream.end();
     } catch (IOException e) {

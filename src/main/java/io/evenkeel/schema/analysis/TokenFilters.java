@@ -63,7 +63,12 @@ final class TokenFilters {
         boolean all = options.flag("all", true);
         yield new Step(in -> new PatternReplaceFilter(in, pattern, replacement, all), true);
       }
-      default -> new Step(wordFilter(type, options, before), false);
+      // Lucene's n-gram filters carry a short token's position over to the next one.
+      default ->
+          new Step(
+              wordFilter(type, options, before),
+              false,
+              type.matches("synonym.*|flatten_graph|.*ngram"));
     };
   }
 
