@@ -15,33 +15,34 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings a pair of indexes up to date with the record store, group by group. A group is first
- * waiting, then being reconciled, then followed change by change; a reset makes it wait again.
- * Confined to the indexer's thread.
+ * Brings an index up to date with the record store, group by group. A group is first waiting, then
+ * being reconciled, then followed change by change; a reset makes it wait again. Confined to the
+ * indexer's thread.
  */
 final class Follower implements AutoCloseable {
   private final int self;
-  private final IndexPair indexes;
+  private final LocalIndex index;
   private final RecordReader records;
   private final Backlog backlog;
   private final Map<Integer, Mark> marks = new HashMap<>();
   private @Nullable Reconciliation reconciling;
+  private boolean marksChanged;
 
-  /** Takes over the indexes. */
-  Follower(int self, IndexPair indexes, RecordReader records, Backlog backlog) {
+  /** Takes over the index. */
+  Follower(int self, LocalIndex index, RecordReader records, Backlog backlog) {
     this.self = self;
-    this.indexes = indexes;
+    this.index = index;
     this.records = records;
     this.backlog = backlog;
   }
 
-  IndexPair indexes() {
-    return indexes;
+  LocalIndex index() {
+    return index;
   }
 
   /** Whether the map still has the index that these listings belong to. */
   boolean isFor(ClusterMap map) {
-    return Snapshot.indexIdOf(map) == indexes.indexId();
+    return Snapshot.indexIdOf(map) == index.id();
   }
 
   /** Indexes an entry, unless a scan has covered it or will. The map must be no older than it. */
@@ -50,57 +51,38 @@ final class Follower implements AutoCloseable {
     if (mark == null || mark.resets() != entry.heard().resets()) {
       return;
     }
+    marksChanged = true;
     mark = mark.withGeneration(entry.heard().generation());
     if (entry.position() <= mark.position()) {
       marks.put(entry.group(), mark);
       return;
     }
-    IndexInfo index = map.index();
-    if (index != null && !entry.changes().isEmpty()) {
-      Schema schema = Schema.parse(index.definition());
+    IndexInfo info = map.index();
+    if (info != null && !entry.changes().isEmpty()) {
+      Schema schema = Schema.parse(info.definition());
       for (Change change : entry.changes()) {
-        if (change.latest().indexId() == indexes.indexId()) {
+        if (change.latest().indexId() == index.id()) {
           mark = mark.after(change);
-          write(entry.group(), change, schema, mark.floor());
+          write(entry.group(), change, schema);
         }
       }
     }
     marks.put(entry.group(), mark.at(entry.position()));
   }
 
-  private void write(int group, Change change, Schema schema, long floor) throws IOException {
+  /** A move is indexed as an edit is, so that a server's own listings always lie together. */
+  private void write(int group, Change change, Schema schema) throws IOException {
     Listing before = change.before();
     Listing after = change.after();
-    String id = change.latest().id();
-    boolean unchecked = reconciling != null && reconciling.group() == group;
-    if (reconciling != null && unchecked) {
-      reconciling.skip(id);
+    if (reconciling != null && reconciling.group() == group) {
+      reconciling.skip(change.latest());
+      index.remove(change.latest());
+    } else if (before != null && !before.deleted()) {
+      index.remove(before);
     }
-    for (IndexPair.Side side : indexes.sides()) {
-      boolean stays = after != null && !after.deleted() && side.holds(after.owner(), floor);
-      if (after != null && stays && change.isMove()) {
-        side.replace(schema, group, after);
-        continue;
-      }
-      if (unchecked || (before != null && mayHold(side, before, after))) {
-        side.folder().remove(id);
-      }
-      if (after != null && stays) {
-        side.add(schema, group, after);
-      }
+    if (after != null && !after.deleted()) {
+      index.add(group, after, schema);
     }
-  }
-
-  /** After a move, a document from any earlier role may still be waiting to expire. */
-  private static boolean mayHold(IndexPair.Side side, Listing before, @Nullable Listing after) {
-    return side.holds(before.owner(), 0) || after == null || !before.owner().equals(after.owner());
-  }
-
-  /** What a slice of reconciling came to. */
-  enum Outcome {
-    NOTHING_TO_DO,
-    MORE_TO_DO,
-    GROUPS_READY
   }
 
   /** The groups that are waiting or being reconciled. */
@@ -110,18 +92,17 @@ final class Follower implements AutoCloseable {
         .toList();
   }
 
-  /** Reconciles waiting groups until the deadline. */
-  Outcome reconcile(ClusterMap map, Clock clock, long deadlineNanos) throws IOException {
-    Outcome outcome = Outcome.NOTHING_TO_DO;
+  /** Reconciles waiting groups until the deadline. Returns whether there was anything to do. */
+  boolean reconcile(ClusterMap map, Clock clock, long deadlineNanos) throws IOException {
+    boolean worked = false;
     for (Reconciliation work = current(map); work != null; work = current(map)) {
       int group = work.group();
-      IndexInfo index = map.index();
-      if (index != null) {
-        Schema schema = Schema.parse(index.definition());
-        long floor = mark(group).floor();
-        while (work.step(index, schema, floor)) {
+      IndexInfo info = map.index();
+      if (info != null) {
+        Schema schema = Schema.parse(info.definition());
+        while (work.step(info, schema)) {
           if (clock.nowNanos() - deadlineNanos >= 0) {
-            return outcome == Outcome.NOTHING_TO_DO ? Outcome.MORE_TO_DO : outcome;
+            return true;
           }
         }
       }
@@ -133,12 +114,13 @@ final class Follower implements AutoCloseable {
       long generation = work.generation();
       marks.put(group, mark(group).withGeneration(generation).withFloor(generation - 1));
       stopReconciling();
-      outcome = Outcome.GROUPS_READY;
+      marksChanged = true;
+      worked = true;
     }
-    return outcome;
+    return worked;
   }
 
-  private @Nullable Reconciliation current(ClusterMap map) throws IOException {
+  private @Nullable Reconciliation current(ClusterMap map) {
     if (reconciling != null && isWaiting(reconciling.group())) {
       marks.remove(reconciling.group());
       stopReconciling();
@@ -146,11 +128,11 @@ final class Follower implements AutoCloseable {
     for (int group : backlog.groups()) {
       if (reconciling == null && isWaiting(group) && group < map.groups().size()) {
         Backlog.Heard heard = backlog.heard(group);
-        RecordReader.Scan scan = records.scan(group, indexes.indexId());
-        reconciling = new Reconciliation(group, scan);
+        RecordReader.Scan scan = records.scan(group, index.id());
+        reconciling = new Reconciliation(group, scan, index);
         long floor = map.group(group).generation();
         marks.put(group, new Mark(heard.resets(), scan.position(), floor, heard.generation()));
-        reconciling.start(indexes);
+        reconciling.start();
       }
     }
     return reconciling;
@@ -165,34 +147,29 @@ final class Follower implements AutoCloseable {
     return Objects.requireNonNull(marks.get(group));
   }
 
-  /**
-   * Stops answering for maps older than {@code settled}, and drops the listings kept for them, as
-   * well as those of groups that left while the server was down. Returns whether there were any.
-   */
-  boolean settle(ClusterMap settled) throws IOException {
-    int groups = settled.groups().size();
-    marks.replaceAll(
-        (group, mark) -> group < groups ? mark.withFloor(settled.group(group).generation()) : mark);
-    return indexes.expire(
-        role -> {
-          Mark mark = marks.get(role.group());
-          if (mark != null) {
-            return mark.floor();
-          }
-          boolean left = role.group() < groups && !settled.group(role.group()).involves(self);
-          return left ? IndexPair.NOT_HELD : 0;
-        });
+  /** Drops the listings of groups that left while the server was down, as an old map shows. */
+  void dropGroupsThatLeft(ClusterMap settled) {
+    index.removeRoles(
+        role ->
+            !marks.containsKey(role.group())
+                && role.group() < settled.groups().size()
+                && !settled.group(role.group()).involves(self));
   }
 
-  /** Everything indexed so far. A deferred snapshot only promises it. */
-  Snapshot snapshot(boolean deferred) throws IOException {
+  /** Whether a snapshot would differ from the one at the last call. */
+  boolean takeChanged() {
+    boolean changed = index.takeChanged() || marksChanged;
+    marksChanged = false;
+    return changed;
+  }
+
+  /** Everything indexed so far. */
+  Snapshot snapshot() {
     Map<Integer, Mark> ready = new HashMap<>(marks);
     if (reconciling != null) {
       ready.remove(reconciling.group());
     }
-    Segments serving = deferred ? indexes.serving().segments() : indexes.serving().refresh();
-    Segments standby = deferred ? indexes.standby().segments() : indexes.standby().refresh();
-    return new Snapshot(indexes.indexId(), serving, standby, ready, deferred);
+    return new Snapshot(index.id(), index.served(), index.standby(), ready);
   }
 
   private void stopReconciling() {
@@ -205,6 +182,6 @@ final class Follower implements AutoCloseable {
   @Override
   public void close() {
     stopReconciling();
-    indexes.close();
+    index.close();
   }
 }

@@ -1,5 +1,6 @@
 package io.evenkeel.index;
 
+import io.evenkeel.index.shelf.Shelf;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Clock;
@@ -18,18 +19,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The thread that writes the indexes. In turn it indexes changes, reconciles groups and publishes
- * snapshots. After any failure it answers no group, opens the indexes again and reconciles them.
+ * The thread that writes the index. In turn it indexes changes, reconciles groups and publishes
+ * snapshots. After any failure it answers no group, opens the index again and reconciles it.
  */
 final class Indexer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Indexer.class);
-  private static final long CHANGES_SLICE_NANOS = Duration.ofMillis(50).toNanos();
-  private static final long RECONCILE_SLICE_NANOS = Duration.ofMillis(25).toNanos();
+  private static final long SLICE_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long NAP_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Folds are started when one ends, when a delta is full, and otherwise this often. */
+  private static final long MAINTAIN_NANOS = Duration.ofMillis(250).toNanos();
+
   private static final long SETTLE_NANOS = MapSource.KEPT.plusSeconds(1).toNanos();
-  private static final long COMMIT_NANOS = Duration.ofMinutes(1).toNanos();
-  private static final long RETRY_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final long NAP_NANOS = Duration.ofMillis(375).toNanos();
-  private static final long FEW_BYTES = 64 << 10;
+  private static final long FORGIVE_NANOS = Duration.ofMinutes(1).toNanos();
   private static final int FAILURES_BEFORE_EMPTYING = 3;
 
   /** What the indexer works on. */
@@ -45,39 +47,35 @@ final class Indexer implements AutoCloseable {
   private final Parts parts;
   private final Backlog backlog;
   private final Clock clock;
-  private final Pace pace;
-  private final Deferral deferral;
+  private final Lag lag;
   private final Rests rests;
   private final Consumer<Snapshot> publisher;
-  private final Runnable onCaughtUp;
   private final Thread thread = new Thread(this::run, "indexer");
   private volatile boolean closed;
   private volatile boolean suspect;
-  private volatile boolean wakesSoon;
-
+  private volatile boolean foldEnded;
+  private volatile boolean folding;
+  private volatile long searchedAtNanos;
   private @Nullable Follower follower;
-  private @Nullable Thread committer;
   private ClusterMap settling = ClusterMap.EMPTY;
+  private long maintainAtNanos;
   private long settleAtNanos;
-  private long commitAtNanos;
   private long verifyAtNanos;
   private long retryAtNanos;
   private int failures;
-  private boolean deferring;
 
-  Indexer(Parts parts, Pace pace, Consumer<Snapshot> publisher, Runnable onCaughtUp) {
+  Indexer(Parts parts, Lag lag, Consumer<Snapshot> publisher) {
     this.parts = parts;
     this.backlog = parts.backlog();
     this.clock = parts.clock();
-    this.pace = pace;
-    this.deferral = new Deferral(clock.nowNanos());
+    this.lag = lag;
     this.rests = new Rests(parts.self(), parts.headroom(), clock.nowNanos());
     this.publisher = publisher;
-    this.onCaughtUp = onCaughtUp;
     retryAtNanos = clock.nowNanos();
     verifyAtNanos = retryAtNanos;
     settleAtNanos = retryAtNanos;
-    commitAtNanos = retryAtNanos + COMMIT_NANOS;
+    maintainAtNanos = retryAtNanos;
+    searchedAtNanos = retryAtNanos - NAP_NANOS;
   }
 
   void start() {
@@ -89,35 +87,26 @@ final class Indexer implements AutoCloseable {
     LockSupport.unpark(thread);
   }
 
-  /**
-   * Says that the backlog has grown. A few changes wait for the thread's next round, if that is
-   * near, because each is far dearer to index by itself with cold CPU caches.
-   */
-  void changed() {
-    if (!wakesSoon || backlog.bytes() > FEW_BYTES) {
-      wake();
-    }
-  }
-
-  /** Says that a search is starting, which ends any deferral. */
+  /** Says that a search is starting, for which folds should make room. */
   void searched() {
-    deferral.searched(clock.nowNanos());
+    searchedAtNanos = clock.nowNanos();
   }
 
-  /** Asks for the indexes' checksums to be verified. */
+  /** Asks for the files' checksums to be verified. */
   void suspect() {
     suspect = true;
     wake();
   }
 
+  boolean isFolding() {
+    return folding;
+  }
+
   private void run() {
     while (!closed) {
       try {
-        wakesSoon = false;
-        long wait = work();
-        wakesSoon = wait <= 2 * NAP_NANOS;
-        LockSupport.parkNanos(Math.min(wait, wakesSoon ? NAP_NANOS : SETTLE_NANOS));
-      } catch (IOException | RuntimeException e) {
+        LockSupport.parkNanos(Math.min(work(), NAP_NANOS));
+      } catch (IOException | RuntimeException | InternalError e) {
         failed(e);
       }
     }
@@ -127,58 +116,62 @@ final class Indexer implements AutoCloseable {
   private long work() throws IOException {
     Follower current = followerFor(parts.maps().current());
     if (current == null) {
-      while (backlog.peek() != null) {
-        backlog.done(); // Every group will be reconciled.
+      if (backlog.peek() != null) {
+        while (backlog.peek() != null) {
+          backlog.done(); // Every group will be reconciled.
+        }
+        publishNothing();
       }
-      onCaughtUp.run();
-      return RETRY_NANOS;
+      return NAP_NANOS;
     }
     if (!indexChanges(current)) {
       return 0;
     }
+    publishIfChanged(current);
     long rest = reconcile(current);
     maintain(current);
-    long wait = publishIfDue(current);
-    return backlog.peek() != null ? 0 : Math.min(rest, wait);
+    publishIfChanged(current);
+    folding = current.index().isFolding();
+    return backlog.peek() != null ? 0 : rest;
   }
 
   private @Nullable Follower followerFor(ClusterMap map) throws IOException {
     if (follower != null && !follower.isFor(map)) {
       closeFollower();
     }
-    // Until the map has arrived, nothing says that the indexes on disk are out of date.
+    // Until the map has arrived, nothing says that the index on disk is out of date.
     if (follower == null && map.laidOut() && clock.nowNanos() - retryAtNanos >= 0) {
       if (failures >= FAILURES_BEFORE_EMPTYING) {
         IOUtils.rm(parts.folder());
       }
-      var indexes = new IndexPair(parts.folder(), parts.self(), Snapshot.indexIdOf(map), clock);
-      follower = new Follower(parts.self(), indexes, parts.records(), backlog);
-      publishSoon();
+      long id = Snapshot.indexIdOf(map);
+      LocalIndex.keepOnly(parts.folder(), id);
+      var host = new Shelf.Host(() -> clock.nowNanos() - searchedAtNanos < NAP_NANOS, this::folded);
+      var index = new LocalIndex(parts.folder(), id, parts.self(), host, clock);
+      follower = new Follower(parts.self(), index, parts.records(), backlog);
     }
     return follower;
+  }
+
+  private void folded() {
+    foldEnded = true;
+    wake();
   }
 
   /** Returns false if the map has another index by now. */
   private boolean indexChanges(Follower current) throws IOException {
     long now = clock.nowNanos();
-    long deadline = now + CHANGES_SLICE_NANOS;
-    boolean behind = false;
+    long deadline = now + SLICE_NANOS;
     for (var entry = backlog.peek(); entry != null && now - deadline < 0; entry = backlog.peek()) {
       ClusterMap map = parts.maps().current();
       if (!current.isFor(map)) {
         return false;
       }
-      pace.unpublished(entry.arrivedNanos());
       current.apply(entry, map);
       long started = now;
       now = clock.nowNanos();
-      behind |= !pace.keepsUp(backlog, now);
-      pace.indexed(entry.bytes(), now - started);
-      deferral.indexed(entry.changes().size(), now);
+      lag.indexed(entry.bytes(), now - started);
       backlog.done();
-    }
-    if (behind) {
-      onCaughtUp.run();
     }
     return true;
   }
@@ -195,89 +188,57 @@ final class Indexer implements AutoCloseable {
     }
     long started = clock.nowNanos();
     long rest = rests.untilDueNanos(waiting, map, started);
-    if (rest > 0) {
-      return rest;
+    // A fold that falls behind would hold up the changes of the groups that are being searched.
+    if (rest > 0 || current.index().isBehind()) {
+      return rest > 0 ? rest : Long.MAX_VALUE;
     }
-    Follower.Outcome outcome = current.reconcile(map, clock, started + RECONCILE_SLICE_NANOS);
+    boolean worked = current.reconcile(map, clock, started + SLICE_NANOS);
     rests.worked(started, clock.nowNanos());
-    if (outcome == Follower.Outcome.GROUPS_READY) {
-      publishSoon();
-    }
-    return outcome == Follower.Outcome.NOTHING_TO_DO ? Long.MAX_VALUE : 0;
+    return worked ? 0 : Long.MAX_VALUE;
   }
 
   private void maintain(Follower current) throws IOException {
     long now = clock.nowNanos();
-    IndexPair indexes = current.indexes();
+    if (foldEnded || now - maintainAtNanos >= 0) {
+      foldEnded = false;
+      maintainAtNanos = now + MAINTAIN_NANOS;
+      current.index().maintain();
+    }
+    lag.foldsBehind(current.index().isBehind());
     if (now - settleAtNanos >= 0) {
-      boolean expired = current.settle(settling);
-      if (expired || indexes.serving().changed() || indexes.standby().changed()) {
-        pace.unpublished(now);
-      }
+      current.dropGroupsThatLeft(settling);
       settling = parts.maps().current();
       settleAtNanos = now + SETTLE_NANOS;
+      failures = now - retryAtNanos >= FORGIVE_NANOS ? 0 : failures;
     }
     if (suspect && now - verifyAtNanos >= 0) {
       suspect = false;
       verifyAtNanos = now + SETTLE_NANOS;
-      IndexFolder.verify(indexes.serving().refresh().reader());
-      IndexFolder.verify(indexes.standby().refresh().reader());
-    }
-    if (now - commitAtNanos >= 0 && (committer == null || !committer.isAlive())) {
-      failures = 0;
-      commitAtNanos = now + COMMIT_NANOS;
-      committer = Thread.ofPlatform().name("index-commit").daemon().start(() -> commit(indexes));
+      if (!current.index().isIntact()) {
+        throw new IOException("a file of the search index is damaged");
+      }
     }
   }
 
-  private void publishSoon() {
-    pace.unpublished(clock.nowNanos());
-    pace.hurry();
-  }
-
-  private long publishIfDue(Follower current) throws IOException {
-    long now = clock.nowNanos();
-    boolean defer = deferral.allowed(now);
-    long wait = deferring && !defer ? 0 : pace.untilDueNanos(now, backlog.peek() == null);
-    if (wait > 0) {
-      return wait;
-    }
-    if (pace.takeHurry() && backlog.peek() != null) {
-      pace.hurry();
-    }
-    current.indexes().standby().postponeLargeMerges(deferral.isUnsearchedLoad(now));
-    Snapshot snapshot = current.snapshot(defer);
-    pace.published(now, clock.nowNanos());
-    publisher.accept(snapshot);
-    deferring = defer;
-    if (defer) {
-      pace.unpublished(now);
-    } else {
-      deferral.refreshed(now);
-    }
-    return 0;
-  }
-
-  /** A commit only shortens the next start, so one that fails loses nothing. */
-  private static void commit(IndexPair indexes) {
-    try {
-      indexes.commit();
-    } catch (IOException | RuntimeException e) {
-      LOG.warn("the search index could not be committed: {}", e.toString());
+  private void publishIfChanged(Follower current) {
+    if (current.takeChanged()) {
+      publisher.accept(current.snapshot());
     }
   }
 
-  private void failed(Exception cause) {
+  private void publishNothing() {
+    publisher.accept(Snapshot.nothing(Snapshot.indexIdOf(parts.maps().current())));
+  }
+
+  private void failed(Throwable cause) {
     LOG.error("indexing failed; the search index will be checked against the record store", cause);
-    long now = clock.nowNanos();
-    retryAtNanos = now + Math.min(failures, 30) * RETRY_NANOS;
+    retryAtNanos = clock.nowNanos() + Math.min(failures, 30) * NAP_NANOS;
     if (cause instanceof StoreException) {
-      retryAtNanos += RETRY_NANOS;
+      retryAtNanos += NAP_NANOS;
     } else {
       failures++;
     }
-    pace.published(now, now);
-    publisher.accept(Snapshot.nothing(Snapshot.indexIdOf(parts.maps().current())));
+    publishNothing();
     closeFollower();
   }
 
@@ -297,9 +258,6 @@ final class Indexer implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       return;
-    }
-    if (follower != null) {
-      commit(follower.indexes());
     }
     closeFollower();
   }

@@ -1,25 +1,18 @@
 package io.evenkeel.index;
 
-import io.evenkeel.index.lucene.ListingFields;
-import io.evenkeel.index.lucene.LuceneSearch;
-import io.evenkeel.index.lucene.SegmentRoles;
-import io.evenkeel.index.lucene.Selection;
+import io.evenkeel.index.delta.Delta;
+import io.evenkeel.index.kernel.Kernel;
+import io.evenkeel.index.segment.LiveSegment;
+import io.evenkeel.index.segment.Segment;
+import io.evenkeel.index.segment.Selection;
+import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Hit;
-import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.apache.lucene.document.KeywordField;
-import org.apache.lucene.index.IndexReader;
-import org.apache.lucene.index.IndexableField;
-import org.apache.lucene.index.Term;
-import org.apache.lucene.index.memory.MemoryIndex;
 import org.jspecify.annotations.Nullable;
 
 /** Searches a single listing, for a hit that was edited after it was indexed. */
@@ -28,14 +21,16 @@ public final class Recheck {
 
   /** The hit that an index of just this listing would give, or null if it would give none. */
   public static @Nullable Hit hit(Schema schema, Plan plan, Listing listing) {
-    if (listing.deleted()) {
+    byte[] source = listing.source();
+    if (source == null) {
       return null;
     }
-    IndexReader reader =
-        MemoryIndex.fromDocument(fields(schema, listing), LuceneLayout.ANALYZER)
-            .createSearcher()
-            .getIndexReader();
+    var delta = new Delta();
+    delta.add(0, listing, schema.analyse(source, listing.mappingVersion()));
+    Segment segment = delta.view();
     var owner = new Selection.Owners(Long.MAX_VALUE, Set.of(listing.owner().server()));
+    var shown =
+        new ShownSegment(LiveSegment.of(segment), segment.sight(new Selection(Map.of(0, owner))));
     var hitOnly =
         new Plan(
             plan.query(),
@@ -45,21 +40,7 @@ public final class Recheck {
             1,
             plan.scored(),
             List.of());
-    try {
-      var roles = new SegmentRoles(reader.leaves().getFirst().reader());
-      var search = new LuceneSearch(reader, List.of(roles), new Selection(Map.of(0, owner)));
-      List<Hit> hits = search.search(hitOnly).hits();
-      return hits.isEmpty() ? null : hits.getFirst();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  /** A memory index would count a repeated keyword twice, where an index on disk counts it once. */
-  private static List<IndexableField> fields(Schema schema, Listing listing) {
-    Set<Term> seen = new HashSet<>();
-    return ListingFields.of(schema, 0, listing).stream()
-        .filter(f -> !(f instanceof KeywordField) || seen.add(new Term(f.name(), f.binaryValue())))
-        .toList();
+    List<Hit> hits = Kernel.search(List.of(shown), hitOnly).hits();
+    return hits.isEmpty() ? null : hits.getFirst();
   }
 }

@@ -14,28 +14,23 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
-import org.apache.lucene.index.IndexReader;
 
 /** One server's search index. It knows a group from the first time that the group is reset. */
 public final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable {
   private static final long BACKLOG_LIMIT_BYTES = 48L << 20;
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(10);
 
-  private final int self;
   private final Clock clock;
   private final Backlog backlog;
-  private final Pace pace;
+  private final Lag lag = new Lag();
   private final Indexer indexer;
-  private final Warmer warmer = new Warmer(this::acquire);
   private final List<Runnable> progressTasks = new CopyOnWriteArrayList<>();
   private volatile Snapshot snapshot = Snapshot.nothing(Long.MAX_VALUE);
 
   private ServerIndex(Indexer.Parts parts) {
-    self = parts.self();
     clock = parts.clock();
     backlog = parts.backlog();
-    pace = new Pace(clock.nowNanos());
-    indexer = new Indexer(parts, pace, this::publish, this::progressed);
+    indexer = new Indexer(parts, lag, this::publish);
   }
 
   /**
@@ -51,7 +46,6 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
   static ServerIndex start(Indexer.Parts parts) {
     var index = new ServerIndex(parts);
     index.indexer.start();
-    index.warmer.start();
     parts.maps().subscribe(Runnable::run, _ -> index.indexer.wake());
     return index;
   }
@@ -63,20 +57,18 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
   public View open(ClusterMap asOf, List<Share> wanted) {
     Snapshot acquired = acquireFor(Snapshot.indexIdOf(asOf));
     try {
-      return new View(acquired, acquired.scope(asOf, wanted, self, backlog), indexer::suspect);
+      return new View(acquired, acquired.scope(asOf, wanted, backlog), indexer::suspect);
     } catch (RuntimeException e) {
       acquired.release();
       throw e;
     }
   }
 
-  /**
-   * Reads the serving index, which is empty if the cluster has none. The reader must not escape.
-   */
-  public <T> T readServing(Function<IndexReader, T> reading) {
+  /** Reads the listings that this server serves. Their segments must not escape. */
+  public <T> T readServed(Function<ServedListings, T> reading) {
     Snapshot acquired = acquire();
     try {
-      return reading.apply(acquired.serving().reader());
+      return reading.apply(acquired.served());
     } finally {
       acquired.release();
     }
@@ -85,7 +77,7 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
   @Override
   public void applied(int group, long position, List<Change> changes) {
     backlog.add(group, position, changes, clock.nowNanos());
-    indexer.changed();
+    indexer.wake();
   }
 
   @Override
@@ -102,24 +94,21 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
 
   @Override
   public boolean keepsUp() {
-    return pace.keepsUp(backlog, clock.nowNanos());
+    return lag.keepsUp(backlog, clock.nowNanos());
   }
 
   @Override
-  public void hurry() {
-    indexer.searched();
-    publishSoon();
-  }
-
-  /** Asks for the next snapshot at once, be it a deferred one. */
-  void publishSoon() {
-    pace.hurry();
-    indexer.wake();
-  }
+  public void hurry() {}
 
   @Override
   public boolean defersRefresh() {
-    return snapshot.deferred();
+    return false;
+  }
+
+  /** Has the indexer look at its clock. Returns whether it was folding when it last did. */
+  boolean poke() {
+    indexer.wake();
+    return indexer.isFolding();
   }
 
   @Override
@@ -127,24 +116,19 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
     progressTasks.add(task);
   }
 
-  /** Commits, so that the next start has less to do. Close it before the record store. */
+  /** Close it before the record store. */
   @Override
   public void close() {
-    warmer.close();
     indexer.close();
     replace(Snapshot.nothing(Long.MAX_VALUE));
   }
 
-  /**
-   * The current snapshot, after waiting for one that can answer if that is only a moment away: the
-   * index has just been created, or a refresh was deferred.
-   */
+  /** The current snapshot, after waiting for one of an index that has just been created. */
   private Snapshot acquireFor(long indexId) {
     indexer.searched();
     Snapshot acquired = acquire();
     long started = System.nanoTime();
-    while ((acquired.deferred() || acquired.indexId() < indexId)
-        && System.nanoTime() - started < LONGEST_WAIT.toNanos()) {
+    while (acquired.indexId() < indexId && System.nanoTime() - started < LONGEST_WAIT.toNanos()) {
       acquired.release();
       indexer.wake();
       LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
@@ -163,16 +147,12 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
 
   private void publish(Snapshot newer) {
     replace(newer);
-    progressed();
+    progressTasks.forEach(Runnable::run);
   }
 
   private void replace(Snapshot newer) {
     Snapshot old = snapshot;
     snapshot = newer;
     old.release();
-  }
-
-  private void progressed() {
-    progressTasks.forEach(Runnable::run);
   }
 }

@@ -1,6 +1,9 @@
 package io.evenkeel.index;
 
-import io.evenkeel.index.lucene.Selection;
+import io.evenkeel.index.segment.LiveSegment;
+import io.evenkeel.index.segment.Selection;
+import io.evenkeel.index.segment.ShownSegment;
+import io.evenkeel.index.segment.Sight;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import java.util.ArrayList;
@@ -8,13 +11,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
-/** Both indexes as they were between two changes. Thread-safe, and closed by its last user. */
+/** An index as it was between two changes. Thread-safe, and closed by its last user. */
 final class Snapshot {
   /** The index id of a cluster that has no index. */
   static final long NO_INDEX = 0;
@@ -24,31 +25,25 @@ final class Snapshot {
   private record ScopeKey(long mapVersion, List<Share> shares, long backlogRevision) {}
 
   private final long indexId;
-  private final boolean deferred;
-  private final Segments serving;
-  private final Segments standby;
+  private final ServedListings served;
+  private final List<LiveSegment> segments = new ArrayList<>();
   private final Map<Integer, Mark> marks;
   private final Map<ScopeKey, View.Scope> scopes = new ConcurrentHashMap<>();
   private final AtomicInteger users = new AtomicInteger(1);
 
   Snapshot(
-      long indexId,
-      Segments serving,
-      Segments standby,
-      Map<Integer, Mark> marks,
-      boolean deferred) {
-    this.deferred = deferred;
+      long indexId, ServedListings served, List<LiveSegment> standby, Map<Integer, Mark> marks) {
     this.indexId = indexId;
-    this.serving = serving;
-    this.standby = standby;
+    this.served = served;
     this.marks = marks;
-    serving.reader().incRef();
-    standby.reader().incRef();
+    segments.addAll(served.segments());
+    segments.addAll(standby);
+    segments.forEach(live -> live.segment().retain());
   }
 
   /** A snapshot that answers no group. */
   static Snapshot nothing(long indexId) {
-    return new Snapshot(indexId, Segments.none(), Segments.none(), Map.of(), false);
+    return new Snapshot(indexId, new ServedListings(List.of(), 0), List.of(), Map.of());
   }
 
   static long indexIdOf(ClusterMap map) {
@@ -60,17 +55,8 @@ final class Snapshot {
     return indexId;
   }
 
-  /** Whether its segments are behind its marks, so that a search has to wait for the next one. */
-  boolean deferred() {
-    return deferred;
-  }
-
-  Segments serving() {
-    return serving;
-  }
-
-  Segments standby() {
-    return standby;
+  ServedListings served() {
+    return served;
   }
 
   /** How far a group is searchable, or null if it has been reset since it was last reconciled. */
@@ -79,11 +65,11 @@ final class Snapshot {
     return mark != null && mark.resets() == backlog.heard(group).resets() ? mark : null;
   }
 
-  View.Scope scope(ClusterMap asOf, List<Share> wanted, int self, Backlog backlog) {
+  View.Scope scope(ClusterMap asOf, List<Share> wanted, Backlog backlog) {
     var key = new ScopeKey(asOf.version(), wanted, backlog.revision());
     View.Scope scope = scopes.get(key);
     if (scope == null) {
-      scope = newScope(asOf, wanted, self, backlog);
+      scope = newScope(asOf, wanted, backlog);
       if (scopes.size() >= SCOPES_KEPT) {
         scopes.clear();
       }
@@ -92,39 +78,36 @@ final class Snapshot {
     return scope;
   }
 
-  private View.Scope newScope(ClusterMap asOf, List<Share> shares, int self, Backlog backlog) {
-    List<Integer> refused =
-        shares.stream()
-            .map(Share::group)
-            .distinct()
-            .filter(g -> !answers(asOf, g, backlog))
-            .toList();
-    Map<Integer, Selection.Owners> own = new HashMap<>();
-    Map<Integer, Selection.Owners> covered = new HashMap<>();
+  private View.Scope newScope(ClusterMap asOf, List<Share> shares, Backlog backlog) {
+    List<Integer> refused = new ArrayList<>(0);
+    Map<Integer, Selection.Owners> owners = new HashMap<>();
     for (Share share : shares) {
-      if (!refused.contains(share.group())) {
-        long generation = asOf.group(share.group()).generation();
-        Set<Integer> servers =
-            (share.owner() == self ? own : covered)
-                .computeIfAbsent(
-                    share.group(), _ -> new Selection.Owners(generation, new HashSet<>()))
-                .servers();
-        servers.add(share.owner());
+      int group = share.group();
+      if (refused.contains(group)) {
+        continue;
+      } else if (!owners.containsKey(group)) {
+        if (!answers(asOf, group, backlog)) {
+          refused.add(group);
+          continue;
+        }
+        owners.put(group, new Selection.Owners(asOf.group(group).generation(), new HashSet<>()));
+      }
+      owners.get(group).servers().add(share.owner());
+    }
+    var selection = new Selection(owners);
+    List<ShownSegment> shown = new ArrayList<>();
+    for (LiveSegment live : segments) {
+      Sight sight = live.segment().sight(selection);
+      if (sight.runs() != 0 && live.liveCount() > 0) {
+        shown.add(new ShownSegment(live, sight));
       }
     }
-    List<Part> parts = new ArrayList<>();
-    if (!own.isEmpty()) {
-      parts.add(new Part(serving, new Selection(own)));
-    }
-    if (!covered.isEmpty()) {
-      parts.add(new Part(standby, new Selection(covered)));
-    }
-    return new View.Scope(parts, refused);
+    return new View.Scope(shown, refused);
   }
 
   private boolean answers(ClusterMap asOf, int group, Backlog backlog) {
     Mark mark = mark(group, backlog);
-    if (deferred || mark == null || indexIdOf(asOf) != indexId || group >= asOf.groups().size()) {
+    if (mark == null || indexIdOf(asOf) != indexId || group >= asOf.groups().size()) {
       return false;
     }
     long generation = asOf.group(group).generation();
@@ -139,7 +122,7 @@ final class Snapshot {
 
   void release() {
     if (users.decrementAndGet() == 0) {
-      IOUtils.closeWhileHandlingException(serving.reader()::decRef, standby.reader()::decRef);
+      segments.forEach(live -> live.segment().release());
     }
   }
 }

@@ -1,23 +1,25 @@
 package io.evenkeel.index;
 
+import io.evenkeel.index.kernel.Kernel;
+import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.query.plan.Plan;
-import io.evenkeel.query.result.Partial;
+import io.evenkeel.query.result.AnswerWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Some shares as of one map version and one moment, which later writes do not change. Several
- * threads may search it at once. Close it once, after the last search.
+ * threads may search it at once. Close it after the last search has ended.
  */
 public final class View implements AutoCloseable {
   /** What all views of the same shares of one snapshot have in common. */
-  record Scope(List<Part> parts, List<Integer> refused) {}
+  record Scope(List<ShownSegment> segments, List<Integer> refused) {}
 
   private final Snapshot snapshot;
   private final Scope scope;
   private final Runnable onSuspectedDamage;
+  private boolean closed;
 
   View(Snapshot snapshot, Scope scope, Runnable onSuspectedDamage) {
     this.snapshot = snapshot;
@@ -36,25 +38,28 @@ public final class View implements AutoCloseable {
    * @throws UncheckedIOException if the index cannot be read. It is then checked, and rebuilt if it
    *     is damaged
    */
-  public Partial search(Plan plan) {
+  public void search(Plan plan, AnswerWriter answer) {
+    if (closed) {
+      throw new IllegalStateException("the view is closed");
+    }
     try {
-      List<Partial> parts = new ArrayList<>(scope.parts().size());
-      for (Part part : scope.parts()) {
-        parts.add(part.search(plan));
-      }
-      return Partial.merge(plan, parts);
-    } catch (IOException | IndexOutOfBoundsException e) {
+      Kernel.search(scope.segments(), plan, answer);
+    } catch (InternalError | IndexOutOfBoundsException e) {
+      // The first is how Java reports a mapped page that the disk cannot give.
       onSuspectedDamage.run();
       throw new UncheckedIOException(new IOException("the index cannot be read", e));
     }
   }
 
-  List<Part> parts() {
-    return scope.parts();
+  List<ShownSegment> segments() {
+    return scope.segments();
   }
 
   @Override
   public void close() {
-    snapshot.release();
+    if (!closed) {
+      closed = true;
+      snapshot.release();
+    }
   }
 }

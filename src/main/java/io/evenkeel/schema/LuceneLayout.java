@@ -1,22 +1,20 @@
 package io.evenkeel.schema;
 
-import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.analysis.core.KeywordTokenizer;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.util.NumericUtils;
 import org.apache.lucene.util.SloppyMath;
 
 /**
- * How each field type is held in Lucene. A field's Lucene name is its full dotted path.
+ * How each field type is indexed, which is as in Lucene. A field's name is its full dotted path.
  *
  * <ul>
  *   <li>text: terms with frequencies, positions and BM25 norms.
- *   <li>keyword: terms without frequencies or norms, and sorted-set doc values.
+ *   <li>keyword: terms without frequencies or norms.
  *   <li>boolean: a keyword whose values are {@code false} and {@code true}.
- *   <li>numbers and dates: a {@code LongField}, which is a point and sorted-numeric doc values, of
- *       the <em>stored number</em>. That is the value itself for whole numbers, epoch milliseconds
- *       for dates, and {@code NumericUtils.doubleToSortableLong} for floating types.
- *   <li>geo_point: a {@code LatLonPoint} and a {@code LatLonDocValuesField}.
+ *   <li>numbers and dates: the <em>stored number</em>. That is the value itself for whole numbers,
+ *       epoch milliseconds for dates, and {@code NumericUtils.doubleToSortableLong} for floating
+ *       types.
+ *   <li>geo_point: an <em>encoded point</em>, which is the long of a {@code LatLonDocValuesField}.
  * </ul>
  *
  * <p>Any field may hold several values. Names that start with {@code _ek} are kept for the index.
@@ -28,22 +26,8 @@ public final class LuceneLayout {
   /** A field that no listing has. */
   public static final String ABSENT = "_ek_absent";
 
-  /**
-   * The analyzer to give to an {@code IndexWriter} or {@code MemoryIndex}. Text fields bring their
-   * own analysis; this one only keeps phrases from matching across two values.
-   */
-  public static final Analyzer ANALYZER =
-      new Analyzer() {
-        @Override
-        protected TokenStreamComponents createComponents(String field) {
-          return new TokenStreamComponents(new KeywordTokenizer());
-        }
-
-        @Override
-        public int getPositionIncrementGap(String field) {
-          return 100;
-        }
-      };
+  /** Positions left empty between two values of a text, so that no phrase spans them. */
+  public static final int GAP_BETWEEN_VALUES = 100;
 
   private LuceneLayout() {}
 

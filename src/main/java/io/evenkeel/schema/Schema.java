@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.apache.lucene.index.IndexableField;
 import org.jspecify.annotations.Nullable;
 
 /** An index's parsed definition. */
@@ -151,9 +150,9 @@ public final class Schema {
     return new Checked(grown.wordHashes(source, Integer.MAX_VALUE), newFields);
   }
 
-  /** The Lucene fields of a listing that was checked at {@code mappingVersion}. */
-  public List<IndexableField> fields(byte[] source, int mappingVersion) {
-    return read(source, mappingVersion, new LuceneFields()).fields();
+  /** What the search index holds of a listing that was checked at {@code mappingVersion}. */
+  public AnalysedListing analyse(byte[] source, int mappingVersion) {
+    return read(source, mappingVersion, new AnalysedListing());
   }
 
   /** The hashes of the distinct placement words of a checked listing. */
@@ -187,7 +186,7 @@ public final class Schema {
     return strings;
   }
 
-  private <S extends ValueSink> S read(byte[] source, int mappingVersion, S sink) {
+  <S extends ValueSink> S read(byte[] source, int mappingVersion, S sink) {
     new ListingReader(this, mappingVersion, sink, (_, _, _) -> {}).read(root, parseSource(source));
     return sink;
   }

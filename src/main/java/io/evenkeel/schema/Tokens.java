@@ -4,6 +4,7 @@ import io.evenkeel.schema.analysis.StandardTerms;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
@@ -21,12 +22,20 @@ public final class Tokens {
    * for any token that Lucene would refuse to index.
    */
   public static void forEach(Analyzer analyzer, String text, Consumer<BytesRef> sink) {
+    forEachPositioned(analyzer, text, (term, _) -> sink.accept(term));
+  }
+
+  /**
+   * The same, with each token's position increment. Returns how many positions the analyzer left
+   * empty after the last token.
+   */
+  static int forEachPositioned(Analyzer analyzer, String text, ObjIntConsumer<BytesRef> sink) {
     if (StandardTerms.replaces(analyzer)) {
       var terms = new StandardTerms(text);
       for (BytesRef term = terms.next(); term != null; term = terms.next()) {
-        sink.accept(term);
+        sink.accept(term, 1);
       }
-      return;
+      return 0;
     }
     try (TokenStream stream = analyzer.tokenStream("", text)) {
       var term = stream.getAttribute(TermToBytesRefAttribute.class);
@@ -43,9 +52,10 @@ public final class Tokens {
         lastStart = offsets.startOffset();
         BytesRef bytes = term.getBytesRef();
         checkLength(bytes.length);
-        sink.accept(bytes);
+        sink.accept(bytes, increment.getPositionIncrement());
       }
       stream.end();
+      return increment.getPositionIncrement();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -21,7 +21,7 @@ final class ServedShares implements ShareIndex {
 
     @Override
     public void search(Plan plan, AnswerWriter answer) {
-      answer.write(view.search(plan));
+      view.search(plan, answer);
     }
 
     @Override

@@ -168,7 +168,7 @@ public final class ServerNode implements AutoCloseable {
     Relay.serve(relay, calls, maps, Tuning.fromSystemProperties());
     ShareServer.serve(relay, calls, maps, new ServedShares(index), replication, threads);
     Publisher.start(
-        loop("statistics"), calls, tree, maps, index::readServing, pool("term-counts", 1));
+        loop("statistics"), calls, tree, maps, index::readServed, pool("term-counts", 1));
   }
 
   private ThreadLoop loop(String name) {

@@ -2,6 +2,7 @@ package io.evenkeel.statistics;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.evenkeel.index.ServedListings;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.ServerInfo;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import org.apache.lucene.index.IndexReader;
 
 /**
  * A server's part: it counts its own terms when asked and, while it is the root, has the whole
@@ -30,7 +30,7 @@ public final class Publisher {
 
   /** Lends out the index of the listings that this server serves. */
   public interface ServingIndex {
-    <T> T read(Function<IndexReader, T> reading);
+    <T> T read(Function<ServedListings, T> reading);
   }
 
   record AskSize() implements Question<Size> {}
@@ -72,14 +72,12 @@ public final class Publisher {
     tree.register(
         AskSize.class,
         loop,
-        _ ->
-            completedFuture(
-                index.read(reader -> new Size(reader.numDocs(), System.identityHashCode(reader)))),
+        _ -> completedFuture(index.read(served -> new Size(served.count(), served.revision()))),
         Size::plus);
     tree.register(
         AskCounts.class,
         counting,
-        _ -> completedFuture(index.read(TermCounts::of)),
+        _ -> completedFuture(index.read(served -> TermCounts.of(served.segments()))),
         TermCounts::plus);
     var publisher = new Publisher(loop, calls, tree, maps);
     calls.serve(Fetch.class, loop, publisher::fetch);

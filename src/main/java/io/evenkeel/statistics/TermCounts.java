@@ -1,17 +1,14 @@
 package io.evenkeel.statistics;
 
 import com.carrotsearch.hppc.LongArrayList;
+import io.evenkeel.index.segment.LiveSegment;
+import io.evenkeel.index.segment.MergedTerms;
+import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.wire.ByteWriter;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.apache.lucene.index.FieldInfos;
-import org.apache.lucene.index.IndexReader;
-import org.apache.lucene.index.MultiTerms;
-import org.apache.lucene.index.Terms;
-import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
 
 /**
@@ -25,33 +22,32 @@ record TermCounts(Map<String, FieldCounts> fields, long floor) {
 
   private static final int MAX_TERM_BYTES = 256;
 
-  static TermCounts of(IndexReader reader) {
+  /** The counts of the live slots, so they are the same however the segments are folded. */
+  static TermCounts of(List<LiveSegment> segments) {
     Map<String, FieldCounts> fields = new TreeMap<>();
-    try {
-      for (String field : FieldInfos.getIndexedFields(reader)) {
-        Terms terms = MultiTerms.getTerms(reader, field);
-        if (terms != null && !field.equals("_id") && !field.startsWith("_ek")) {
-          fields.put(field, count(terms));
+    for (LiveSegment live : segments) {
+      for (String field : live.segment().termFields().keySet()) {
+        if (!field.equals(LuceneLayout.ID)) {
+          fields.computeIfAbsent(field, _ -> count(segments, field));
         }
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
+    fields.values().removeIf(field -> field.docCount() == 0);
     return new TermCounts(fields, 0).commonest(TERMS_PASSED_UP);
   }
 
-  private static FieldCounts count(Terms terms) throws IOException {
+  private static FieldCounts count(List<LiveSegment> segments, String field) {
     var out = new ByteWriter();
-    TermsEnum each = terms.iterator();
-    for (BytesRef term = each.next(); term != null; term = each.next()) {
-      if (term.length <= MAX_TERM_BYTES) {
-        FieldCounts.pack(
-            out,
-            Arrays.copyOfRange(term.bytes, term.offset, term.offset + term.length),
-            each.docFreq());
-      }
-    }
-    return new FieldCounts(terms.getDocCount(), terms.getSumTotalTermFreq(), out.toByteArray());
+    MergedTerms.Sums sums =
+        MergedTerms.visit(
+            segments,
+            field,
+            (term, listings) -> {
+              if (term.length <= MAX_TERM_BYTES) {
+                FieldCounts.pack(out, BytesRef.deepCopyOf(term).bytes, listings);
+              }
+            });
+    return new FieldCounts(sums.listings(), sums.tokens(), out.toByteArray());
   }
 
   TermCounts plus(TermCounts other) {

@@ -2,86 +2,94 @@ package io.evenkeel.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.errorprone.annotations.FormatMethod;
+import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.ThreadMXBean;
 import io.evenkeel.corpus.Corpus;
 import io.evenkeel.corpus.Job;
 import io.evenkeel.corpus.Search;
 import io.evenkeel.corpus.Searches;
-import io.evenkeel.corpus.Write;
-import io.evenkeel.corpus.Writes;
-import io.evenkeel.index.lucene.ListingFields;
-import io.evenkeel.index.lucene.Selection;
+import io.evenkeel.index.kernel.Kernel;
+import io.evenkeel.index.segment.LiveSegment;
+import io.evenkeel.index.segment.Selection;
+import io.evenkeel.index.segment.ShownSegment;
+import io.evenkeel.index.shelf.Shelf;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.AnswerWriter;
+import io.evenkeel.query.result.Glossary;
+import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
+import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.Hashes;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * Times one index on one thread, with no network and no record store. It works in rounds that each
- * stand for the 750 ms between two refreshes. docs/kernel.md has the commands.
+ * Times one server's index on one thread, with no network and no record store. The server holds a
+ * twelfth of a corpus, so most searches come from listings that it lacks. Each round stands for a
+ * second, and no search is asked twice. docs/kernel.md has the commands.
  */
 @Command(name = "IndexBenchmark", mixinStandardHelpOptions = true)
 public final class IndexBenchmark implements Callable<Integer> {
-  private static final double ROUND_SECONDS = 0.75;
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  private static final int SERVERS = 12;
+  private static final int FRAME = 100;
+  private static final Codec<Plan> PLANS = Codec.of(Plan.class);
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   @Option(names = "--dir", required = true, description = "filled on first use, then reused")
   Path dir;
 
-  @Option(names = "--listings")
+  @Option(names = "--listings", description = "that the server serves")
   int listings = 200_000;
 
-  @Option(names = "--owners", description = "servers whose listings the index has")
-  int owners = 1;
+  @Option(names = "--standby", description = "hold twice as many more, for eleven neighbours")
+  boolean standby;
 
-  @Option(names = "--shares", description = "how many of server 0's 12 shares are searched")
-  int shares = 12;
-
-  @Option(names = "--duty")
-  IndexFolder.Duty duty = IndexFolder.Duty.SERVING;
+  @Option(names = "--owner", description = "whose shares are searched; another is a cover")
+  int owner;
 
   @Option(names = "--mix")
   Searches.Mix mix = Searches.Mix.FULL;
 
-  @Option(names = "--lucene", description = "leave the kernel out")
-  boolean lucene;
+  @Option(names = "--file", description = "search bodies, one to a line, to ask in place of a mix")
+  Path file;
 
-  @Option(names = "--searches-per-s")
-  int searchRate = 4_000;
+  @Option(names = "--hits", description = "asked of this server for a page of ten")
+  int hits = 3;
 
-  @Option(names = "--writes-per-s")
-  int writeRate = 20;
+  @Option(names = "--searches", description = "in each round")
+  int searchesPerRound = 10_000;
 
-  @Option(names = "--rounds", description = "of which the first half is not counted")
-  int rounds = 60;
+  @Option(names = "--rounds", description = "of which the first third is not counted")
+  int rounds = 30;
 
-  @Option(names = "--load-batch", description = "listings between two refreshes while loading")
-  int loadBatch = 500;
-
-  @Option(names = "--evict-mib", description = "read between frames, as a busy machine would")
-  int evictMib;
+  @Option(names = "--edits", description = "before the first round, to fill the small segments")
+  int edits = 3_000;
 
   @Option(names = "--check-every", description = "compare one search in so many with Lucene")
-  int checkEvery = 2_000;
+  int checkEvery;
 
   @Option(names = "--seed")
   long seed = 1;
@@ -90,12 +98,14 @@ public final class IndexBenchmark implements Callable<Integer> {
       Schema.parse(IndexedServer.indexInfo(1, Corpus.mapping()).definition());
   private final Map<String, LongSummaryStatistics> byShape = new TreeMap<>();
   private final Histogram searchNanos = new Histogram(3);
-  private byte[] ballast = {};
-  private long searched;
-  private long writeNanos;
-  private long refreshNanos;
+  private final Glossary glossary = new Glossary();
+  private Corpus corpus;
+  private LuceneReference lucene;
   private long clockNanos;
-  private final MergeTime merging = new MergeTime();
+  private long allocated;
+  private long answerBytes;
+  private long luceneNanos;
+  private int checked;
 
   public static void main(String[] args) {
     System.exit(new CommandLine(new IndexBenchmark()).execute(args));
@@ -103,162 +113,204 @@ public final class IndexBenchmark implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    var corpus = new Corpus(1, listings);
-    try (IndexFolder index = IndexFolder.open(dir, duty, 1, () -> clockNanos)) {
-      if (index.refresh().reader().numDocs() == 0) {
-        load(index, corpus);
+    corpus = new Corpus(1, (long) SERVERS * listings);
+    var host = new Shelf.Host(() -> false, () -> {});
+    try (var index = new LocalIndex(dir, 1, 0, host, () -> clockNanos)) {
+      if (index.served().count() == 0) {
+        load(index);
         return 0;
       }
-      var parser =
-          new SearchParser("jobs", schema, ReaderStatistics.of(index.refresh().reader()), 0);
-      for (int round = 0; round < rounds; round++) {
-        if (round == rounds / 2) {
-          byShape.clear();
-          searchNanos.reset();
-          writeNanos = 0;
-          refreshNanos = 0;
-          merging.reset();
-        }
-        write(index, corpus, round);
-        search(part(index), new Searches(corpus, mix, seed), parser, round);
+      // The listings are written again as they are, so the folder stays good for the next run.
+      for (int edit = 0; edit < edits; edit++) {
+        rewrite(index, edit);
       }
-      report(index);
+      if (checkEvery > 0) {
+        long started = System.nanoTime();
+        lucene = new LuceneReference(schema, () -> served().iterator());
+        print(
+            "Lucene indexed a listing in %.0f us", (System.nanoTime() - started) / 1e3 / listings);
+      }
+      var statistics = new SegmentStatistics(index.served().segments());
+      var parser = new SearchParser("jobs", schema, statistics, 0);
+      List<ShownSegment> shown = shown(index);
+      for (int round = 0; round < rounds; round++) {
+        round(shown, parser, round);
+      }
+      report(shown);
     }
     return 0;
   }
 
-  private void load(IndexFolder index, Corpus corpus) throws IOException {
-    long generating = 0;
-    for (int number = 0; number < listings; number++) {
-      long started = THREADS.getCurrentThreadCpuTime();
-      byte[] source = corpus.job(number).json();
-      generating += THREADS.getCurrentThreadCpuTime() - started;
-      put(index, number, source, 0);
-      if (number % loadBatch == loadBatch - 1) {
-        index.refresh();
-      }
-    }
-    index.commit();
-    System.out.printf(
-        "per listing: %d us indexing, %d us merging; %d segments%n",
-        (THREADS.getCurrentThreadCpuTime() - generating) / 1_000 / listings,
-        merging.nanos() / 1_000 / listings,
-        index.refresh().reader().leaves().size());
+  private Stream<Listing> served() {
+    return IntStream.range(0, listings).mapToObj(i -> listing((long) SERVERS * i, 0));
   }
 
-  private void put(IndexFolder index, long number, byte[] source, long seqNo) throws IOException {
+  private Listing listing(long number, int server) {
     String id = Job.id(number);
-    var owner = Owner.of((int) (number % owners));
-    var listing = new Listing(1, Hashes.of(id), id, source, 1, false, seqNo, 1, 1, owner);
-    index.remove(id);
-    index.add(id, ListingFields.of(schema, Math.floorMod(listing.hash(), 12), listing));
+    byte[] source = corpus.job(number).json();
+    return new Listing(1, Hashes.of(id), id, source, 1, false, 0, 1, 1, Owner.of(server));
   }
 
-  private void write(IndexFolder index, Corpus corpus, int round) throws IOException {
-    int count = (int) (writeRate * ROUND_SECONDS);
-    for (int i = 1; i <= count; i++) {
-      Write write = new Writes(corpus).write((long) round * count + i);
-      byte[] source = corpus.job(write.number(), write.revision()).json();
-      long started = THREADS.getCurrentThreadCpuTime();
-      if (write.kind() == Write.Kind.DELETE) {
-        index.remove(Job.id(write.number()));
-      } else {
-        put(index, write.number(), source, write.revision());
-      }
-      writeNanos += THREADS.getCurrentThreadCpuTime() - started;
-    }
-    clockNanos += (long) (ROUND_SECONDS * 1e9);
-  }
-
-  private Part part(IndexFolder index) throws IOException {
-    var wanted = new Selection.Owners(0, Set.of(0));
-    var groups = IntStream.range(0, shares).boxed().collect(Collectors.toMap(g -> g, _ -> wanted));
-    long started = THREADS.getCurrentThreadCpuTime();
-    var part = new Part(index.refresh(), new Selection(groups));
-    refreshNanos += THREADS.getCurrentThreadCpuTime() - started;
-    return part;
-  }
-
-  private void search(Part part, Searches searches, SearchParser parser, int round)
-      throws IOException {
-    int count = (int) (searchRate * ROUND_SECONDS);
-    for (int frame = 0; frame < count; frame += 20) {
-      List<Search> asked = new ArrayList<>();
-      List<Plan> plans = new ArrayList<>();
-      for (int i = frame; i < Math.min(count, frame + 20); i++) {
-        asked.add(searches.search((long) round * count + i));
-        Plan plan = parser.search(asked.getLast().json().getBytes(UTF_8), Map.of()).plan();
-        plans.add(plan.withTopN(plan.topN() == 0 ? 0 : plan.topN() + 2));
-      }
-      evictProcessorCaches();
-      for (int i = 0; i < plans.size(); i++) {
-        long started = THREADS.getCurrentThreadCpuTime();
-        Partial answer = lucene ? part.byLucene(plans.get(i)) : part.search(plans.get(i));
-        long took = THREADS.getCurrentThreadCpuTime() - started;
-        searchNanos.recordValue(took);
-        if (++searched % checkEvery == 0) {
-          check(plans.get(i), answer, part.byLucene(plans.get(i)));
-        }
-        byShape
-            .computeIfAbsent(shape(asked.get(i), answer), _ -> new LongSummaryStatistics())
-            .accept(took);
+  private void load(LocalIndex index) throws IOException {
+    var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    int copies = standby ? 3 : 1;
+    long generating = 0;
+    long started = system.getProcessCpuTime();
+    for (int i = 0; i < copies * listings; i++) {
+      long before = THREADS.getCurrentThreadCpuTime();
+      int server = i % copies == 0 ? 0 : 1 + i / copies % (SERVERS - 1);
+      Listing listing = listing((long) SERVERS * (i / copies) + i % copies, server);
+      generating += THREADS.getCurrentThreadCpuTime() - before;
+      index.add(0, listing, schema);
+      clockNanos += 100_000;
+      if (i % 500 == 0) {
+        index.maintain();
       }
     }
+    double each = 1e3 * copies * listings;
+    double indexing = (THREADS.getCurrentThreadCpuTime() - generating) / each;
+    double loading = (system.getProcessCpuTime() - started - generating) / each;
+    for (int edit = 0; edit < 400; edit++) {
+      rewrite(index, listings - 1 - edit); // This brings the last of the load out of the delta.
+    }
+    double settled = (system.getProcessCpuTime() - started - generating) / each;
+    print(
+        "us a listing: %.1f into the delta, %.1f with folds and GC, %.1f once settled; %d MiB",
+        indexing,
+        loading,
+        settled,
+        segments(index).mapToLong(s -> s.segment().bytes()).sum() >> 20);
   }
 
-  private static void check(Plan plan, Partial answer, Partial expected) {
-    if (answer.total() != expected.total()
-        || !answer.hits().equals(expected.hits())
-        || !PlainScan.comparable(answer.aggs()).equals(PlainScan.comparable(expected.aggs()))) {
-      throw new IllegalStateException(plan + " gave " + answer + ", not " + expected);
+  /** One write of twenty a second, and whatever folding follows it. */
+  private void rewrite(LocalIndex index, int which) throws IOException {
+    Listing listing = listing((long) SERVERS * which, 0);
+    index.remove(listing);
+    index.add(0, listing, schema);
+    clockNanos += Duration.ofMillis(50).toNanos();
+    for (index.maintain(); index.isFolding(); index.maintain()) {
+      LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
     }
   }
 
-  private void evictProcessorCaches() {
-    ballast = ballast.length == evictMib << 20 ? ballast : new byte[evictMib << 20];
-    for (int at = 0; at < ballast.length; at += 64) {
-      ballast[at]++;
-    }
+  private static Stream<LiveSegment> segments(LocalIndex index) {
+    return Stream.concat(index.served().segments().stream(), index.standby().stream());
   }
 
-  private static String shape(Search search, Partial answer) {
+  private List<ShownSegment> shown(LocalIndex index) {
+    var selection = new Selection(Map.of(0, new Selection.Owners(0, Set.of(owner))));
+    return segments(index)
+        .filter(live -> live.segment().sight(selection).runs() != 0)
+        .map(live -> new ShownSegment(live, live.segment().sight(selection)))
+        .toList();
+  }
+
+  private record Asked(String shape, byte[] plan) {}
+
+  private List<Asked> searches(SearchParser parser, int round) throws IOException {
+    var searches = new Searches(corpus, mix, seed);
+    List<String> bodies = file == null ? null : Files.readAllLines(file);
+    List<Asked> asked = new ArrayList<>();
+    for (int i = round * searchesPerRound; i < (round + 1) * searchesPerRound; i++) {
+      Search search = searches.search(i);
+      String body = bodies == null ? search.json() : bodies.get(i % bodies.size());
+      Plan plan = parser.search(body.getBytes(UTF_8), Map.of()).plan();
+      int topN = plan.topN() == 0 ? 0 : hits + (plan.topN() - 10) / 5;
+      asked.add(
+          new Asked(bodies == null ? shape(search) : body, PLANS.encode(plan.withTopN(topN))));
+    }
+    return asked;
+  }
+
+  private static String shape(Search search) {
     boolean radius = search.filters().stream().anyMatch(Search.Filter.Within.class::isInstance);
-    return "%s %s %s facets:%d %s"
+    return "%s, %s%s"
         .formatted(
             search.shape(),
             radius ? "radius" : "anywhere",
-            search.order(),
-            search.facets().size(),
-            answer.total() > 20_000 ? "broad" : "");
+            search.facets().isEmpty() ? "" : ", facets");
   }
 
-  private void report(IndexFolder index) throws IOException {
-    long count = searchNanos.getTotalCount();
+  private void round(List<ShownSegment> shown, SearchParser parser, int round) throws IOException {
+    List<Asked> asked = searches(parser, round);
+    long[] took = new long[asked.size()];
+    long allocatedBefore = THREADS.getCurrentThreadAllocatedBytes();
+    long bytes = 0;
+    for (int from = 0; from < took.length; from += FRAME) {
+      var out = new AnswerWriter(glossary);
+      for (int i = from; i < Math.min(took.length, from + FRAME); i++) {
+        long started = System.nanoTime();
+        Plan plan = PLANS.decode(asked.get(i).plan);
+        out.begin(plan);
+        Kernel.search(shown, plan, out);
+        out.end();
+        took[i] = System.nanoTime() - started;
+      }
+      bytes += out.finish().bytes().length;
+    }
+    if (round < rounds / 3) {
+      print("round %d: %.1f us", round, Arrays.stream(took).average().orElse(0) / 1e3);
+      return;
+    }
+    allocated += THREADS.getCurrentThreadAllocatedBytes() - allocatedBefore;
+    answerBytes += bytes;
+    for (int i = 0; i < took.length; i++) {
+      searchNanos.recordValue(took[i]);
+      byShape.computeIfAbsent(asked.get(i).shape, _ -> new LongSummaryStatistics()).accept(took[i]);
+      if (lucene != null && i % checkEvery == 0) {
+        check(shown, PLANS.decode(asked.get(i).plan), asked.get(i).shape);
+      }
+    }
+  }
+
+  private void check(List<ShownSegment> shown, Plan plan, String shape) {
+    long started = System.nanoTime();
+    Map<String, Float> scores = lucene.scores(plan.query());
+    long took = System.nanoTime() - started;
+    luceneNanos += took;
+    if (file != null) {
+      byShape.computeIfAbsent("Lucene " + shape, _ -> new LongSummaryStatistics()).accept(took);
+    }
+    checked++;
+    Partial answer = Kernel.search(shown, Plan.of(plan.query(), 5));
+    List<Float> best = scores.values().stream().sorted((a, b) -> b.compareTo(a)).limit(5).toList();
+    if (answer.total() != scores.size()
+        || !answer.hits().stream().map(Hit::score).toList().equals(best)
+        || !answer.hits().stream().map(hit -> scores.get(hit.id())).toList().equals(best)) {
+      throw new IllegalStateException(plan + " gave " + answer + ", not " + best);
+    }
+  }
+
+  private void report(List<ShownSegment> shown) {
+    double count = searchNanos.getTotalCount();
     byShape.entrySet().stream()
         .sorted((a, b) -> Long.compare(b.getValue().getSum(), a.getValue().getSum()))
-        .limit(12)
+        .limit(file == null ? 14 : Long.MAX_VALUE)
         .forEach(
             shape ->
-                System.out.printf(
-                    "%-48s %5.1f%% of searches, %7.1f us each, %6.1f us of the mean%n",
-                    shape.getKey(),
-                    100d * shape.getValue().getCount() / count,
+                print(
+                    "%5.1f%% of searches, %7.1f us each, %5.1f us of the mean: %s",
+                    100 * shape.getValue().getCount() / count,
                     shape.getValue().getAverage() / 1e3,
-                    shape.getValue().getSum() / 1e3 / count));
-    double counted = rounds - Math.floorDiv(rounds, 2);
-    System.gc();
-    System.out.printf(
-        "%s: mean %.1f us, median %.1f, p99 %.0f, max %.0f; write %.0f us, refresh %.1f ms, merge %.1f ms;"
-            + " %d segments, heap %d MiB%n",
+                    shape.getValue().getSum() / 1e3 / count,
+                    shape.getKey()));
+    if (checked > 0) {
+      print("%d agreed with Lucene, which took %.0f us each", checked, luceneNanos / 1e3 / checked);
+    }
+    print(
+        "%s: mean %.2f us, median %.1f, p99 %.0f, max %.0f; %.0f bytes allocated, %.0f answered; segments %s",
         mix,
         searchNanos.getMean() / 1e3,
         searchNanos.getValueAtPercentile(50) / 1e3,
         searchNanos.getValueAtPercentile(99) / 1e3,
         searchNanos.getMaxValue() / 1e3,
-        writeNanos / 1e3 / Math.max(1, counted * writeRate * ROUND_SECONDS),
-        refreshNanos / 1e6 / counted,
-        merging.nanos() / 1e6 / counted,
-        index.refresh().reader().leaves().size(),
-        ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20);
+        allocated / count,
+        answerBytes / count,
+        shown.stream().map(each -> each.segment().size()).toList());
+  }
+
+  @FormatMethod
+  private static void print(String format, Object... values) {
+    System.out.println(format.formatted(values));
   }
 }

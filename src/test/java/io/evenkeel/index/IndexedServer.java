@@ -2,6 +2,7 @@ package io.evenkeel.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.evenkeel.index.kernel.Kernel;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
@@ -135,7 +136,7 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
     commit(group, changes);
   }
 
-  private void commit(int group, List<Change> changes) {
+  private synchronized void commit(int group, List<Change> changes) {
     changes.forEach(change -> listings.put(change.after().id(), change.after()));
     positions[group]++;
     if (index != null) {
@@ -174,16 +175,28 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   /** Moves the index's clock forward. */
   synchronized void skip(Duration time) {
     skippedNanos += time.toNanos();
-    index.publishSoon();
+    index.poke();
   }
 
-  /** Makes every write so far searchable. */
+  /** Waits until all that is due has been folded. */
+  void fold() {
+    refresh();
+    skip(Duration.ofSeconds(30));
+    // The indexer has been round at least once by the time that a later write is searchable.
+    for (int round = 0; round < 2; round++) {
+      commit(0, List.of());
+      refresh();
+    }
+    await(() -> !index.poke());
+  }
+
+  static Partial search(View view, Plan plan) {
+    return Kernel.search(view.segments(), plan);
+  }
+
+  /** Waits until every write so far is searchable. */
   void refresh() {
-    await(
-        () -> {
-          index.publishSoon();
-          return allSearchable();
-        });
+    await(this::allSearchable);
   }
 
   synchronized boolean allSearchable() {
@@ -216,7 +229,7 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
       if (!view.refused().isEmpty()) {
         throw new AssertionError("refused " + view.refused());
       }
-      return view.search(plan);
+      return search(view, plan);
     }
   }
 

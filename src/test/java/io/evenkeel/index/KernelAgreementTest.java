@@ -1,212 +1,164 @@
 package io.evenkeel.index;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.index.IndexFolder.Duty;
-import io.evenkeel.index.kernel.Kernel;
-import io.evenkeel.index.lucene.Selection;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
-import io.evenkeel.query.plan.SortKey;
-import io.evenkeel.query.plan.SortValue;
+import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.Owner;
+import io.evenkeel.wire.Hashes;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.apache.lucene.index.IndexReader;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Holds the kernel to Lucene's answers, to the last bit of every score. */
+/** Holds the kernel to a real Lucene index, to the last bit of every score. */
 class KernelAgreementTest {
-  private static final int IDS = 9_000;
-  private static final List<List<Share>> SHARES =
-      List.of(
-          IndexedServer.OWN,
-          IndexedServer.OWN.stream().filter(share -> share.group() != 1).toList(),
-          IndexedServer.sharesOf(List.of(2)));
-
-  @TempDir Path folder;
-  private final AtomicInteger compared = new AtomicInteger();
-  private final AtomicInteger declined = new AtomicInteger();
+  /** Stop words leave gaps, synonyms stack terms, and values of an array stand far apart. */
+  private static final String IRREGULAR =
+      """
+      {"settings": {"analysis": {
+         "filter": {"gaps": {"type": "stop", "stopwords": ["w2"]},
+                    "stacks": {"type": "synonym", "synonyms": ["w17, w1", "w40, w41"]}},
+         "analyzer": {"odd": {"tokenizer": "standard", "filter": ["stacks", "gaps"]}}}},
+       "mappings": {"properties": {"body": {"type": "text", "analyzer": "odd"}}}}
+      """;
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource(Seeds.SOURCE)
-  void agreesInOldAndNewViewsThroughMergesAndRenumbering(long seed) {
+  void agreesOnAnyQueryInBasesAndDeltas(long seed) {
     var random = new Random(seed);
-    var plans = new RandomPlans(random);
-    List<Plan> recurring = Sample.some(25, plans::plan);
-    Deque<View> views = new ArrayDeque<>();
-    try (var server = new IndexedServer(folder, Sample.MAPPINGS).start()) {
-      for (int round = 0; round < 24; round++) {
-        write(server, random, round == 2 ? IDS : 1 + random.nextInt(round % 3 == 0 ? 900 : 40));
-        server.skip(Duration.ofSeconds(random.nextInt(4) == 0 ? 3_000 : 0));
-        views.add(server.index().open(server.current(), SHARES.get(random.nextInt(3))));
-        for (View view : List.of(views.getLast(), views.getFirst())) {
-          recurring.stream().filter(_ -> random.nextBoolean()).forEach(plan -> compare(view, plan));
-          Sample.some(12, plans::plan).forEach(plan -> compare(view, plan));
-        }
-        while (views.size() > random.nextInt(4)) {
-          views.remove().close();
-        }
-      }
-      views.forEach(View::close);
-    }
-    assertThat(compared.get()).isGreaterThan(declined.get() / 3);
+    var plans = new RandomPlans(random).withEveryKindOfQuery();
+    Schema schema = Schema.parse(IndexedServer.indexInfo(1, Sample.MAPPINGS).definition());
+    agree(schema, 14_000, _ -> Sample.random(random).json(), () -> plans.plan().query(), random);
   }
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource(Seeds.SOURCE)
-  void agreesWhileOtherThreadsExtendWhatItReads(long seed) {
+  void agreesOnPhrasesInTextWithGapsAndStackedTerms(long seed) {
     var random = new Random(seed);
-    List<Plan> plans = Sample.some(20, new RandomPlans(random)::plan);
-    var done = new AtomicBoolean();
-    try (var server = new IndexedServer(folder, Sample.MAPPINGS).start()) {
-      write(server, random, 500);
-      Runnable searching =
-          () -> {
-            do {
-              try (View view = server.index().open(server.current(), IndexedServer.OWN)) {
-                plans.forEach(plan -> compare(view, plan));
-              }
-            } while (!done.get());
-          };
-      var searchers =
-          IntStream.range(0, 3)
-              .mapToObj(_ -> CompletableFuture.runAsync(searching, Thread.ofPlatform()::start))
-              .toList();
-      try {
-        IntStream.range(0, 40).forEach(_ -> write(server, random, 1 + random.nextInt(80)));
-      } finally {
-        done.set(true);
-      }
-      searchers.forEach(CompletableFuture::join);
-    }
-    assertThat(compared.get()).isPositive();
+    var plans = new RandomPlans(random).withEveryKindOfQuery();
+    Schema schema = Schema.parse(Schema.define(IRREGULAR.getBytes(UTF_8)));
+    IntFunction<byte[]> sources =
+        _ -> {
+          ObjectNode json = StrictJson.newObject();
+          Sample.some(
+                  random.nextInt(3),
+                  () ->
+                      String.join(" ", Sample.some(random.nextInt(20), () -> Sample.word(random))))
+              .forEach(json.putArray("body")::add);
+          return json.toString().getBytes(UTF_8);
+        };
+    Supplier<Node> queries =
+        () -> random.nextInt(40) == 0 ? new Node.Exists("body") : plans.phrase();
+    agree(schema, 6_000, sources, queries, random);
   }
 
-  @Test
-  void pagesThroughASortThatEndsWithTheId() throws IOException {
-    var random = new Random(1);
-    var pay = new SortKey.Numeric("pay", true, false, Long.MIN_VALUE);
-    try (var server = new IndexedServer(folder, Sample.MAPPINGS).start()) {
-      write(server, random, 1_500);
-      try (View view = server.index().open(server.current(), IndexedServer.OWN)) {
-        Part part = view.parts().getFirst();
-        for (SortKey first : List.of(pay, new SortKey.Score(true))) {
-          List<SortKey> sort = List.of(first, new SortKey.Id(first.equals(pay)));
-          List<SortValue> after = List.of();
-          for (int page = 0; page < 12; page++) {
-            var plan = new Plan(Node.ALL, null, sort, after, 20, true, List.of());
-            Partial answer = part.byKernel(plan);
-            assertThat(answer).as(plan::toString).isEqualTo(part.byLucene(plan));
-            after = answer.hits().getLast().sort();
-          }
-        }
-      }
-    }
+  /** The rarer of that many terms take two units each in a base. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource(Seeds.SOURCE)
+  void agreesOnPhrasesInAVocabularyOfOverAHundredThousandTerms(long seed) {
+    var random = new Random(seed);
+    Schema schema = Schema.parse(IndexedServer.indexInfo(1, Sample.MAPPINGS).definition());
+    Supplier<String> word = () -> "w" + (int) (Math.pow(3e7, random.nextDouble()) - 1);
+    List<List<String>> texts = Sample.some(3_000, () -> Sample.some(3 + random.nextInt(200), word));
+    Supplier<Node> queries =
+        () -> {
+          List<String> text = texts.get(random.nextInt(texts.size()));
+          int length = 2 + random.nextInt(2);
+          int from = random.nextInt(text.size() - length + 1);
+          var words =
+              IntStream.range(0, length).mapToObj(i -> new Node.Phrase.Word(text.get(from + i), i));
+          var phrase = new Node.Phrase("body", words.toList(), 0, 2, 90);
+          return random.nextInt(4) == 0 ? new Node.PhrasePrefix(phrase) : phrase;
+        };
+    IntFunction<byte[]> sources =
+        i -> ("{\"body\":\"" + String.join(" ", texts.get(i)) + "\"}").getBytes(UTF_8);
+    agree(schema, texts.size(), sources, queries, random);
   }
 
-  @Test
-  void searchesOfTheLastTableStayInTheKernelWhileTheNextIsPrepared() throws IOException {
-    var random = new Random(1);
-    var words = List.of(new Node.Phrase.Word("w0", 0), new Node.Phrase.Word("w1", 1));
-    Plan plan = Plan.of(new Node.Phrase("body", words, 0, 2, 20), 10);
-    try (var server = new IndexedServer(folder, Sample.MAPPINGS).start();
-        var kernel = new Kernel(folder, 1 << 24, 3, () -> 0)) {
-      write(server, random, 200);
-      try (View old = server.index().open(server.current(), IndexedServer.OWN)) {
-        Part last = ownPart(old.parts().getFirst().segments().reader(), kernel);
-        compare(last, plan);
-        write(server, random, 2_000); // More than the table has room for.
-        try (View newer = server.index().open(server.current(), IndexedServer.OWN)) {
-          compare(ownPart(newer.parts().getFirst().segments().reader(), kernel), plan);
-          compare(last, plan);
-        }
-      }
+  /** Most listings end in a base folded from bases, some in a small one, and some in a delta. */
+  private static void agree(
+      Schema schema,
+      int count,
+      IntFunction<byte[]> sources,
+      Supplier<Node> queries,
+      Random random) {
+    List<Listing> all =
+        IntStream.range(0, count).mapToObj(i -> listing(i, sources.apply(i))).toList();
+    int large = count * 9 / 10;
+    List<LiveSegment> first = new ArrayList<>(SmallIndex.deltas(schema, all.subList(0, large / 2)));
+    first = new ArrayList<>(SmallIndex.folded(first));
+    first.addAll(SmallIndex.deltas(schema, all.subList(large / 2, large)));
+    List<LiveSegment> segments = new ArrayList<>(SmallIndex.folded(killEvery(7, first)));
+    segments.addAll(SmallIndex.folded(SmallIndex.deltas(schema, all.subList(large, count - 200))));
+    segments.addAll(SmallIndex.deltas(schema, all.subList(count - 200, count)));
+    List<LiveSegment> searched = killEvery(31, segments);
+    var lucene =
+        new LuceneReference(
+            schema,
+            all.stream()
+                .filter(each -> each.seqNo() % 31 != 0)
+                .filter(each -> each.seqNo() % 7 != 0 || each.seqNo() >= large)
+                .toList());
+    int found = 0;
+    for (int search = 0; search < 400; search++) {
+      found +=
+          compare(
+              queries.get(),
+              1 + random.nextInt(random.nextBoolean() ? 10 : count),
+              searched,
+              lucene);
     }
-    assertThat(declined.get()).isZero();
+    assertThat(found).as("searches with a match").isGreaterThan(150);
   }
 
-  @Test
-  void aQueryThatOnlyLuceneCanScoreIsNotTakenForAFilter() {
-    var words = List.of(new Node.Phrase.Word("w0", 0), new Node.Phrase.Word("w1", 1));
-    Plan plan = Plan.of(new Node.PhrasePrefix(new Node.Phrase("body", words, 1, 2, 20)), 10);
-    try (var server = new IndexedServer(folder, Sample.MAPPINGS).start()) {
-      write(server, new Random(1), 200);
-      try (View view = server.index().open(server.current(), IndexedServer.OWN)) {
-        compare(view, plan);
-        assertThat(view.search(plan).hits().getFirst().score()).isPositive();
-      }
-    }
+  private static List<LiveSegment> killEvery(int nth, List<LiveSegment> segments) {
+    return segments.stream()
+        .map(live -> live.without(slot -> live.segment().seqNo(slot) % nth == 0))
+        .toList();
   }
 
-  @Test
-  void agreesWithACacheThatKeepsForgettingAndStandsAsideWithASmallerOne() throws IOException {
-    var random = new Random(1);
-    try (var server = new IndexedServer(folder, Sample.MAPPINGS).start()) {
-      write(server, random, 500);
-    }
-    try (var index = IndexFolder.open(folder.resolve("serving"), Duty.SERVING, 1, () -> 0)) {
-      IndexReader reader = index.refresh().reader();
-      Part part = ownPart(reader, new Kernel(folder, 60_000, 3, () -> 0));
-      Sample.some(200, new RandomPlans(random)::plan).forEach(plan -> compare(part, plan));
-
-      assertThat(compared.get()).isPositive();
-      assertThat(new Kernel(folder, 6_000, 3, () -> 0).advance(reader, List.of())).isNull();
-    }
+  private static Listing listing(int number, byte[] source) {
+    String id = "id" + number;
+    return new Listing(1, Hashes.of(id), id, source, 1, false, number, 1, 1, Owner.of(0));
   }
 
-  private static Part ownPart(IndexReader reader, Kernel kernel) throws IOException {
-    var own = new Selection.Owners(0, Set.of(0));
-    return new Part(
-        Segments.none().next(reader, kernel), new Selection(Map.of(0, own, 1, own, 2, own)));
+  private static int compare(
+      Node query, int hits, List<LiveSegment> segments, LuceneReference lucene) {
+    Map<String, Float> scores = lucene.scores(query);
+    Partial answer = SmallIndex.search(segments, Plan.of(query, hits));
+    assertThat(answer.total()).as(query::toString).isEqualTo(scores.size());
+    assertThat(SmallIndex.search(segments, Plan.of(query, 0)).total())
+        .as(query::toString)
+        .isEqualTo(scores.size());
+    var best =
+        scores.entrySet().stream()
+            .sorted(
+                Map.Entry.<String, Float>comparingByValue(Comparator.reverseOrder())
+                    .thenComparingLong(each -> Hashes.tieBreak(Hashes.of(each.getKey()))))
+            .limit(hits)
+            .toList();
+    assertThat(answer.hits().stream().map(KernelAgreementTest::entry).toList())
+        .as(query::toString)
+        .isEqualTo(best);
+    return Math.min(1, scores.size());
   }
 
-  private static void write(IndexedServer server, Random random, int count) {
-    for (int i = 0; i < count; i++) {
-      byte[] source = random.nextInt(8) == 0 ? null : Sample.random(random).json();
-      // Most are this server's, so that its table gets more than one run of words.
-      int owner = Math.max(0, random.nextInt(10) - 7);
-      server.write("id" + random.nextInt(random.nextInt(8) == 0 ? 100 : IDS), source, owner);
-    }
-    server.refresh();
-  }
-
-  private void compare(View view, Plan plan) {
-    compare(view.parts().getFirst(), plan);
-  }
-
-  private void compare(Part part, Plan plan) {
-    try {
-      Partial kernel = part.byKernel(plan);
-      for (int use = 0; kernel == null && use < 3; use++) {
-        kernel = part.byKernel(plan);
-      }
-      (kernel == null ? declined : compared).incrementAndGet();
-      if (kernel != null) {
-        Partial lucene = part.byLucene(plan);
-        assertThat(kernel.total()).as(plan::toString).isEqualTo(lucene.total());
-        assertThat(kernel.hits()).as(plan::toString).isEqualTo(lucene.hits());
-        assertThat(PlainScan.comparable(kernel.aggs()))
-            .as(plan::toString)
-            .isEqualTo(PlainScan.comparable(lucene.aggs()));
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private static Map.Entry<String, Float> entry(Hit hit) {
+    return Map.entry(hit.id(), hit.score());
   }
 }

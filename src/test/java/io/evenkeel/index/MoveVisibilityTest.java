@@ -3,14 +3,11 @@ package io.evenkeel.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.index.lucene.ListingFields;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.store.Listing;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,11 +18,6 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.lucene.index.IndexReader;
-import org.apache.lucene.index.MultiDocValues;
-import org.apache.lucene.index.NumericDocValues;
-import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.TermQuery;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,7 +83,7 @@ class MoveVisibilityTest {
               while (!done.get() || complete == 0) {
                 try (View view = server.index().open(server.current(), EVERYTHING)) {
                   if (view.refused().isEmpty()) {
-                    assertThat(view.search(ALL).hits().stream().map(Hit::id))
+                    assertThat(IndexedServer.search(view, ALL).hits().stream().map(Hit::id))
                         .hasSize(IDS)
                         .doesNotHaveDuplicates();
                     complete++;
@@ -114,56 +106,33 @@ class MoveVisibilityTest {
   }
 
   @Test
-  void aMovedListingLeavesTheServingIndexOnceNoVersionNeedsIt() {
+  void aMovedListingLeavesTheServedShelfAtOnceAndOlderVersionsStillSeeIt() {
     int group = IndexedServer.groupOf("id0");
     ClusterMap before = server.current();
     server.move(group, Map.of("id0", 1));
+    owners.get("id0").put(1L, 1);
     server.refresh();
-    server.publishNextGeneration(group);
-    assertThat(check(before)).isEmpty();
-
-    IndexedServer.await(
-        () -> {
-          server.skip(Duration.ofSeconds(7));
-          try (View view = server.index().open(before, IndexedServer.OWN)) {
-            return view.refused().equals(List.of(group));
-          }
-        });
-
-    int served = server.index().readServing(reader -> reader.numDocs());
-    assertThat(served).isEqualTo(IDS / 3 - 1);
-  }
-
-  @Test
-  void aMoveWritesADocumentOnlyIntoTheIndexThatLacksOneAndARestartWritesNone() {
-    int group = IndexedServer.groupOf("id0");
-    long serial = servedSerial("id0");
-
-    server.move(group, Map.of("id0", 1));
-    server.refresh();
-    assertThat(servedSerial("id0")).isEqualTo(serial);
-
+    assertThat(server.index().readServed(ServedListings::count)).isEqualTo(IDS / 3 - 1);
     server.close();
     server.start().refresh();
-    assertThat(servedSerial("id0")).isEqualTo(serial);
-    owners.get("id0").put(1L, 1);
     server.publishNextGeneration(group);
+    assertThat(check(before)).isEmpty();
     assertThat(check(server.current())).isEmpty();
   }
 
   @Test
-  void movedListingsKeepTheirOwnersThroughMerges() {
+  void movedListingsKeepTheirOwnersThroughFolds() {
     var random = new Random(2);
     for (int round = 0; round < 40; round++) {
       int group = round % IndexedServer.GROUPS;
       moveSome(group, random);
-      server.write("id" + random.nextInt(IDS), SOURCE, 0);
-      server.refresh();
+      Sample.some(200, () -> "id" + random.nextInt(IDS)).forEach(id -> server.write(id, SOURCE, 0));
+      server.fold();
       server.publishNextGeneration(group);
       assertThat(check(server.current())).isEmpty();
     }
-    int segments = server.index().readServing(reader -> reader.leaves().size());
-    assertThat(segments).isLessThan(20);
+    int segments = server.index().readServed(served -> served.segments().size());
+    assertThat(segments).isBetween(2, 4);
   }
 
   @Test
@@ -179,25 +148,6 @@ class MoveVisibilityTest {
     server.publishNextGeneration(group);
 
     assertThat(check(server.current())).isEmpty();
-  }
-
-  private long servedSerial(String id) {
-    return server.index().readServing(reader -> serialOf(reader, id));
-  }
-
-  private static long serialOf(IndexReader reader, String id) {
-    try {
-      int doc =
-          new IndexSearcher(reader)
-              .search(new TermQuery(ListingFields.idTerm(id)), 1)
-              .scoreDocs[0]
-              .doc;
-      NumericDocValues serials = MultiDocValues.getNumericValues(reader, ListingFields.SERIAL);
-      assertThat(serials.advanceExact(doc)).isTrue();
-      return serials.longValue();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private void moveSome(int group, Random random) {
@@ -243,15 +193,10 @@ class MoveVisibilityTest {
           expected.add(List.of(listing.id(), listing.seqNo(), owner.getValue()));
         }
       }
-      assertThat(view.search(ALL).hits())
+      assertThat(IndexedServer.search(view, ALL).hits())
           .<List<?>>extracting(hit -> List.of(hit.id(), hit.seqNo(), hit.server()))
           .containsExactlyInAnyOrderElementsOf(expected);
-      for (Part part : view.parts()) {
-        assertThat(part.byLucene(ALL).hits()).isEqualTo(part.search(ALL).hits());
-      }
       return view.refused();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 }

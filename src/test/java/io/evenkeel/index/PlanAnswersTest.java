@@ -14,12 +14,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class PlanAnswersTest {
-  private static final int IDS = 900;
+  private static final int IDS = 9_000;
 
   @TempDir Path folder;
   private final Map<String, Sample> samples = new HashMap<>();
@@ -30,8 +31,11 @@ class PlanAnswersTest {
     var random = new Random(seed);
     var plans = new RandomPlans(random);
     try (var server = new IndexedServer(folder, Sample.MAPPINGS).start()) {
-      for (int round = 0; round < 8; round++) {
-        write(server, random, round == 0 ? IDS : 1 + random.nextInt(150));
+      for (int round = 0; round < 6; round++) {
+        write(server, random, round == 0 ? 2 * IDS : 1 + random.nextInt(900));
+        if (round % 2 == 0) {
+          server.fold();
+        }
         for (int search = 0; search < 60; search++) {
           List<Integer> owners = List.of(List.of(0), List.of(1), List.of(1, 2)).get(search % 3);
           check(server, owners, plans.plan());
@@ -64,7 +68,9 @@ class PlanAnswersTest {
     for (int i = 0; i < count; i++) {
       String id = "id" + random.nextInt(IDS);
       samples.put(id, Sample.random(random).withId(id));
-      server.write(id, random.nextInt(6) == 0 ? null : samples.get(id).json(), random.nextInt(3));
+      // Most are this server's, so that its base has more than one run.
+      int owner = Math.max(0, random.nextInt(10) - 7);
+      server.write(id, random.nextInt(6) == 0 ? null : samples.get(id).json(), owner);
     }
     server.refresh();
   }
@@ -80,7 +86,7 @@ class PlanAnswersTest {
         checkedScores(server.search(shares, Plan.of(plan.query(), IDS)), plan);
     assertThat(scores.keySet())
         .as("%s", plan)
-        .containsExactlyInAnyOrderElementsOf(matches.stream().map(Listing::id).toList());
+        .isEqualTo(Set.copyOf(matches.stream().map(Listing::id).toList()));
 
     List<Hit> hits = new ArrayList<>();
     for (Listing listing : matches) {

@@ -5,17 +5,26 @@ import static io.evenkeel.index.Sample.some;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.Rescoring;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.plan.SortValue;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 
 /** Random plans over the fields of a {@link Sample}. */
 final class RandomPlans {
   private final Random random;
+  private boolean everyKind;
 
   RandomPlans(Random random) {
     this.random = random;
+  }
+
+  /** Adds the queries that {@link PlainScan} does not know. */
+  RandomPlans withEveryKindOfQuery() {
+    everyKind = true;
+    return this;
   }
 
   Plan plan() {
@@ -34,6 +43,9 @@ final class RandomPlans {
   }
 
   private Node node(int depth) {
+    if (everyKind && oneIn(6)) {
+      return unusual(depth);
+    }
     if (depth == 0 || oneIn(5)) {
       return oneIn(3) ? filter() : oneIn(8) ? phrase() : term();
     }
@@ -61,10 +73,56 @@ final class RandomPlans {
         : new Node.Term(oneOf(Sample.TEXTS), commonWord(), weight(), averageLength());
   }
 
-  private Node phrase() {
-    var words =
-        List.of(new Node.Phrase.Word(commonWord(), 0), new Node.Phrase.Word(commonWord(), 1));
-    var phrase = new Node.Phrase("body", words, 0, weight(), averageLength());
+  private Node unusual(int depth) {
+    List<String> words = some(3, this::commonWord).stream().distinct().sorted().toList();
+    return switch (random.nextInt(7)) {
+      case 0 -> new Node.Synonyms("body", words, weight(), averageLength());
+      case 1 -> new Node.Fuzzy("body", Sample.word(random), 1, 0, true, weight(), averageLength());
+      case 2 -> new Node.TermRange("body", words.getFirst(), oneIn(2), words.getLast(), oneIn(2));
+      case 3 ->
+          new Node.NumberSet(
+              oneOf(Sample.NUMBERS),
+              some(oneIn(4) ? 200 : 3, () -> Sample.number(random)).stream()
+                  .distinct()
+                  .sorted()
+                  .toList());
+      case 4 -> new Node.Prefix("body", Sample.word(random));
+      case 5 -> new Node.FunctionScore(node(Math.max(0, depth - 1)), rescoring());
+      default -> phrase();
+    };
+  }
+
+  private Rescoring rescoring() {
+    var curve = new Rescoring.Curve(oneOf(List.of(Rescoring.Shape.values())), 10, 900, 0.5);
+    double[] at = Sample.point(random);
+    List<Rescoring.Formula> formulas =
+        List.of(
+            new Rescoring.Formula.One(),
+            new Rescoring.Formula.NumberDecay(oneOf(Sample.NUMBERS), false, 700, curve),
+            new Rescoring.Formula.DistanceDecay(oneOf(Sample.POINTS), at[0], at[1], curve));
+    return new Rescoring(
+        some(
+            1 + random.nextInt(2),
+            () -> new Rescoring.Part(oneIn(2) ? Node.ALL : filter(), oneOf(formulas), weight())),
+        oneOf(List.of(Rescoring.ScoreMode.values())),
+        oneOf(List.of(Rescoring.BoostMode.values())),
+        oneIn(2) ? 3 : Float.MAX_VALUE);
+  }
+
+  Node phrase() {
+    if (everyKind && oneIn(10)) {
+      return new Node.AnyPhrase("body", some(2, () -> spelling(0)), weight(), averageLength());
+    }
+    return spelling(everyKind && oneIn(6) ? 1 + random.nextInt(3) : 0);
+  }
+
+  private Node spelling(int slop) {
+    List<Node.Phrase.Word> words = new ArrayList<>();
+    for (int position = 0, left = oneIn(3) ? 3 + random.nextInt(2) : 2; left > 0; left--) {
+      words.add(new Node.Phrase.Word(commonWord(), position));
+      position += everyKind && oneIn(8) ? 2 : 1;
+    }
+    var phrase = new Node.Phrase("body", words, slop, weight(), averageLength());
     return oneIn(4) ? new Node.PhrasePrefix(phrase) : phrase;
   }
 

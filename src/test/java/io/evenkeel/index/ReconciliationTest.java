@@ -3,6 +3,7 @@ package io.evenkeel.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.index.shelf.Shelf;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.store.Change;
@@ -28,19 +29,24 @@ class ReconciliationTest {
   void aWriteBetweenAnyTwoStepsOfAScanIsNotUndone(long seed) throws IOException {
     var random = new Random(seed);
     var store = new IndexedServer(folder, Sample.MAPPINGS);
-    try (var follower = new Follower(0, new IndexPair(folder, 0, 1, () -> 0), store, backlog)) {
+    try (var follower =
+        new Follower(
+            0,
+            new LocalIndex(folder, 1, 0, new Shelf.Host(() -> false, () -> {}), () -> 0),
+            store,
+            backlog)) {
       for (int round = 0; round < 5; round++) {
         IntStream.range(0, IDS).forEach(_ -> write(store, random)); // The index misses these.
         IntStream.range(0, IndexedServer.GROUPS).forEach(backlog::reset);
         // With the deadline always past, each call checks one listing.
-        while (follower.reconcile(store.current(), () -> 0, 0) != Follower.Outcome.NOTHING_TO_DO) {
+        while (follower.reconcile(store.current(), () -> 0, 0)) {
           Change change = write(store, random);
           Listing after = change.latest();
           backlog.add(IndexedServer.groupOf(after.id()), after.seqNo(), List.of(change), 0);
           follower.apply(backlog.peek(), store.current());
           backlog.done();
         }
-        assertAgrees(follower.snapshot(false), store);
+        assertAgrees(follower.snapshot(), store);
       }
     }
   }
@@ -54,9 +60,8 @@ class ReconciliationTest {
 
   private void assertAgrees(Snapshot snapshot, IndexedServer store) {
     List<Share> all = IndexedServer.sharesOf(IndexedServer.SERVERS);
-    try (var view =
-        new View(snapshot, snapshot.scope(store.current(), all, 0, backlog), () -> {})) {
-      assertThat(view.search(Plan.of(Node.ALL, 2 * IDS)).hits())
+    try (var view = new View(snapshot, snapshot.scope(store.current(), all, backlog), () -> {})) {
+      assertThat(IndexedServer.search(view, Plan.of(Node.ALL, 2 * IDS)).hits())
           .extracting(hit -> hit.id() + "@" + hit.seqNo())
           .containsExactlyInAnyOrderElementsOf(
               store.live().stream().map(each -> each.id() + "@" + each.seqNo()).toList());

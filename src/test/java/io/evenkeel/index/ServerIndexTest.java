@@ -1,5 +1,6 @@
 package io.evenkeel.index;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,14 +13,17 @@ import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import io.evenkeel.wire.Hashes;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Stream;
-import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,6 +32,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ServerIndexTest {
   private static final Plan ALL = Plan.of(Node.ALL, 10_000);
+
+  /** Enough listings for each shelf to write a base. */
+  private static final int FOLDED = 3_000;
 
   @TempDir Path folder;
   private IndexedServer server;
@@ -53,37 +60,75 @@ class ServerIndexTest {
   }
 
   @Test
-  void aSearchSeesAllThatWasCalledSearchableWhileRefreshesWereDeferred() {
-    int written = loadUntilDeferred();
-
-    assertThat(server.search(IndexedServer.OWN, Plan.of(Node.ALL, 0)).total()).isEqualTo(written);
+  void writesThatComeDuringFoldsAreKept() {
+    server.start();
+    var random = new Random(1);
+    for (int write = 0; write < 60_000; write++) {
+      String id = "id" + random.nextInt(9_000);
+      server.write(id, random.nextInt(5) == 0 ? null : source("nurse"), random.nextInt(3));
+      if (write % 10_000 == 0) {
+        assertAgreesWithStore();
+        server.skip(Duration.ofSeconds(30));
+      }
+    }
+    server.fold();
+    assertAgreesWithStore();
+    assertThat(server.index().<Integer>readServed(served -> served.segments().size()))
+        .isLessThan(5);
   }
 
   @Test
-  void hurryingBringsTheTermStatisticsUpToDateWhileRefreshesAreDeferred() {
-    int written = loadUntilDeferred();
-    assertThat(server.index().defersRefresh()).isTrue();
-
-    server.index().hurry();
-    IndexedServer.await(() -> !server.index().defersRefresh());
-
-    assertThat(server.index().readServing(IndexReader::numDocs)).isEqualTo(written);
+  void aViewOutlivesTheFilesThatItReads() throws IOException {
+    server.start();
+    writeMany(FOLDED, "nurse");
+    server.fold();
+    List<Path> before = files().toList();
+    try (View view = server.index().open(server.current(), everything())) {
+      writeMany(FOLDED, "driver");
+      server.fold();
+      assertThat(files()).doesNotContainAnyElementsOf(before);
+      Plan nurses = Plan.of(new Node.Term("title", "nurse", 1, 1), 10);
+      assertThat(IndexedServer.search(view, nurses).total()).isEqualTo(FOLDED);
+    }
   }
 
-  private int loadUntilDeferred() {
-    server.start().refresh();
-    int written = 0;
-    int refreshed;
-    do {
-      assertThat(written).as("listings before a refresh is deferred").isLessThan(50_000);
-      for (int end = written + 400; written < end; written++) {
-        write("id" + written, "nurse", 0);
+  @Test
+  void aRestartDropsTheOlderFormsAndTheSecondCopiesThatACrashLeaves() throws IOException {
+    server.start();
+    writeMany(FOLDED, "nurse");
+    server.fold();
+    for (Path file : files().toList()) {
+      Files.copy(file, file.resolveSibling("twin.base"));
+    }
+    writeMany(FOLDED / 2, "driver");
+    server.close();
+    server.start();
+    assertAgreesWithStore();
+    assertThat(ids(everything(), "nurse")).hasSize(FOLDED / 2);
+  }
+
+  @Test
+  void aBaseThatIsDamagedWhileItIsOpenIsNotFoldedIntoTheNext() throws IOException {
+    server.start();
+    writeMany(FOLDED, "nurse");
+    server.fold();
+    for (Path file : files().toList()) {
+      int at = new String(Files.readAllBytes(file), ISO_8859_1).indexOf("nurse");
+      try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+        channel.write(ByteBuffer.wrap("purse".getBytes(UTF_8)), at);
       }
-      server.skip(Duration.ofMillis(500));
-      server.refresh();
-      refreshed = server.index().readServing(IndexReader::numDocs);
-    } while (refreshed == written);
-    return written;
+    }
+    writeMany(FOLDED / 2, "driver");
+    IndexedServer.await(
+        () -> {
+          server.skip(Duration.ofSeconds(30));
+          try (View view = server.index().open(server.current(), everything())) {
+            Plan nurses = Plan.of(new Node.Term("title", "nurse", 1, 1), 0);
+            return IndexedServer.search(view, nurses).total() == FOLDED / 2;
+          }
+        });
+    assertAgreesWithStore();
+    assertThat(ids(everything(), "purse")).isEmpty();
   }
 
   @Test
@@ -96,7 +141,7 @@ class ServerIndexTest {
       write("b", "nurse", 0);
       server.refresh();
 
-      assertThat(view.search(ALL).hits()).extracting(Hit::id).containsExactly("a");
+      assertThat(IndexedServer.search(view, ALL).hits()).extracting(Hit::id).containsExactly("a");
     }
   }
 
@@ -134,24 +179,22 @@ class ServerIndexTest {
   @Test
   void aRestartRewritesNothingThatIsUpToDate() throws IOException {
     server.start();
-    writeMany(200, "nurse");
-    server.refresh();
+    writeMany(FOLDED, "nurse");
+    server.fold();
     server.close();
     List<Path> before = files().toList();
 
-    server.start().refresh();
+    server.start().fold();
     server.close();
 
-    assertThat(files().filter(ServerIndexTest::isSegment))
-        .containsExactlyInAnyOrderElementsOf(
-            before.stream().filter(ServerIndexTest::isSegment).toList());
+    assertThat(files()).isNotEmpty().containsExactlyInAnyOrderElementsOf(before);
   }
 
   @Test
   void aDamagedIndexIsRebuilt() throws IOException {
     server.start();
-    writeMany(200, "nurse");
-    server.refresh();
+    writeMany(FOLDED, "nurse");
+    server.fold();
     server.close();
     Path largest =
         files().max(Comparator.comparingLong(file -> file.toFile().length())).orElseThrow();
@@ -172,11 +215,13 @@ class ServerIndexTest {
     writeMany(200, "nurse");
     server.refresh();
 
-    IOUtils.rm(folder.resolve("serving"));
-    writeMany(300, "driver");
+    IOUtils.rm(folder.resolve("1"));
+    writeMany(FOLDED, "driver");
+    server.fold();
+    IndexedServer.await(() -> Files.exists(folder.resolve("1")));
 
     assertAgreesWithStore();
-    assertThat(ids(everything(), "driver")).hasSize(300);
+    assertThat(ids(everything(), "driver")).hasSize(FOLDED);
   }
 
   @Test
@@ -313,9 +358,5 @@ class ServerIndexTest {
     try (Stream<Path> all = Files.walk(folder)) {
       return all.filter(Files::isRegularFile).toList().stream();
     }
-  }
-
-  private static boolean isSegment(Path file) {
-    return file.getFileName().toString().startsWith("_");
   }
 }

@@ -5,19 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.index.kernel.Kernel;
-import io.evenkeel.index.kernel.KernelSearch;
-import io.evenkeel.index.lucene.ListingFields;
-import io.evenkeel.index.lucene.LuceneSearch;
-import io.evenkeel.index.lucene.SegmentRoles;
-import io.evenkeel.index.lucene.Selection;
+import io.evenkeel.index.LuceneReference;
+import io.evenkeel.index.SegmentStatistics;
+import io.evenkeel.index.SmallIndex;
+import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.runtime.ApiException;
-import io.evenkeel.schema.LuceneLayout;
-import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.store.Listing;
@@ -26,77 +22,39 @@ import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.Hashes;
 import java.io.IOException;
 import java.io.StringWriter;
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import org.apache.lucene.document.NumericDocValuesField;
-import org.apache.lucene.index.DirectoryReader;
-import org.apache.lucene.index.IndexReader;
-import org.apache.lucene.index.IndexWriter;
-import org.apache.lucene.index.IndexWriterConfig;
-import org.apache.lucene.index.IndexableField;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.index.MultiReader;
-import org.apache.lucene.index.MultiTerms;
-import org.apache.lucene.index.NoMergePolicy;
-import org.apache.lucene.index.Terms;
-import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.store.ByteBuffersDirectory;
-import org.apache.lucene.util.BytesRef;
+import java.util.stream.Collectors;
 
 /** Listings dealt to in-memory indexes, searched as a router would: by plan, wire and merge. */
-final class SmallCluster implements TermStatistics {
+final class SmallCluster {
   private static final Codec<Plan> PLANS = Codec.of(Plan.class);
   private static final Codec<Partial> PARTIALS = Codec.of(Partial.class);
 
   private final Schema schema;
   private final List<String> listings;
   private final List<Server> servers = new ArrayList<>();
-  private final Map<String, Terms> fields = new HashMap<>();
+  private final TermStatistics statistics;
 
   SmallCluster(Schema schema, List<String> listings, int serverCount) throws IOException {
     this.schema = schema;
     this.listings = listings;
-    var readers = new IndexReader[serverCount];
+    List<LiveSegment> all = new ArrayList<>();
     for (int server = 0; server < serverCount; server++) {
-      readers[server] = index(server, serverCount);
-      List<SegmentRoles> roles = new ArrayList<>();
-      for (LeafReaderContext leaf : readers[server].leaves()) {
-        roles.add(new SegmentRoles(leaf.reader()));
-      }
-      var all = new Selection(Map.of(0, new Selection.Owners(0, Set.of(0))));
-      KernelSearch kernel =
-          new Kernel(Path.of(System.getProperty("java.io.tmpdir")), 1 << 24, 3, () -> 0L)
-              .advance(readers[server], roles)
-              .select(all);
-      servers.add(new Server(new LuceneSearch(readers[server], roles, all), kernel));
-    }
-    var whole = new MultiReader(readers);
-    for (Mapped.Leaf field : schema.leaves()) {
-      fields.put(field.path(), MultiTerms.getTerms(whole, field.path()));
-    }
-  }
-
-  private IndexReader index(int server, int serverCount) throws IOException {
-    var config =
-        new IndexWriterConfig(LuceneLayout.ANALYZER)
-            .setMaxBufferedDocs(serverCount == 1 ? 1000 : 5);
-    try (var writer =
-        new IndexWriter(
-            new ByteBuffersDirectory(), config.setMergePolicy(NoMergePolicy.INSTANCE))) {
+      List<Listing> own = new ArrayList<>();
       for (int i = server; i < listings.size(); i += serverCount) {
         assertThat(schema.check(listing(i).source()).newFields()).isNull();
-        List<IndexableField> document = ListingFields.of(schema, 0, listing(i));
-        document.add(new NumericDocValuesField(ListingFields.SERIAL, i));
-        writer.addDocument(document);
+        own.add(listing(i));
       }
-      return DirectoryReader.open(writer);
+      int inBase = serverCount == 1 ? own.size() : own.size() / 2;
+      var segments =
+          new ArrayList<>(SmallIndex.folded(SmallIndex.deltas(schema, own.subList(0, inBase))));
+      segments.addAll(SmallIndex.deltas(schema, own.subList(inBase, own.size())));
+      servers.add(new Server(new LuceneReference(schema, own), segments));
+      all.addAll(segments);
     }
+    statistics = new SegmentStatistics(all);
   }
 
   Listing listing(int number) {
@@ -106,7 +64,7 @@ final class SmallCluster implements TermStatistics {
   }
 
   SearchRequest parse(String body) {
-    return new SearchParser("fixture", schema, this, 1_800_000_000_000L)
+    return new SearchParser("fixture", schema, statistics, 1_800_000_000_000L)
         .search(body.getBytes(UTF_8), Map.of());
   }
 
@@ -159,64 +117,15 @@ final class SmallCluster implements TermStatistics {
     json.writeEndObject();
   }
 
-  /** Answers by the kernel where it can, and requires Lucene to find the same. */
-  private record Server(LuceneSearch lucene, KernelSearch kernel) {
-    Partial search(Plan plan) throws IOException {
-      Partial general = lucene.search(plan);
-      Partial fast = kernel.search(plan);
-      if (fast == null) {
-        return general;
-      }
-      assertThat(fast.total()).as("the kernel's total").isEqualTo(general.total());
-      assertThat(fast.hits()).as("the kernel's hits").isEqualTo(general.hits());
-      return fast;
+  /** Answers by the kernel, and requires Lucene to find the same listings and scores. */
+  private record Server(LuceneReference lucene, List<LiveSegment> segments) {
+    Partial search(Plan plan) {
+      assertThat(
+              SmallIndex.search(segments, Plan.of(plan.query(), 10_000)).hits().stream()
+                  .collect(Collectors.toMap(Hit::id, Hit::score)))
+          .as("the kernel's scores")
+          .isEqualTo(lucene.scores(plan.query()));
+      return SmallIndex.search(segments, plan);
     }
-  }
-
-  private interface Count {
-    long of(Terms terms) throws IOException;
-  }
-
-  private long count(String field, Count count) {
-    try {
-      return fields.get(field) == null ? 0 : count.of(fields.get(field));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  @Override
-  public long docCount(String field) {
-    return count(field, Terms::getDocCount);
-  }
-
-  @Override
-  public long sumTotalTermFreq(String field) {
-    return count(field, Terms::getSumTotalTermFreq);
-  }
-
-  @Override
-  public long docFreq(String field, String term) {
-    return count(
-        field,
-        terms -> {
-          TermsEnum each = terms.iterator();
-          return each.seekExact(new BytesRef(term)) ? each.docFreq() : 0;
-        });
-  }
-
-  @Override
-  public Collection<String> terms(String field) {
-    List<String> all = new ArrayList<>();
-    count(
-        field,
-        terms -> {
-          TermsEnum each = terms.iterator();
-          while (each.next() != null) {
-            all.add(each.term().utf8ToString());
-          }
-          return all.size();
-        });
-    return all;
   }
 }

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.lucene.index.IndexableField;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -153,9 +152,12 @@ class SchemaTest {
             "{'properties':{'a':{'type':'text','fields':{'n':{'type':'long'}}},'b':{'type':'long'},'c.d':{'type':'long'}}}");
     Schema second = Schema.parse(first.withMappings(more, 2));
 
-    assertThat(second.fields(listing, 1)).extracting(IndexableField::name).containsExactly("a");
+    assertThat(second.analyse(listing, 1).tokens())
+        .extracting(FieldTokens::field)
+        .containsExactly("a");
     assertThat(second.wordHashes(listing, 1)).isEqualTo(first.check(listing).words());
-    assertThat(Schema.parse(second.withMappings(more, 3)).fields(bytes("{'b':1}"), 2)).hasSize(1);
+    assertThat(Schema.parse(second.withMappings(more, 3)).analyse(bytes("{'b':1}"), 2).numbers())
+        .hasSize(1);
   }
 
   @Test

@@ -16,13 +16,12 @@ import org.apache.lucene.document.TextField;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
-import org.apache.lucene.index.MultiDocValues;
 import org.apache.lucene.index.MultiTerms;
-import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.store.ByteBuffersDirectory;
+import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
 
 class StandardTermsTest {
@@ -53,14 +52,11 @@ class StandardTermsTest {
   }
 
   @Test
-  void indexesTheSamePositionsAndLengths() throws IOException {
+  void indexesTheSamePositions() throws IOException {
     var random = new SplittableRandom(2);
-    try (var fast =
-            new IndexWriter(
-                new ByteBuffersDirectory(), new IndexWriterConfig(LuceneLayout.ANALYZER));
-        var plain =
-            new IndexWriter(
-                new ByteBuffersDirectory(), new IndexWriterConfig(LuceneLayout.ANALYZER))) {
+    List<String> contents = new ArrayList<>();
+    var config = new IndexWriterConfig(LuceneFields.ANALYZER);
+    try (var plain = new IndexWriter(new ByteBuffersDirectory(), config)) {
       for (int listing = 0; listing < 500; listing++) {
         List<String> values = List.of(text(random), text(random));
         List<Field> fields = new ArrayList<>();
@@ -68,10 +64,15 @@ class StandardTermsTest {
             value ->
                 fields.add(new TextField("t", new StandardAnalyzer().tokenStream("t", value))));
         plain.addDocument(fields);
-        fast.addDocument(
-            schema.fields(StrictJson.MAPPER.writeValueAsBytes(Map.of("t", values)), 0));
+        byte[] source = StrictJson.MAPPER.writeValueAsBytes(Map.of("t", values));
+        FieldTokens fast = schema.analyse(source, 0).tokens().iterator().next();
+        for (int i = 0, position = -1; i < fast.size(); i++) {
+          position += fast.increment(i);
+          var term = new BytesRef(fast.bytes(), fast.start(i), fast.end(i) - fast.start(i));
+          contents.add(term + " in " + listing + " at " + position);
+        }
       }
-      assertThat(contents(fast)).isNotEmpty().isEqualTo(contents(plain));
+      assertThat(contents.stream().sorted().toList()).isNotEmpty().isEqualTo(contents(plain));
     }
   }
 
@@ -82,15 +83,14 @@ class StandardTermsTest {
       while (terms.next() != null) {
         PostingsEnum postings = terms.postings(null, PostingsEnum.POSITIONS);
         while (postings.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
-          contents.add(terms.term() + " in " + postings.docID() + " at " + postings.nextPosition());
+          for (int left = postings.freq(); left > 0; left--) {
+            contents.add(
+                terms.term() + " in " + postings.docID() + " at " + postings.nextPosition());
+          }
         }
       }
-      NumericDocValues norms = MultiDocValues.getNormValues(reader, "t");
-      while (norms.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
-        contents.add(norms.docID() + " has length " + norms.longValue());
-      }
     }
-    return contents;
+    return contents.stream().sorted().toList();
   }
 
   private static String text(SplittableRandom random) {

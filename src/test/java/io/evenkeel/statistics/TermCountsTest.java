@@ -2,19 +2,14 @@ package io.evenkeel.statistics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
+import io.evenkeel.index.SmallIndex;
+import io.evenkeel.index.segment.LiveSegment;
 import java.util.List;
-import org.apache.lucene.document.Field;
-import org.apache.lucene.document.TextField;
-import org.apache.lucene.index.DirectoryReader;
-import org.apache.lucene.index.IndexWriter;
-import org.apache.lucene.index.IndexWriterConfig;
-import org.apache.lucene.store.ByteBuffersDirectory;
 import org.junit.jupiter.api.Test;
 
 class TermCountsTest {
   @Test
-  void theStatisticsDoNotDependOnWhichServerHoldsWhat() throws IOException {
+  void theStatisticsDoNotDependOnWhichServerHoldsWhat() {
     TermCounts together = count("night nurse", "nurse nurse école", "zoo driver");
     TermCounts apart =
         count("zoo driver").plus(count("night nurse")).plus(count("nurse nurse école"));
@@ -27,21 +22,27 @@ class TermCountsTest {
   }
 
   @Test
-  void termsBelowTheCutShareOneValue() throws IOException {
+  void termsBelowTheCutShareOneValue() {
     var statistics = new Statistics(Published.of(1, count("a b c", "a b", "a").commonest(1)));
 
     assertThat(statistics.terms("title")).containsExactly("a");
     assertThat(statistics.docFreq("title", "b")).isEqualTo(statistics.docFreq("title", "unseen"));
   }
 
-  private static TermCounts count(String... titles) throws IOException {
-    try (var writer = new IndexWriter(new ByteBuffersDirectory(), new IndexWriterConfig())) {
-      for (String title : titles) {
-        writer.addDocument(List.of(new TextField("title", title, Field.Store.NO)));
-      }
-      try (var reader = DirectoryReader.open(writer)) {
-        return TermCounts.of(reader);
-      }
+  @Test
+  void deadSlotsAreNotCountedWhetherOrNotTheyHaveBeenFoldedAway() {
+    List<LiveSegment> deltas = SmallIndex.ofTitles("night nurse", "nurse nurse zoo", "day nurse");
+    long expected = Published.of(1, count("night nurse", "day nurse")).version();
+    for (List<LiveSegment> segments : List.of(deltas, SmallIndex.folded(deltas))) {
+      LiveSegment all = segments.getFirst();
+      List<LiveSegment> fewer = List.of(all.without(slot -> all.segment().seqNo(slot) == 1));
+      assertThat(Published.of(1, TermCounts.of(fewer)).version()).isEqualTo(expected);
+      assertThat(Published.of(1, TermCounts.of(SmallIndex.folded(fewer))).version())
+          .isEqualTo(expected);
     }
+  }
+
+  private static TermCounts count(String... titles) {
+    return TermCounts.of(SmallIndex.ofTitles(titles));
   }
 }

@@ -36,8 +36,7 @@ final class Marks {
     var marks = new Marks(sought);
     for (String value : values) {
       marks.end = marks.base + value.length();
-      marks.position +=
-          reader.read(value, marks::offer) + LuceneLayout.ANALYZER.getPositionIncrementGap("");
+      marks.position += reader.read(value, marks::offer) + LuceneLayout.GAP_BETWEEN_VALUES;
 
       marks.base += value.length() + 1;
     }

@@ -7,7 +7,9 @@ import io.evenkeel.fanout.Relay;
 import io.evenkeel.fanout.ShareIndex;
 import io.evenkeel.fanout.ShareServer;
 import io.evenkeel.fanout.Tuning;
+import io.evenkeel.index.ServedListings;
 import io.evenkeel.index.Share;
+import io.evenkeel.index.SmallIndex;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.query.plan.Node;
@@ -19,8 +21,6 @@ import io.evenkeel.statistics.Publisher;
 import io.evenkeel.statistics.StatisticsClient;
 import io.evenkeel.tree.MapBarrier;
 import io.evenkeel.tree.Tree;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -28,13 +28,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.apache.lucene.document.Field;
-import org.apache.lucene.document.StringField;
-import org.apache.lucene.index.DirectoryReader;
-import org.apache.lucene.index.IndexReader;
-import org.apache.lucene.index.IndexWriter;
-import org.apache.lucene.index.IndexWriterConfig;
-import org.apache.lucene.store.ByteBuffersDirectory;
 
 /**
  * Adds what spans the whole cluster: the real fan-out under the real leases, the tree, and term
@@ -45,7 +38,8 @@ final class WideSearches {
   static final String COMPLETE = "wide searches complete";
   static final String INCOMPLETE = "wide searches incomplete";
 
-  private static final IndexReader ONE_LISTING = oneListing();
+  private static final ServedListings ONE_LISTING =
+      new ServedListings(SmallIndex.ofTitles("nurse"), 0);
   private static final Duration SETTLING = Duration.ofMillis(700);
 
   private final SimCluster cluster;
@@ -121,17 +115,8 @@ final class WideSearches {
     return group.owners().stream().mapToLong(owner -> matches(group.id(), owner)).sum();
   }
 
-  private static <T> T read(Function<IndexReader, T> reading) {
+  private static <T> T read(Function<ServedListings, T> reading) {
     return reading.apply(ONE_LISTING);
-  }
-
-  private static IndexReader oneListing() {
-    try (var writer = new IndexWriter(new ByteBuffersDirectory(), new IndexWriterConfig())) {
-      writer.addDocument(List.of(new StringField("title", "nurse", Field.Store.NO)));
-      return DirectoryReader.open(writer);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private record Shares(List<Share> shares) implements ShareIndex.Snapshot {

@@ -1,0 +1,177 @@
+package io.evenkeel.index;
+
+import com.carrotsearch.hppc.LongHashSet;
+import io.evenkeel.index.segment.LiveSegment;
+import io.evenkeel.index.segment.Role;
+import io.evenkeel.index.segment.Segment;
+import io.evenkeel.index.shelf.FoldPolicy;
+import io.evenkeel.index.shelf.Shelf;
+import io.evenkeel.runtime.Clock;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.store.Listing;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IOUtils;
+
+/**
+ * This server's copies of one index's listings: a shelf of those that it serves, and a shelf of the
+ * rest. Confined to the indexer's thread.
+ */
+final class LocalIndex implements AutoCloseable {
+  /**
+   * Puts every listing on one shelf. That saves a delta and its folds, but makes the server's own
+   * searches a fifth dearer, so it is off. It is here to be measured: see
+   * journal/serving-and-standby.md.
+   */
+  private static final boolean ONE_SHELF = Boolean.getBoolean("evenkeel.oneShelf");
+
+  private final long id;
+  private final int self;
+  private final Clock clock;
+  private final Shelf served;
+  private final Shelf standby;
+  private long servedChanges;
+  private boolean changed = true;
+
+  /** Opens the index's own folder within the server's. */
+  LocalIndex(Path serversFolder, long id, int self, Shelf.Host host, Clock clock)
+      throws IOException {
+    this.id = id;
+    this.self = self;
+    this.clock = clock;
+    Path folder = folderOf(serversFolder, id);
+    served = new Shelf(folder.resolve("served"), FoldPolicy.of(true, self), host, clock.nowNanos());
+    try {
+      standby =
+          new Shelf(folder.resolve("standby"), FoldPolicy.of(false, self), host, clock.nowNanos());
+    } catch (IOException | RuntimeException e) {
+      served.close();
+      throw e;
+    }
+    servedChanges = clock.nowNanos();
+  }
+
+  private static Path folderOf(Path serversFolder, long id) {
+    return serversFolder.resolve(Long.toString(id));
+  }
+
+  /** Deletes all else in the server's folder: other indexes, and those of earlier releases. */
+  static void keepOnly(Path serversFolder, long id) throws IOException {
+    Files.createDirectories(serversFolder);
+    try (Stream<Path> all = Files.list(serversFolder)) {
+      IOUtils.rm(
+          all.filter(path -> !path.equals(folderOf(serversFolder, id))).toArray(Path[]::new));
+    }
+  }
+
+  long id() {
+    return id;
+  }
+
+  /** Indexes a listing that is not a tombstone, and whose id has no live slot. */
+  void add(int group, Listing listing, Schema schema) throws IOException {
+    var values = schema.analyse(Objects.requireNonNull(listing.source()), listing.mappingVersion());
+    boolean own = ONE_SHELF || listing.owner().server() == self;
+    (own ? served : standby).add(group, listing, values, clock.nowNanos());
+    servedChanges += own ? 1 : 0;
+    changed = true;
+  }
+
+  /** Removes every form of a listing. */
+  void remove(Listing listing) {
+    var bytes = new BytesRef(listing.id());
+    servedChanges += served.remove(bytes, listing.hash()) ? 1 : 0;
+    standby.remove(bytes, listing.hash());
+    changed = true;
+  }
+
+  /** Returns the stamps of a group's listings, and removes any second slot with the same stamp. */
+  LongHashSet stamps(int group) {
+    var stamps = new LongHashSet();
+    removeIf(group, (segment, slot) -> !stamps.add(segment.stamp(slot)));
+    return stamps;
+  }
+
+  void removeStamped(int group, LongHashSet stamps) {
+    if (!stamps.isEmpty()) {
+      removeIf(group, (segment, slot) -> stamps.contains(segment.stamp(slot)));
+    }
+  }
+
+  private interface SlotTest {
+    boolean test(Segment segment, int slot);
+  }
+
+  private void removeIf(int group, SlotTest test) {
+    removeIf(role -> role.group() == group, test);
+  }
+
+  void removeRoles(Predicate<Role> gone) {
+    removeIf(gone, (_, _) -> true);
+  }
+
+  private void removeIf(Predicate<Role> among, SlotTest test) {
+    Function<Segment, IntPredicate> doomed =
+        segment -> {
+          boolean[] byRole = new boolean[segment.roles().size()];
+          boolean any = false;
+          for (int role = 0; role < byRole.length; role++) {
+            byRole[role] = among.test(segment.roles().get(role));
+            any |= byRole[role];
+          }
+          return any
+              ? slot -> byRole[segment.role(slot)] && test.test(segment, slot)
+              : Shelf.NO_SLOT;
+        };
+    boolean fromServed = served.removeIf(doomed);
+    servedChanges += fromServed ? 1 : 0;
+    changed |= standby.removeIf(doomed) || fromServed;
+  }
+
+  /** Takes in finished folds, and starts those that are due. */
+  void maintain() throws IOException {
+    changed |= served.maintain(clock.nowNanos());
+    changed |= standby.maintain(clock.nowNanos());
+  }
+
+  /** Whether its segments have changed since this was last called. */
+  boolean takeChanged() {
+    boolean was = changed;
+    changed = false;
+    return was;
+  }
+
+  boolean isBehind() {
+    return served.isBehind() || standby.isBehind();
+  }
+
+  boolean isFolding() {
+    return !served.isSettled() || !standby.isSettled();
+  }
+
+  boolean isIntact() {
+    return served.isIntact() && standby.isIntact();
+  }
+
+  ServedListings served() {
+    return new ServedListings(served.segments(), servedChanges);
+  }
+
+  List<LiveSegment> standby() {
+    return standby.segments();
+  }
+
+  @Override
+  public void close() {
+    served.close();
+    standby.close();
+  }
+}

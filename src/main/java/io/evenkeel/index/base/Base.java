@@ -1,0 +1,131 @@
+package io.evenkeel.index.base;
+
+import io.evenkeel.index.segment.NumberField;
+import io.evenkeel.index.segment.Role;
+import io.evenkeel.index.segment.Segment;
+import io.evenkeel.index.segment.Selection;
+import io.evenkeel.index.segment.Sight;
+import io.evenkeel.index.segment.TermField;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A segment in a file, mapped into memory until its last holder releases it. Thread-safe. */
+public final class Base extends Segment {
+  /** Changes whenever a file written before could be misread. Such a file is deleted. */
+  public static final int FORMAT = 5;
+
+  private static final int SIGHTS_KEPT = 64;
+
+  private final MappedFile file;
+  private final int size;
+  private final List<Role> roles;
+  private final long tieBreaks;
+  private final long rows;
+  private final Map<String, TermField> terms = new HashMap<>();
+  private final Map<String, NumberField> numbers = new HashMap<>();
+  private final Map<Selection, Sight> sights = new ConcurrentHashMap<>();
+  private final AtomicInteger holders = new AtomicInteger(1);
+
+  private Base(MappedFile file) {
+    this.file = file;
+    Contents contents = Contents.CODEC.decode(file.table());
+    long start = file.address();
+    size = contents.size();
+    roles = contents.roles();
+    tieBreaks = start + contents.tieBreaks();
+    rows = start + contents.rows();
+    contents.terms().forEach(f -> terms.put(f.name(), new BaseTerms(f, start, size)));
+    contents.numbers().forEach(f -> numbers.put(f.name(), new BaseNumbers(f, start, size)));
+  }
+
+  /**
+   * Opens a file, which the caller then holds.
+   *
+   * @throws IOException also if it is unfinished, damaged or of another format
+   */
+  public static Base open(Path path, FoldPace pace) throws IOException {
+    return new Base(MappedFile.open(path, pace));
+  }
+
+  public Path path() {
+    return file.path();
+  }
+
+  /** Whether the file still has its checksum. */
+  public boolean isIntact(FoldPace pace) {
+    return file.isIntact(pace);
+  }
+
+  @Override
+  public void retain() {
+    if (holders.getAndIncrement() <= 0) {
+      throw new IllegalStateException(path() + " is closed");
+    }
+  }
+
+  @Override
+  public void release() {
+    if (holders.decrementAndGet() == 0) {
+      file.close();
+    }
+  }
+
+  @Override
+  public int size() {
+    return size;
+  }
+
+  @Override
+  public Map<String, TermField> termFields() {
+    return terms;
+  }
+
+  @Override
+  public Map<String, NumberField> numberFields() {
+    return numbers;
+  }
+
+  @Override
+  public List<Role> roles() {
+    return roles;
+  }
+
+  @Override
+  public int role(int slot) {
+    return (int) Memory.i64(rows + (long) Contents.ROW_BYTES * slot);
+  }
+
+  @Override
+  public long tieBreak(int slot) {
+    return Memory.i64(tieBreaks + 8L * slot);
+  }
+
+  @Override
+  public long seqNo(int slot) {
+    return Memory.i64(rows + (long) Contents.ROW_BYTES * slot + 8);
+  }
+
+  @Override
+  public long stamp(int slot) {
+    return Memory.i64(rows + (long) Contents.ROW_BYTES * slot + 16);
+  }
+
+  /** A server is asked for the same few sets of shares over and over. */
+  @Override
+  public Sight sight(Selection selection) {
+    if (sights.size() >= SIGHTS_KEPT) {
+      sights.clear();
+    }
+    return sights.computeIfAbsent(selection, super::sight);
+  }
+
+  @Override
+  public long bytes() {
+    return file.bytes();
+  }
+}

@@ -1,0 +1,251 @@
+package io.evenkeel.index.base;
+
+import io.evenkeel.index.segment.KeywordNotes;
+import io.evenkeel.index.segment.PhraseIndex;
+import io.evenkeel.index.segment.Postings;
+import io.evenkeel.index.segment.TermField;
+import io.evenkeel.index.segment.TokenBuffer;
+import io.evenkeel.wire.Hashes;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.IntsRef;
+import org.jspecify.annotations.Nullable;
+
+/** A text or keyword field of a base. {@link Contents.Terms} describes its sections. */
+final class BaseTerms extends TermField implements PhraseIndex {
+  private final boolean text;
+  private final Keys keys;
+  private final Totals totals;
+  private final int slots;
+  private final long entries;
+  private final long places;
+  private final long cells;
+  private final int cellCount;
+  private final long order;
+  private final long norms;
+  private final long starts;
+  private final long units;
+  private final int width;
+  private final KeywordNotes notes = new KeywordNotes();
+
+  BaseTerms(Contents.Terms field, long file, int slots) {
+    this.slots = slots;
+    text = field.text();
+    keys = field.keys();
+    totals = field.totals();
+    entries = file + field.entries();
+    places = file + field.places();
+    cells = file + field.cells();
+    cellCount = field.cellCount();
+    order = file + field.order();
+    norms = file + field.norms();
+    starts = file + field.texts().starts();
+    units = file + field.texts().units();
+    width = field.texts().width();
+  }
+
+  static float averageLength(int listings, long tokens) {
+    return (float) Math.max(1, (double) tokens / Math.max(1, listings));
+  }
+
+  /** The cell at which the search for a hash starts. */
+  static int firstCell(long hash, int cellCount) {
+    return (int) (((hash & 0xFFFF_FFFFL) * cellCount) >>> 32);
+  }
+
+  @Override
+  public int slots() {
+    return slots;
+  }
+
+  @Override
+  public boolean isText() {
+    return text;
+  }
+
+  @Override
+  public int size() {
+    return keys.terms();
+  }
+
+  @Override
+  public Totals totals() {
+    return totals;
+  }
+
+  @Override
+  public float averageLength() {
+    return averageLength(totals.listings(), totals.tokens());
+  }
+
+  /** The address of a term's entry, or 0. */
+  private long entry(BytesRef term, long hash) {
+    for (int at = firstCell(hash, cellCount); ; at = at + 1 == cellCount ? 0 : at + 1) {
+      long cell = Memory.i64(cells + 8L * at);
+      if (cell == 0) {
+        return 0;
+      }
+      long entry = entries + (cell & 0xFFFF_FFFFL);
+      if ((cell ^ hash) >>> 32 == 0 && Entry.spells(entry, term)) {
+        return entry;
+      }
+    }
+  }
+
+  private long entry(int key) {
+    return entries + Memory.u32(places + 4L * key);
+  }
+
+  @Override
+  public int find(BytesRef term, long hash) {
+    long entry = entry(term, hash);
+    return entry == 0 ? NO_TERM : Memory.i32(entry + Entry.NUMBER);
+  }
+
+  @Override
+  public BytesRef term(int number, BytesRefBuilder buffer) {
+    long entry = entry(number);
+    int length = Memory.u16(entry + Entry.TERM_LENGTH);
+    buffer.growNoCopy(length);
+    buffer.setLength(length);
+    Memory.read(entry + Entry.TERM, buffer.bytes(), length);
+    return buffer.get();
+  }
+
+  @Override
+  public int numberAt(int rank) {
+    return text ? Memory.i32(order + 4L * rank) : rank;
+  }
+
+  @Override
+  public boolean isNumberedInOrder() {
+    return !text;
+  }
+
+  @Override
+  public int listings(int number) {
+    return Memory.i32(entry(number) + Entry.COUNT);
+  }
+
+  int termOf(int key) {
+    return key < keys.terms() ? key : NO_TERM;
+  }
+
+  @Override
+  public Postings postings(int number, Postings.Buffer buffer) {
+    return Entry.postings(this, entry(number), buffer);
+  }
+
+  @Override
+  public @Nullable Postings postings(BytesRef term, Postings.Buffer buffer) {
+    long entry = entry(term, Hashes.of(term.bytes, term.offset, term.length));
+    return entry == 0 ? null : Entry.postings(this, entry, buffer);
+  }
+
+  private @Nullable Postings postingsIfAny(int key, Postings.Buffer buffer) {
+    long entry = entry(key);
+    return entry == entries ? null : Entry.postings(this, entry, buffer);
+  }
+
+  @Override
+  public Postings present(Postings.Buffer buffer) {
+    return Objects.requireNonNull(postingsIfAny(keys.present(), buffer));
+  }
+
+  /** The address of a slot's first unit, which is also the end of the slot before. */
+  long unitsOf(int slot) {
+    return units + 2 * Memory.u32(starts + 4L * slot);
+  }
+
+  /** A slot's only keyword's number plus one, or 0. */
+  private int sole(int slot) {
+    return Memory.first(Memory.i32(units + (long) width * slot), Integer.SIZE - Byte.SIZE * width);
+  }
+
+  @Override
+  public IntsRef tokens(int slot, TokenBuffer buffer) {
+    if (width > 0) {
+      int[] one = buffer.room(1);
+      one[0] = sole(slot) - 1;
+      return buffer.view(one, 0, one[0] < 0 ? 0 : 1);
+    }
+    long from = unitsOf(slot);
+    long to = unitsOf(slot + 1);
+    int[] tokens = buffer.room((int) ((to - from) >>> 1) + 1);
+    return buffer.view(tokens, 0, Units.read(from, to, tokens));
+  }
+
+  /** How often a slot has a term or a pair, found by reading all its tokens. */
+  int keyFrequency(int key, int slot, TokenBuffer buffer) {
+    if (key < keys.terms()) {
+      return frequency(key, slot, buffer);
+    }
+    IntsRef tokens = tokens(slot, buffer);
+    int count = 0;
+    for (int at = 1; at < tokens.length; at++) {
+      count += keys.pairOrSpare(tokens.ints[at - 1], tokens.ints[at]) == key ? 1 : 0;
+    }
+    return count;
+  }
+
+  @Override
+  public IntsRef keywords(int[] matches, int from, int to, TokenBuffer buffer) {
+    if (width == 0) {
+      return super.keywords(matches, from, to, buffer);
+    }
+    int[] out = buffer.room(to - from);
+    long column = units;
+    // Four bytes are read whatever the width, so that one loop without a branch serves all three.
+    int shift = Integer.numberOfTrailingZeros(width);
+    int unused = Integer.SIZE - Byte.SIZE * width;
+    for (int i = from; i < to; i++) {
+      out[i - from] = Memory.first(Memory.i32(column + ((long) matches[i] << shift)), unused);
+    }
+    return buffer.view(out, 0, to - from);
+  }
+
+  @Override
+  public KeywordNotes notes() {
+    return notes;
+  }
+
+  @Override
+  public byte norm(int slot) {
+    return text ? (byte) Memory.u8(norms + slot) : 1;
+  }
+
+  @Override
+  public void lookUpNorms(int[] matches, int count, float[] byNorm, float[] out) {
+    for (int i = 0; i < count; i++) {
+      out[i] = byNorm[norm(matches[i]) & 0xFF];
+    }
+  }
+
+  @Override
+  public @Nullable PhraseIndex phrases() {
+    return text ? this : null;
+  }
+
+  @Override
+  public @Nullable Postings stacked(Postings.Buffer buffer) {
+    return postingsIfAny(keys.stacked(), buffer);
+  }
+
+  @Override
+  public boolean isPaired(int number) {
+    return number < keys.paired();
+  }
+
+  @Override
+  public @Nullable Postings pair(int first, int second, Postings.Buffer buffer) {
+    return postingsIfAny(keys.pair(first, second), buffer);
+  }
+
+  @Override
+  public Counter counter(
+      int[] numbers, @Nullable IntPredicate next, Postings anchor, int anchorAt) {
+    return new PhraseCounter(this, numbers, next, (BasePostings) anchor, anchorAt);
+  }
+}

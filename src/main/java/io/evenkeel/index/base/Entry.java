@@ -1,0 +1,80 @@
+package io.evenkeel.index.base;
+
+import io.evenkeel.index.segment.Postings;
+import io.evenkeel.index.segment.Slots;
+import org.apache.lucene.util.BytesRef;
+
+/**
+ * The layout of one key's entry: a header, the term's bytes, and its postings in one of two forms.
+ *
+ * <ul>
+ *   <li>A <em>list</em> has a 16-bit start for each run that the term is in, and one more. Then
+ *       each posting takes three bytes: 12 bits of slot, and 12 of detail.
+ *   <li>A <em>bitmap</em> has a long for each word. Then each word has an int: the postings before
+ *       it, and a byte of peak. Then each posting has 16 bits of detail.
+ * </ul>
+ *
+ * <p>A <em>detail</em> is the term's frequency, and a <em>hint</em>: the thirty-second part of the
+ * text in which it first comes. A <em>peak</em> is the highest saturation, rounded up to 255ths.
+ */
+final class Entry {
+  static final int COUNT = 0;
+  static final int NUMBER = 4;
+  static final int RUNS = 8;
+  static final int TERM_LENGTH = 16;
+  static final int PEAK = 18;
+
+  /** How many starts a list has room for, or 0 in a bitmap. */
+  static final int STARTS = 19;
+
+  static final int TERM = 20;
+
+  static final int POSTING_BYTES = 3;
+  static final int HINT_BITS = 5;
+  static final int HINT_MASK = (1 << HINT_BITS) - 1;
+
+  /** A detail with this frequency means as many or more. */
+  static final int MOST_FREQUENCY = (1 << (24 - Slots.RUN_SHIFT - HINT_BITS)) - 1;
+
+  static final float PEAK_STEPS = 255;
+
+  /** A key in more than one slot of this many has a bitmap. */
+  private static final int BITMAP_FROM = 32;
+
+  private Entry() {}
+
+  static boolean takesBitmap(int postings, int slots) {
+    return postings > Math.max(slots / BITMAP_FROM, Slots.WORDS);
+  }
+
+  /** Where a list's starts begin. */
+  static long body(long entry) {
+    return entry + TERM + Memory.u16(entry + TERM_LENGTH);
+  }
+
+  /** Where a bitmap's words begin. */
+  static long aligned(long body) {
+    return (body + 63) & -64L;
+  }
+
+  static int words(int slots) {
+    return (slots + 63) >>> 6;
+  }
+
+  static boolean spells(long entry, BytesRef term) {
+    if (Memory.u16(entry + TERM_LENGTH) != term.length) {
+      return false;
+    }
+    int differs = 0;
+    for (int i = 0; i < term.length; i++) {
+      differs |= Memory.u8(entry + TERM + i) ^ (term.bytes[term.offset + i] & 0xFF);
+    }
+    return differs == 0;
+  }
+
+  static BasePostings postings(BaseTerms field, long entry, Postings.Buffer buffer) {
+    return Memory.u8(entry + STARTS) == 0
+        ? new BitmapPostings(field, entry, buffer)
+        : new ListPostings(field, entry, buffer);
+  }
+}

@@ -1,0 +1,82 @@
+package io.evenkeel.index.base;
+
+import io.evenkeel.index.segment.LiveSegment;
+import io.evenkeel.index.segment.Role;
+import io.evenkeel.index.segment.Segment;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+
+/**
+ * The live listings of some segments, written as one base. Nothing is analysed again: a segment has
+ * every listing's terms.
+ *
+ * @param base which the caller holds
+ * @param seating where each of its listings came from
+ */
+public record Fold(Base base, Seating seating) {
+  /**
+   * Writes and opens a new file, or leaves none.
+   *
+   * @param sources with 1 to {@link Segment#MAX_SLOTS} live listings in all
+   */
+  public static Fold write(List<LiveSegment> sources, Path path, FoldPace pace) throws IOException {
+    var seating = new Seating(sources, pace);
+    try {
+      try (var out = new FileWriter(path, pace)) {
+        out.finish(Contents.CODEC.encode(write(seating, out, pace)));
+      }
+      // Damage must not pass into a new file, whose checksum would then vouch for it.
+      for (LiveSegment source : sources) {
+        if (source.segment() instanceof Base base && !base.isIntact(pace)) {
+          throw new IOException(base.path() + " is damaged");
+        }
+      }
+      return new Fold(Base.open(path, pace), seating);
+    } catch (IOException | RuntimeException e) {
+      Files.deleteIfExists(path);
+      throw e;
+    }
+  }
+
+  private static Contents write(Seating seating, FileWriter out, FoldPace pace) throws IOException {
+    int size = seating.size();
+    Map<Role, Integer> roles = new LinkedHashMap<>();
+    long[] tieBreaks = new long[size];
+    long[] rows = new long[3 * size];
+    for (int slot = 0; slot < size; slot++) {
+      Segment from = seating.segment(slot);
+      int at = seating.sourceSlot(slot);
+      rows[3 * slot] = roles.computeIfAbsent(from.roles().get(from.role(at)), _ -> roles.size());
+      tieBreaks[slot] = from.tieBreak(at);
+      rows[3 * slot + 1] = from.seqNo(at);
+      rows[3 * slot + 2] = from.stamp(at);
+      pace.step();
+    }
+    long tieBreaksAt = out.section(MemorySegment.ofArray(tieBreaks));
+    long rowsAt = out.section(MemorySegment.ofArray(rows));
+    List<Contents.Numbers> numbers = new ArrayList<>();
+    for (String name : names(seating, segment -> segment.numberFields().keySet())) {
+      new NumbersWriter(seating, name, pace).write(out).ifPresent(numbers::add);
+    }
+    List<Contents.Terms> terms = new ArrayList<>();
+    for (String name : names(seating, segment -> segment.termFields().keySet())) {
+      new TermsWriter(seating, name, pace).write(out).ifPresent(terms::add);
+    }
+    return new Contents(size, List.copyOf(roles.keySet()), tieBreaksAt, rowsAt, terms, numbers);
+  }
+
+  private static Set<String> names(Seating seating, Function<Segment, Set<String>> fields) {
+    Set<String> names = new TreeSet<>();
+    seating.sources().forEach(source -> names.addAll(fields.apply(source.segment())));
+    return names;
+  }
+}

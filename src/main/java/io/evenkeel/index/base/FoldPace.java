@@ -1,0 +1,54 @@
+package io.evenkeel.index.base;
+
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/** Has a fold rest often, so that a search that shares its core never waits long. */
+public final class FoldPace {
+  private static final long WORK_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long REST_NANOS = 5 * WORK_NANOS;
+
+  /** A fold calls after each listing or term, and the clock is dearer than a term. */
+  private static final int CALLS_BETWEEN_LOOKS = 32;
+
+  private final BooleanSupplier mayRest;
+  private volatile boolean cancelled;
+  private int calls;
+  private long workingSinceNanos = System.nanoTime();
+
+  public FoldPace(BooleanSupplier mayRest) {
+    this.mayRest = mayRest;
+  }
+
+  /** One that never rests. */
+  public static FoldPace full() {
+    return new FoldPace(() -> false);
+  }
+
+  /** Makes the fold give up. Any thread may call it. */
+  public void cancel() {
+    cancelled = true;
+  }
+
+  /** Notes a short step of work. */
+  void step() {
+    if (++calls >= CALLS_BETWEEN_LOOKS) {
+      look();
+    }
+  }
+
+  /** Notes a long step, such as a write to the file. */
+  void look() {
+    calls = 0;
+    if (cancelled) {
+      throw new CancellationException();
+    } else if (System.nanoTime() - workingSinceNanos >= WORK_NANOS) {
+      if (mayRest.getAsBoolean()) {
+        LockSupport.parkNanos(REST_NANOS);
+      }
+      workingSinceNanos = System.nanoTime();
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package io.evenkeel.index.base;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.zip.CRC32C;
+
+/**
+ * A file that {@link FileWriter} wrote: sections, a table, and a footer. The footer is where the
+ * table starts, the format, and the checksum of all that comes before the checksum.
+ */
+final class MappedFile {
+  private static final int FOOTER_BYTES = 16;
+  private static final int CHECKED_AT_ONCE = 4 << 20;
+
+  /** Unmapping a large file takes many milliseconds, and its last holder may be a search. */
+  private static final Executor CLOSER =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("unmap").daemon().factory());
+
+  private final Path path;
+  private final Arena arena;
+  private final MemorySegment memory;
+
+  private MappedFile(Path path, Arena arena, MemorySegment memory) {
+    this.path = path;
+    this.arena = arena;
+    this.memory = memory;
+  }
+
+  /** Checking it also reads in every page, so that no search waits for one. */
+  static MappedFile open(Path path, FoldPace pace) throws IOException {
+    Arena arena = Arena.ofShared();
+    try (var channel = FileChannel.open(path)) {
+      MemorySegment memory = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+      var file = new MappedFile(path, arena, memory);
+      if (!file.isIntact(pace)) {
+        throw new IOException(path + " is unfinished, damaged or of another format");
+      }
+      return file;
+    } catch (IOException | RuntimeException e) {
+      arena.close();
+      throw e;
+    }
+  }
+
+  boolean isIntact(FoldPace pace) {
+    long checked = bytes() - Integer.BYTES;
+    try {
+      if (bytes() < FOOTER_BYTES || Memory.i32(address() + checked - 4) != Base.FORMAT) {
+        return false;
+      }
+      var checksum = new CRC32C();
+      // Copied first, because a disk that fails under a copy throws, and under a checksum kills.
+      byte[] part = new byte[(int) Math.min(checked, 64 << 10)];
+      for (long at = 0; at < checked; at += part.length) {
+        int length = (int) Math.min(part.length, checked - at);
+        MemorySegment.copy(memory, JAVA_BYTE, at, part, 0, length);
+        checksum.update(part, 0, length);
+        if (at % CHECKED_AT_ONCE == 0) {
+          pace.look();
+        }
+      }
+      return (int) checksum.getValue() == Memory.i32(address() + checked);
+    } catch (InternalError unreadable) {
+      return false;
+    }
+  }
+
+  Path path() {
+    return path;
+  }
+
+  long address() {
+    return memory.address();
+  }
+
+  long bytes() {
+    return memory.byteSize();
+  }
+
+  byte[] table() {
+    long end = bytes() - FOOTER_BYTES;
+    long start = Memory.i64(address() + end);
+    return memory.asSlice(start, end - start).toArray(JAVA_BYTE);
+  }
+
+  void close() {
+    CLOSER.execute(arena::close);
+  }
+}

@@ -1,0 +1,73 @@
+package io.evenkeel.index.base;
+
+import com.carrotsearch.hppc.LongArrayList;
+import io.evenkeel.index.segment.Balls;
+import io.evenkeel.index.segment.NumberField;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.Optional;
+
+/** Writes one number or place field of a base. */
+final class NumbersWriter {
+  private final String name;
+  private final FoldPace pace;
+  private final int slots;
+  private final int[] starts;
+  private final LongArrayList values = new LongArrayList();
+  private boolean points;
+  private boolean several;
+
+  NumbersWriter(Seating seating, String name, FoldPace pace) {
+    this.name = name;
+    this.pace = pace;
+    slots = seating.size();
+    starts = new int[slots + 1];
+    var fields =
+        seating.sources().stream().map(s -> s.segment().numbers(name)).toArray(NumberField[]::new);
+    for (int slot = 0; slot < slots; slot++) {
+      NumberField field = fields[seating.source(slot)];
+      if (field != null) {
+        int at = seating.sourceSlot(slot);
+        for (int index = field.start(at); index < field.end(at); index++) {
+          values.add(field.value(index));
+        }
+        points = field.holdsPoints();
+      }
+      starts[slot + 1] = values.size();
+      several |= starts[slot + 1] - starts[slot] > 1;
+      pace.step();
+    }
+  }
+
+  /** Writes nothing if no live listing has the field. */
+  Optional<Contents.Numbers> write(FileWriter out) throws IOException {
+    if (values.isEmpty()) {
+      return Optional.empty();
+    }
+    long[] present = new long[Entry.words(slots)];
+    long[] indexed = several ? values.toArray() : new long[slots];
+    float[] coordinates = new float[points ? 3 * indexed.length : 0];
+    var balls = new BallMaker(slots);
+    for (int slot = 0; slot < slots; slot++) {
+      for (int value = starts[slot]; value < starts[slot + 1]; value++) {
+        int index = several ? value : slot;
+        present[slot >>> 6] |= 1L << slot;
+        indexed[index] = values.get(value);
+        if (points) {
+          Balls.locate(indexed[index], coordinates, 3 * index);
+          balls.add(slot, coordinates, 3 * index);
+        }
+      }
+      pace.step();
+    }
+    return Optional.of(
+        new Contents.Numbers(
+            name,
+            several ? out.section(MemorySegment.ofArray(starts)) : 0,
+            several ? 0 : out.section(MemorySegment.ofArray(present)),
+            out.section(MemorySegment.ofArray(indexed)),
+            points ? out.section(MemorySegment.ofArray(coordinates)) : 0,
+            points || several ? null : BinsWriter.write(values.toArray(), indexed, present, out),
+            points ? balls.finish(present) : null));
+  }
+}

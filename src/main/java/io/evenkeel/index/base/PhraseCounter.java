@@ -1,0 +1,123 @@
+package io.evenkeel.index.base;
+
+import io.evenkeel.index.segment.PhraseIndex;
+import io.evenkeel.index.segment.TermField;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts a phrase by looking for its units in each listing's text. The phrase's rarest term or pair
+ * is its <em>anchor</em>. The anchor's postings say where it first comes and how often, so most
+ * listings are settled by one cache line of their text.
+ */
+final class PhraseCounter implements PhraseIndex.Counter {
+  private static final long EACH = 0x0001_0001_0001_0001L;
+  private static final long LOW_BITS = 0x7FFF * EACH;
+  private static final int TOUCHED_AHEAD = 64;
+
+  private final BaseTerms field;
+  private final @Nullable IntPredicate next;
+  private final BasePostings anchor;
+  private final char[] units;
+  private final int length;
+  private final int anchorFrom;
+  private final int anchorTo;
+
+  /** Which unit is looked for: the anchor's rarest. */
+  private final int sought;
+
+  /** Keeps the compiler from dropping the reads of {@link #touch}. */
+  @SuppressWarnings("UnusedVariable")
+  private int touched;
+
+  PhraseCounter(
+      BaseTerms field,
+      int[] numbers,
+      @Nullable IntPredicate next,
+      BasePostings anchor,
+      int anchorAt) {
+    this.field = field;
+    this.next = next;
+    this.anchor = anchor;
+    units = new char[2 * numbers.length];
+    int at = 0;
+    int from = 0;
+    for (int i = 0; i < numbers.length; i++) {
+      from = i == anchorAt ? at : from;
+      at = Units.write(numbers[i], units, at);
+    }
+    length = at;
+    anchorFrom = from;
+    anchorTo = from + (anchor.number() == TermField.NO_TERM ? 2 : Units.length(anchor.number()));
+    sought = units[anchorTo - 1] > units[anchorFrom] ? anchorTo - 1 : anchorFrom;
+  }
+
+  @Override
+  public void count(int[] slots, int count, int[] out) {
+    anchor.details(slots, count, out);
+    for (int from = 0; from < count; from += TOUCHED_AHEAD) {
+      int to = Math.min(count, from + TOUCHED_AHEAD);
+      touch(slots, out, from, to);
+      for (int i = from; i < to; i++) {
+        out[i] = count(slots[i], out[i]);
+      }
+    }
+  }
+
+  /** Brings the texts into the cache in a loop with no branch, so that the misses overlap. */
+  private void touch(int[] slots, int[] details, int from, int to) {
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      long hinted = hinted(field.unitsOf(slots[i]), field.unitsOf(slots[i] + 1), details[i]);
+      sum += Memory.u16(hinted) + Memory.u16(hinted + 32);
+    }
+    touched = sum;
+  }
+
+  private static long hinted(long start, long end, int detail) {
+    return start + (((end - start) * (detail & Entry.HINT_MASK) >>> Entry.HINT_BITS) & -2L);
+  }
+
+  private int count(int slot, int detail) {
+    long start = field.unitsOf(slot);
+    long end = field.unitsOf(slot + 1);
+    int frequency = detail >>> Entry.HINT_BITS;
+    int anchorsLeft = frequency == Entry.MOST_FREQUENCY ? Integer.MAX_VALUE : frequency;
+    long wanted = units[sought] * EACH;
+    int found = 0;
+    for (long at = hinted(start, end, detail); anchorsLeft > 0 && at < end; at += Long.BYTES) {
+      long differences = Memory.i64(at) ^ wanted;
+      long equal = ~(((differences & LOW_BITS) + LOW_BITS) | differences | LOW_BITS);
+      for (equal = Memory.LITTLE_ENDIAN ? equal : Long.reverse(equal);
+          equal != 0;
+          equal &= equal - 1) {
+        long phrase = at + 2 * ((Long.numberOfTrailingZeros(equal) >>> 4) - sought);
+        if (has(phrase, anchorFrom, anchorTo, start, end)) {
+          anchorsLeft--;
+          found += has(phrase, 0, length, start, end) && isCompleted(phrase, end) ? 1 : 0;
+        }
+      }
+    }
+    return found;
+  }
+
+  /** Whether some of the phrase's units stand in a text, if the phrase starts at that address. */
+  private boolean has(long phrase, int from, int to, long start, long end) {
+    if (phrase + 2L * from < start || phrase + 2L * to > end) {
+      return false;
+    }
+    int differs = 0;
+    for (int i = from; i < to; i++) {
+      differs |= Memory.u16(phrase + 2L * i) ^ units[i];
+    }
+    return differs == 0;
+  }
+
+  private boolean isCompleted(long phrase, long end) {
+    if (next == null) {
+      return true;
+    }
+    long after = phrase + 2L * length;
+    return after < end && Units.read(after) >= 0 && next.test(Units.read(after));
+  }
+}

@@ -1,0 +1,62 @@
+package io.evenkeel.index.base;
+
+import io.evenkeel.index.segment.TermField;
+
+/**
+ * Writes tokens as 16-bit units. The commonest terms take one unit, and the others two, a high and
+ * a low. As in UTF-16, the three kinds are apart, so a phrase is found by looking for its units.
+ */
+final class Units {
+  private static final int HIGH = 0xC000;
+  private static final int LOW = 0xE000;
+  private static final int HALF_BITS = 13;
+  private static final int HALF = (1 << HALF_BITS) - 1;
+
+  /** Values from here on are gaps. */
+  private static final int GAPS = 1 << (2 * HALF_BITS - 1);
+
+  private Units() {}
+
+  /** Writes a token in an array that has room for two units, and returns where it ends. */
+  static int write(int token, char[] out, int at) {
+    int value = token >= 0 ? token : GAPS + Math.min(GAPS - 1, TermField.increment(token));
+    int two = (HIGH - 1 - value) >> 31;
+    out[at] = (char) ((value & ~two) | ((HIGH | value >>> HALF_BITS) & two));
+    out[at + 1] = (char) (LOW | (value & HALF));
+    return at + 1 - two;
+  }
+
+  /** How many units a token takes. */
+  static int length(int token) {
+    return 1 + (((HIGH - 1 - token) | token) >>> 31);
+  }
+
+  /** The token that starts at an address. */
+  static int read(long address) {
+    return token(value(address));
+  }
+
+  /** Reads the tokens between two addresses into an array with a spare entry, and counts them. */
+  static int read(long from, long to, int[] out) {
+    int count = 0;
+    int units = (int) (to - from) >>> 1;
+    for (int i = 0; i < units; i++) {
+      // Every unit is read as if it began a token, so that no step waits for the one before.
+      out[count] = token(value(from + 2L * i));
+      count += (Memory.u16(from + 2L * i) - LOW) >>> 31;
+    }
+    return count;
+  }
+
+  private static int value(long address) {
+    int first = Memory.u16(address);
+    int two = (HIGH - 1 - first) >> 31;
+    int joined = (first & HALF) << HALF_BITS | (Memory.u16(address + 2) & HALF);
+    return (first & ~two) | (joined & two);
+  }
+
+  private static int token(int value) {
+    int isGap = (GAPS - 1 - value) >> 31;
+    return (value & (GAPS - 1)) ^ isGap;
+  }
+}

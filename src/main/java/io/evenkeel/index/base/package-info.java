@@ -1,0 +1,11 @@
+/**
+ * The segment in a mapped file, and how it is written.
+ *
+ * <p>A <em>fold</em> writes the live listings of some segments as one base. {@code Contents}
+ * describes the file, {@code Entry} a term's postings, and {@code Units} a listing's text. Opened
+ * bases are thread-safe, and each writer belongs to its fold's thread.
+ */
+@NullMarked
+package io.evenkeel.index.base;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,169 @@
+package io.evenkeel.index.delta;
+
+import io.evenkeel.index.segment.Identity;
+import io.evenkeel.index.segment.NumberField;
+import io.evenkeel.index.segment.Role;
+import io.evenkeel.index.segment.Segment;
+import io.evenkeel.index.segment.Slots;
+import io.evenkeel.index.segment.TermField;
+import io.evenkeel.schema.AnalysedListing;
+import io.evenkeel.schema.FieldTokens;
+import io.evenkeel.schema.LuceneLayout;
+import io.evenkeel.store.Listing;
+import io.evenkeel.wire.Hashes;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+
+/** A segment that takes listings one at a time, up to one run of them. One thread adds. */
+public final class Delta {
+  private static final long MAX_BYTES = 32 << 20;
+  private static final int TIE_BREAK = 0;
+  private static final int SEQ_NO = 1;
+  private static final int STAMP = 2;
+  private static final int ROLE = 3;
+  private static final int ROW = 4;
+
+  private final Map<String, GrowingTerms> terms = new HashMap<>();
+  private final Map<String, GrowingNumbers> numbers = new HashMap<>();
+  private final Map<Role, Integer> rolePlaces = new HashMap<>();
+  private Role[] roles = {};
+  private long[] rows = {};
+  private int size;
+  private long bytes;
+
+  /** Puts a listing, which must not be a tombstone, in the next slot. */
+  public void add(int group, Listing listing, AnalysedListing values) {
+    int slot = size++;
+    rows = ArrayUtil.grow(rows, ROW * size);
+    rows[ROW * slot + TIE_BREAK] = Hashes.tieBreak(listing.hash());
+    rows[ROW * slot + SEQ_NO] = listing.seqNo();
+    rows[ROW * slot + STAMP] = Identity.stamp(listing);
+    rows[ROW * slot + ROLE] = placeOf(new Role(group, listing.owner()));
+    add(slot, FieldTokens.keyword(LuceneLayout.ID, listing.id()));
+    for (FieldTokens tokens : values.tokens()) {
+      add(slot, tokens);
+    }
+    for (AnalysedListing.Numbers field : values.numbers()) {
+      bytes +=
+          numbers
+              .computeIfAbsent(field.field(), _ -> new GrowingNumbers(field.points()))
+              .add(slot, field.values());
+    }
+  }
+
+  private void add(int slot, FieldTokens tokens) {
+    bytes +=
+        terms
+            .computeIfAbsent(tokens.field(), _ -> new GrowingTerms(tokens.isText()))
+            .add(slot, tokens);
+  }
+
+  private int placeOf(Role role) {
+    Integer place = rolePlaces.get(role);
+    if (place == null) {
+      place = rolePlaces.size();
+      rolePlaces.put(role, place);
+      roles = ArrayUtil.grow(roles, place + 1);
+      roles[place] = role;
+    }
+    return place;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** Whether some slot has the id, whose hash is given. */
+  public boolean hasId(BytesRef id, long hash) {
+    GrowingTerms ids = terms.get(LuceneLayout.ID);
+    return ids != null && ids.has(id, hash);
+  }
+
+  /** How full it is, from 0 up. At 1 it must take no more. */
+  public double fullness() {
+    return Math.max((double) size / Slots.RUN, (double) bytes / MAX_BYTES);
+  }
+
+  /** The listings added so far. Any thread may read it while more are added. */
+  public Segment view() {
+    Map<String, TermField> termViews = HashMap.newHashMap(terms.size());
+    terms.forEach((name, field) -> termViews.put(name, field.view()));
+    Map<String, NumberField> numberViews = HashMap.newHashMap(numbers.size());
+    numbers.forEach((name, field) -> numberViews.put(name, field.view()));
+    List<Role> known = Arrays.asList(roles).subList(0, rolePlaces.size());
+    return new View(size, bytes, termViews, numberViews, known, rows);
+  }
+
+  private static final class View extends Segment {
+    private final int size;
+    private final long bytes;
+    private final Map<String, TermField> terms;
+    private final Map<String, NumberField> numbers;
+    private final List<Role> roles;
+    private final long[] rows;
+
+    View(
+        int size,
+        long bytes,
+        Map<String, TermField> terms,
+        Map<String, NumberField> numbers,
+        List<Role> roles,
+        long[] rows) {
+      this.size = size;
+      this.bytes = bytes;
+      this.terms = terms;
+      this.numbers = numbers;
+      this.roles = roles;
+      this.rows = rows;
+    }
+
+    @Override
+    public int size() {
+      return size;
+    }
+
+    @Override
+    public Map<String, TermField> termFields() {
+      return terms;
+    }
+
+    @Override
+    public Map<String, NumberField> numberFields() {
+      return numbers;
+    }
+
+    @Override
+    public List<Role> roles() {
+      return roles;
+    }
+
+    @Override
+    public int role(int slot) {
+      return (int) rows[ROW * slot + ROLE];
+    }
+
+    @Override
+    public long tieBreak(int slot) {
+      return rows[ROW * slot + TIE_BREAK];
+    }
+
+    @Override
+    public long seqNo(int slot) {
+      return rows[ROW * slot + SEQ_NO];
+    }
+
+    @Override
+    public long stamp(int slot) {
+      return rows[ROW * slot + STAMP];
+    }
+
+    @Override
+    public long bytes() {
+      return bytes;
+    }
+  }
+}

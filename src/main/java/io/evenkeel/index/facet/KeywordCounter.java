@@ -1,0 +1,168 @@
+package io.evenkeel.index.facet;
+
+import io.evenkeel.index.segment.KeywordNotes;
+import io.evenkeel.index.segment.Slots;
+import io.evenkeel.index.segment.TermField;
+import io.evenkeel.index.segment.TokenBuffer;
+import io.evenkeel.query.result.FacetValue;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.IntsRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts matches by keyword. Each segment numbers keywords in its own way, so all are counted under
+ * the numbers of the <em>lead</em>, the base that has most keywords. The few that it lacks are
+ * <em>strays</em>. One thread reuses it.
+ */
+public final class KeywordCounter {
+  /** A keyword that the lead lacks, and the number of the next one that it has. */
+  private record Stray(FacetValue value, int before, int count) {}
+
+  private final Tally inLead = new Tally();
+  private final Tally inOther = new Tally();
+  private final TokenBuffer buffer = new TokenBuffer();
+
+  /** The buckets are valid until the next call. */
+  TermBuckets count(String name, Matches matches) {
+    TermField lead = lead(name, matches);
+    inLead.start(lead == null ? 0 : lead.size());
+    List<Stray> strays = new ArrayList<>(0);
+    for (Matches.Part part : matches.parts()) {
+      TermField field = part.segment().terms(name);
+      if (field != null && field == lead) {
+        count(field, matches.slots(), part, inLead);
+      } else if (field != null) {
+        inOther.start(field.size());
+        count(field, matches.slots(), part, inOther);
+        translate(field, lead, strays);
+      }
+    }
+    int size = inLead.drain();
+    if (lead != null && strays.isEmpty()) {
+      return new TermBuckets(inLead.numbers, inLead.counts, size, n -> lead.notes().value(lead, n));
+    }
+    return withStrays(lead, size, strays);
+  }
+
+  private static @Nullable TermField lead(String name, Matches matches) {
+    TermField lead = null;
+    for (Matches.Part part : matches.parts()) {
+      TermField field = part.segment().terms(name);
+      if (field != null
+          && field.isNumberedInOrder()
+          && (lead == null || field.size() > lead.size())) {
+        lead = field;
+      }
+    }
+    return lead;
+  }
+
+  private void count(TermField field, int[] slots, Matches.Part part, Tally tally) {
+    for (int from = part.from(); from < part.to(); from += Slots.RUN) {
+      IntsRef keywords = field.keywords(slots, from, Math.min(part.to(), from + Slots.RUN), buffer);
+      tally.addAll(keywords.ints, keywords.length, part.to() - part.from() > field.size());
+    }
+  }
+
+  private void translate(TermField field, @Nullable TermField lead, List<Stray> strays) {
+    KeywordNotes notes = field.notes();
+    for (int i = 0, size = inOther.drain(); i < size; i++) {
+      int number = inOther.numbers[i];
+      int translated = lead == null ? -1 : notes.numberIn(lead, field, number);
+      if (translated >= 0) {
+        inLead.add(translated, inOther.counts[i]);
+      } else {
+        strays.add(new Stray(notes.value(field, number), -1 - translated, inOther.counts[i]));
+      }
+    }
+  }
+
+  /** A stray's key is -1 minus its index. */
+  private TermBuckets withStrays(@Nullable TermField lead, int leadSize, List<Stray> strays) {
+    strays.sort((a, b) -> Arrays.compareUnsigned(a.value.utf8(), b.value.utf8()));
+    int[] keys = new int[leadSize + strays.size()];
+    int[] counts = new int[keys.length];
+    int size = 0;
+    for (int next = 0, stray = 0; next < leadSize || stray < strays.size(); ) {
+      if (stray == strays.size()
+          || (next < leadSize && inLead.numbers[next] < strays.get(stray).before)) {
+        keys[size] = inLead.numbers[next];
+        counts[size++] = inLead.counts[next++];
+      } else {
+        size -= stray > 0 && strays.get(stray - 1).value.equals(strays.get(stray).value) ? 1 : 0;
+        keys[size] = -1 - stray;
+        counts[size++] += strays.get(stray++).count;
+      }
+    }
+    return new TermBuckets(
+        keys,
+        counts,
+        size,
+        key ->
+            key < 0
+                ? strays.get(-1 - key).value
+                : Objects.requireNonNull(lead).notes().value(lead, key));
+  }
+
+  /** Counts by number, with a bit for each that is in use, so that few are quick to list. */
+  private static final class Tally {
+    /** By number plus one. All are 0 between uses. */
+    private int[] byNumber = {};
+
+    private long[] used = {};
+    private int words;
+    private boolean allUsed;
+    private int[] numbers = {};
+    private int[] counts = {};
+
+    void start(int size) {
+      if (words > 0) {
+        drain(); // The last search failed half way.
+      }
+      words = (size + Long.SIZE) >>> 6;
+      allUsed = false;
+      byNumber = ArrayUtil.grow(byNumber, words * Long.SIZE);
+      used = ArrayUtil.grow(used, words);
+      numbers = ArrayUtil.growNoCopy(numbers, byNumber.length + 1);
+      counts = ArrayUtil.growNoCopy(counts, byNumber.length + 1);
+    }
+
+    void addAll(int[] numbersPlusOne, int length, boolean many) {
+      int[] tally = byNumber;
+      for (int i = 0; i < length; i++) {
+        tally[numbersPlusOne[i]]++;
+      }
+      allUsed |= many;
+      for (int i = 0; i < length && !many; i++) {
+        used[numbersPlusOne[i] >>> 6] |= 1L << numbersPlusOne[i];
+      }
+    }
+
+    void add(int number, int count) {
+      byNumber[number + 1] += count;
+      used[(number + 1) >>> 6] |= 1L << (number + 1);
+    }
+
+    /** Moves the counts that are not 0 to {@link #numbers} and {@link #counts}, in order. */
+    int drain() {
+      byNumber[0] = 0;
+      int size = 0;
+      for (int word = 0; word < words; word++) {
+        for (long rest = allUsed ? -1 : used[word]; rest != 0; rest &= rest - 1) {
+          int at = (word << 6) + Long.numberOfTrailingZeros(rest);
+          numbers[size] = at - 1;
+          counts[size] = byNumber[at];
+          size += -byNumber[at] >>> 31;
+          byNumber[at] = 0;
+        }
+        used[word] = 0;
+      }
+      words = 0;
+      return size;
+    }
+  }
+}

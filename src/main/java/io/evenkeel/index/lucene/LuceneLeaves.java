@@ -1,0 +1,52 @@
+package io.evenkeel.index.lucene;
+
+import io.evenkeel.index.segment.Segment;
+import io.evenkeel.query.lucene.LuceneQueries;
+import io.evenkeel.query.plan.Node;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Scorer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one search's queries on terms that the kernel has no clause for. */
+public final class LuceneLeaves {
+  private final IntConsumer spend;
+
+  /** A query may hold an automaton, which is dear to build, so all segments share it. */
+  private final Map<Node, Query> matching = new IdentityHashMap<>();
+
+  /** {@code spend} hears of work as it is done, in steps of about 50 ns, and may throw. */
+  public LuceneLeaves(IntConsumer spend) {
+    this.spend = spend;
+  }
+
+  /** Whether such a leaf has scores, or only filters. */
+  public static boolean scores(Node leaf) {
+    return !(leaf instanceof Node.TermSet
+        || leaf instanceof Node.TermRange
+        || leaf instanceof Node.Prefix
+        || leaf instanceof Node.Wildcard);
+  }
+
+  /** Null if nothing matches. Its documents are the segment's slots, dead ones included. */
+  public @Nullable Scorer scorer(Node leaf, Segment segment, boolean scored) {
+    var searcher = new IndexSearcher(new SegmentReader(segment, spend));
+    searcher.setQueryCache(null);
+    Query query =
+        scored ? LuceneQueries.of(leaf) : matching.computeIfAbsent(leaf, LuceneQueries::matching);
+    ScoreMode mode = scored ? ScoreMode.COMPLETE : ScoreMode.COMPLETE_NO_SCORES;
+    try {
+      return searcher
+          .createWeight(searcher.rewrite(query), mode, 1)
+          .scorer(searcher.getLeafContexts().getFirst());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package io.evenkeel.index.lucene;
+
+import com.carrotsearch.hppc.IntArrayList;
+import io.evenkeel.index.segment.Postings;
+import io.evenkeel.index.segment.Slots;
+import io.evenkeel.index.segment.TermField;
+import io.evenkeel.schema.PositionsOnly;
+import java.util.Arrays;
+
+/** One term's postings, for Lucene. */
+final class TermPostings extends PositionsOnly {
+  private final Postings.Buffer buffer = new Postings.Buffer();
+  private final Slots ofRun = new Slots();
+  private final IntArrayList found = new IntArrayList();
+  private final int[] asked = new int[1];
+  private final int[] answer = new int[1];
+  private TermField field;
+  private Positions positions;
+  private Postings postings;
+  private int run;
+  private int slot;
+  private int nextPosition;
+
+  TermPostings(TermField field, int number, Positions positions) {
+    this.field = field;
+    this.positions = positions;
+    postings = field.postings(number, buffer);
+    run = -1;
+    slot = -1;
+  }
+
+  /** Starts again, on another term. */
+  TermPostings over(TermField otherField, int number, Positions otherPositions) {
+    field = otherField;
+    positions = otherPositions;
+    postings = field.postings(number, buffer);
+    run = -1;
+    slot = -1;
+    return this;
+  }
+
+  @Override
+  public int docID() {
+    return slot;
+  }
+
+  @Override
+  public int nextDoc() {
+    return advance(slot + 1);
+  }
+
+  @Override
+  public int advance(int target) {
+    nextPosition = 0;
+    int first = target >>> Slots.RUN_SHIFT;
+    long runs = first < Long.SIZE ? postings.runs() & (-1L << first) : 0;
+    for (; runs != 0; runs &= runs - 1) {
+      load(Long.numberOfTrailingZeros(runs));
+      int from = run == first ? target & (Slots.RUN - 1) : 0;
+      for (long words = ofRun.summary & (-1L << (from >>> 6)); words != 0; words &= words - 1) {
+        int word = Slots.lowest(words);
+        long slots = ofRun.words[word] & (word == from >>> 6 ? -1L << from : -1);
+        if (slots != 0) {
+          slot = (run << Slots.RUN_SHIFT) + (word << 6) + Long.numberOfTrailingZeros(slots);
+          return slot;
+        }
+      }
+    }
+    slot = NO_MORE_DOCS;
+    return slot;
+  }
+
+  private void load(int wanted) {
+    if (run != wanted) {
+      run = wanted;
+      int words = Math.min(Slots.WORDS, (field.slots() - (run << Slots.RUN_SHIFT) + 63) >>> 6);
+      Arrays.fill(ofRun.words, -1);
+      ofRun.summary = -1L >>> (Slots.WORDS - words);
+      postings.match(run, ofRun, ofRun);
+    }
+  }
+
+  @Override
+  public long cost() {
+    return postings.count();
+  }
+
+  @Override
+  public int freq() {
+    asked[0] = slot;
+    postings.frequencies(asked, 1, answer);
+    return answer[0];
+  }
+
+  @Override
+  public int nextPosition() {
+    if (nextPosition == 0) {
+      positions.find(field, slot, postings.number(), freq(), found);
+    }
+    return found.get(nextPosition++);
+  }
+}

@@ -1,0 +1,42 @@
+package io.evenkeel.index.match;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Any of some terms or phrases, whose frequency is the sum of theirs. */
+record AnyOccurrences(AnyOf any, List<Counted> choices, Scratch scratch) implements Occurrences {
+  /** Null if there are no choices. */
+  static @Nullable Counted of(List<Counted> choices, Scratch scratch) {
+    if (choices.size() <= 1) {
+      return choices.isEmpty() ? null : choices.getFirst();
+    }
+    List<Clause> matchers = new ArrayList<>();
+    choices.forEach(choice -> matchers.add(choice.matcher()));
+    AnyOf any = AnyOf.of(matchers, 1, scratch);
+    return new Counted(any, new AnyOccurrences(any, choices, scratch));
+  }
+
+  @Override
+  public void frequencies(int[] slots, int count, int[] out) {
+    int mark = scratch.ints.mark();
+    int[] picked = scratch.ints.take();
+    int[] indexes = scratch.ints.take();
+    int[] frequencies = scratch.ints.take();
+    Arrays.fill(out, 0, count, 0);
+    for (int choice = 0; choice < choices.size(); choice++) {
+      int length = any.pick(choice, slots, count, picked, indexes);
+      choices.get(choice).occurrences().frequencies(picked, length, frequencies);
+      for (int i = 0; i < length; i++) {
+        out[indexes[i]] += frequencies[i];
+      }
+    }
+    scratch.ints.release(mark);
+  }
+
+  @Override
+  public float peak() {
+    return 1;
+  }
+}

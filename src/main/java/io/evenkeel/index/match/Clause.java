@@ -1,0 +1,75 @@
+package io.evenkeel.index.match;
+
+import io.evenkeel.index.segment.Slots;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A query, bound to one segment. It is asked about runs in ascending order, and about each once:
+ * first to match, and then perhaps to score some of those matches.
+ */
+public abstract class Clause {
+  /** The cost of reading a value for some candidates. Below it, cost is the part that matches. */
+  static final float READS_SOME_VALUES = 1;
+
+  static final float READS_EVERY_VALUE = 2;
+  static final float READS_TEXT = 3;
+  static final float ASKS_LUCENE = 4;
+
+  /** It rules nothing out, and only notes what is needed to score the matches. */
+  static final float LAST = 5;
+
+  static final Clause ALL =
+      new Clause(-1, 0, 0) {
+        @Override
+        public void match(int run, Slots in, Slots out) {
+          out.set(in);
+        }
+
+        @Override
+        void addRequired(List<Clause> required) {}
+      };
+
+  static final Clause NONE =
+      new Clause(0, 0, 0) {
+        @Override
+        public void match(int run, Slots in, Slots out) {
+          out.summary = 0;
+        }
+      };
+
+  /** A bit for each run in which it may match. */
+  public final long runs;
+
+  /** No score is above this. */
+  public final float ceiling;
+
+  /** Clauses that must all match are asked from the cheapest up. */
+  final float cost;
+
+  Clause(long runs, float cost, float ceiling) {
+    this.runs = runs;
+    this.cost = cost;
+    this.ceiling = ceiling;
+  }
+
+  /** Sets {@code out}, which may be {@code in}, to the slots of {@code in} that match. */
+  public abstract void match(int run, Slots in, Slots out);
+
+  /** Writes the scores of some slots that it has just matched. */
+  public void score(int[] slots, int count, float[] out) {
+    Arrays.fill(out, 0, count, 0);
+  }
+
+  /** May remove, from slots that it has just matched, any that score less than the target. */
+  public void keepReaching(int run, float target, Slots slots) {
+    if (ceiling < target) {
+      slots.summary = 0;
+    }
+  }
+
+  /** Adds clauses that together match what this does, so that a conjunction can order them. */
+  void addRequired(List<Clause> required) {
+    required.add(this);
+  }
+}

@@ -1,0 +1,261 @@
+package io.evenkeel.index.match;
+
+import io.evenkeel.index.lucene.LuceneLeaves;
+import io.evenkeel.index.match.Occurrences.Counted;
+import io.evenkeel.index.segment.NumberField;
+import io.evenkeel.index.segment.Postings;
+import io.evenkeel.index.segment.Segment;
+import io.evenkeel.index.segment.TermField;
+import io.evenkeel.query.plan.Node;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.apache.lucene.search.Scorer;
+import org.jspecify.annotations.Nullable;
+
+/** Binds one search's queries to one segment after another. */
+public final class Compiler {
+  /** A longer list of terms is first gathered into one bitmap, by Lucene. */
+  private static final int MOST_LISTED_TERMS = 64;
+
+  private final Scratch scratch;
+  private @Nullable LuceneLeaves lucene;
+  private Node.@Nullable Distance lastDistance;
+  private @Nullable Circle lastCircle;
+  private int leaves;
+
+  public Compiler(Scratch scratch) {
+    this.scratch = scratch;
+  }
+
+  /** About how many steps of a {@link Budget} the clauses made since the last call take a run. */
+  public int takeSteps() {
+    int steps = leaves;
+    leaves = 0;
+    return steps;
+  }
+
+  /** The clause's working memory is taken from the scratch. Unless scored, its scores are 0. */
+  public Clause compile(Node node, Segment segment, boolean scored) {
+    leaves++;
+    Clause clause = clause(node, segment, scored);
+    return clause.runs == 0 ? Clause.NONE : clause;
+  }
+
+  private Clause clause(Node node, Segment in, boolean scored) {
+    return switch (node) {
+      case Node.Term n -> term(n, in, scored);
+      case Node.Bool n -> bool(n, in, scored);
+      case Node.DisMax n -> any(n.choices(), 1, n.tieBreaker(), in, scored);
+      case Node.Distance n -> numbers(n.field(), in, f -> CircleClause.of(f, circle(n), scratch));
+      case Node.NumberRange n ->
+          numbers(n.field(), in, f -> RangeClause.of(f, n.min(), n.max(), in.size(), scratch));
+      case Node.TermSet n when n.texts().size() <= MOST_LISTED_TERMS ->
+          anyTerm(n.field(), n.texts(), 0, 1, in, false);
+      case Node.Constant n -> constant(compile(n.filter(), in, false), n.score(), scored);
+      case Node.Phrase n when isExact(n) ->
+          phrases(n.field(), List.of(n), n.weight(), n.averageLength(), in, scored);
+      case Node.All _ -> Clause.ALL;
+      case Node.None _ -> Clause.NONE;
+      case Node.Exists n -> exists(n.field(), in);
+      case Node.Synonyms n ->
+          anyTerm(n.field(), n.texts(), n.weight(), n.averageLength(), in, scored);
+      case Node.PhrasePrefix(Node.Phrase n) when isExact(node) ->
+          phrases(n.field(), List.of(node), n.weight(), n.averageLength(), in, scored);
+      case Node.AnyPhrase n when n.spellings().stream().allMatch(Compiler::isExact) ->
+          phrases(n.field(), n.spellings(), n.weight(), n.averageLength(), in, scored);
+      case Node.NumberSet n -> numbers(n.field(), in, f -> anyNumber(f, n.values(), in));
+      case Node.Box n -> numbers(n.field(), in, f -> ValueClause.within(f, n));
+      case Node.FunctionScore n -> scored ? rescored(n, in) : compile(n.query(), in, false);
+      default -> byLucene(node, in, scored);
+    };
+  }
+
+  private Clause term(Node.Term node, Segment in, boolean scored) {
+    TermField field = in.terms(node.field());
+    PostingsClause term = field == null ? null : postings(field, node.text(), in);
+    if (field == null || term == null) {
+      return Clause.NONE;
+    }
+    return scored
+        ? new Bm25Clause(
+            new Counted(term, term), field, node.weight(), node.averageLength(), scratch)
+        : term;
+  }
+
+  private @Nullable PostingsClause postings(TermField field, String text, Segment in) {
+    int mark = scratch.buffers.mark();
+    Postings postings = field.postings(scratch.utf8(text), scratch.buffers.take());
+    if (postings == null) {
+      scratch.buffers.release(mark);
+      return null;
+    }
+    return new PostingsClause(postings, in.size());
+  }
+
+  private Clause anyTerm(
+      String name, List<String> texts, float weight, float length, Segment in, boolean scored) {
+    TermField field = in.terms(name);
+    if (field == null) {
+      return Clause.NONE;
+    }
+    List<Counted> terms = new ArrayList<>();
+    for (String text : texts) {
+      PostingsClause term = postings(field, text, in);
+      if (term != null) {
+        terms.add(new Counted(term, term));
+      }
+    }
+    leaves += terms.size();
+    return weighed(terms, field, weight, length, scored);
+  }
+
+  private static Node.Phrase phraseOf(Node phraseOrPrefix) {
+    return phraseOrPrefix instanceof Node.PhrasePrefix prefix
+        ? prefix.phrase()
+        : (Node.Phrase) phraseOrPrefix;
+  }
+
+  private static boolean isExact(Node node) {
+    return phraseOf(node).slop() == 0
+        && Phrases.canFind(phraseOf(node).words(), node instanceof Node.PhrasePrefix);
+  }
+
+  private Clause phrases(
+      String name, List<Node> spellings, float weight, float length, Segment in, boolean scored) {
+    TermField field = in.terms(name);
+    if (field == null) {
+      return Clause.NONE;
+    }
+    List<Counted> found = new ArrayList<>(2);
+    for (Node spelling : spellings) {
+      boolean prefix = spelling instanceof Node.PhrasePrefix;
+      Phrases.find(field, phraseOf(spelling).words(), prefix, in.size(), scratch, found);
+    }
+    return weighed(found, field, weight, length, scored);
+  }
+
+  private Clause weighed(
+      List<Counted> choices, TermField field, float weight, float length, boolean scored) {
+    Counted any = AnyOccurrences.of(choices, scratch);
+    if (any == null) {
+      return Clause.NONE;
+    }
+    return scored ? new Bm25Clause(any, field, weight, length, scratch) : any.matcher();
+  }
+
+  /** As in Lucene, the score is the sum of the must clauses plus the sum of the should clauses. */
+  private Clause bool(Node.Bool bool, Segment in, boolean scored) {
+    List<Clause> required = new ArrayList<>();
+    if (!addAll(bool.filter(), in, false, required)) {
+      return Clause.NONE;
+    }
+    int filters = required.size();
+    if (!addAll(bool.must(), in, scored, required)) {
+      return Clause.NONE;
+    }
+    List<Clause> musts = List.copyOf(required.subList(filters, required.size()));
+    for (Node excluded : bool.mustNot()) {
+      required.add(Not.of(compile(excluded, in, false), scratch));
+    }
+    Clause should = any(bool.should(), bool.minimumShould(), 1, in, scored);
+    required.add(should);
+    Clause matcher = AllOf.of(required);
+    if (!scored) {
+      return matcher;
+    }
+    return Sum.of(
+        matcher,
+        should == Clause.ALL ? musts : List.of(Sum.of(Clause.ALL, musts, scratch), should),
+        scratch);
+  }
+
+  /** Returns false as soon as one matches nothing. */
+  private boolean addAll(List<Node> nodes, Segment in, boolean scored, List<Clause> out) {
+    for (int i = 0; i < nodes.size(); i++) {
+      out.add(compile(nodes.get(i), in, scored));
+      if (out.getLast() == Clause.NONE) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Clause any(List<Node> nodes, int minimum, float part, Segment in, boolean scored) {
+    if (minimum == 0 && (nodes.isEmpty() || !scored)) {
+      return Clause.ALL;
+    }
+    List<Clause> choices = new ArrayList<>(nodes.size());
+    for (int i = 0; i < nodes.size(); i++) {
+      Clause choice = compile(nodes.get(i), in, scored);
+      if (choice != Clause.NONE) {
+        choices.add(choice);
+      }
+    }
+    if (choices.size() < Math.max(1, minimum)) {
+      return minimum == 0 ? Clause.ALL : Clause.NONE;
+    } else if (choices.size() == 1 && minimum == 1) {
+      return choices.getFirst();
+    }
+    return scored ? Best.of(choices, minimum, part, scratch) : AnyOf.of(choices, minimum, scratch);
+  }
+
+  private static Clause constant(Clause filter, float score, boolean scored) {
+    return scored ? Scoring.constant(filter, score) : filter;
+  }
+
+  private Clause exists(String name, Segment in) {
+    TermField terms = in.terms(name);
+    return terms != null
+        ? new PostingsClause(terms.present(scratch.buffers.take()), in.size())
+        : numbers(
+            name, in, f -> RangeClause.of(f, Long.MIN_VALUE, Long.MAX_VALUE, in.size(), scratch));
+  }
+
+  private static Clause numbers(String name, Segment in, Function<NumberField, Clause> clause) {
+    NumberField field = in.numbers(name);
+    return field == null ? Clause.NONE : clause.apply(field);
+  }
+
+  private Clause anyNumber(NumberField field, List<Long> values, Segment in) {
+    if (field.bins() != null && values.size() <= MOST_LISTED_TERMS) {
+      leaves += values.size();
+      return AnyOf.of(
+          values.stream().map(one -> RangeClause.of(field, one, one, in.size(), scratch)).toList(),
+          1,
+          scratch);
+    }
+    long[] sorted = values.stream().mapToLong(Long::longValue).toArray();
+    leaves += MOST_LISTED_TERMS;
+    return new ValueClause(field, value -> Arrays.binarySearch(sorted, value) >= 0);
+  }
+
+  private Circle circle(Node.Distance distance) {
+    if (lastCircle == null || !distance.equals(lastDistance)) {
+      lastDistance = distance;
+      lastCircle = new Circle(distance.latitude(), distance.longitude(), distance.meters());
+    }
+    return lastCircle;
+  }
+
+  private Clause rescored(Node.FunctionScore node, Segment in) {
+    List<Clause> filters =
+        node.rescoring().parts().stream().map(part -> compile(part.filter(), in, false)).toList();
+    return new FunctionClause(
+        compile(node.query(), in, true),
+        AnyOf.of(filters, 0, scratch),
+        node.rescoring(),
+        in,
+        scratch);
+  }
+
+  private Clause byLucene(Node node, Segment in, boolean scored) {
+    if (lucene == null) {
+      lucene = new LuceneLeaves(scratch.budget::spend);
+    }
+    boolean hasScores = scored && LuceneLeaves.scores(node);
+    Scorer scorer = lucene.scorer(node, in, hasScores);
+    return scorer == null ? Clause.NONE : new LuceneClause(scorer, hasScores, scratch);
+  }
+}

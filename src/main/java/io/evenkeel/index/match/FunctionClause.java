@@ -1,0 +1,115 @@
+package io.evenkeel.index.match;
+
+import io.evenkeel.index.segment.NumberField;
+import io.evenkeel.index.segment.Segment;
+import io.evenkeel.query.plan.Rescoring;
+import io.evenkeel.query.plan.Rescoring.Formula;
+import io.evenkeel.schema.LuceneLayout;
+import java.util.function.DoubleUnaryOperator;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.LongToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The scores of a {@code function_score} query. */
+final class FunctionClause extends Scoring {
+  private final Clause query;
+  private final AnyOf filters;
+  private final Rescoring rescoring;
+  private final IntToDoubleFunction[] functions;
+  private final Scratch scratch;
+
+  /** {@code filters} has a choice for each of the rescoring's parts, and requires none. */
+  FunctionClause(
+      Clause query, AnyOf filters, Rescoring rescoring, Segment segment, Scratch scratch) {
+    super(AllOf.of(query, filters), Float.POSITIVE_INFINITY);
+    this.query = query;
+    this.filters = filters;
+    this.rescoring = rescoring;
+    this.scratch = scratch;
+    functions =
+        rescoring.parts().stream()
+            .map(part -> function(part.formula(), segment))
+            .toArray(IntToDoubleFunction[]::new);
+  }
+
+  @Override
+  public void score(int[] slots, int count, float[] out) {
+    query.score(slots, count, out);
+    scratch.budget.spend(count * functions.length);
+    for (int i = 0; i < count; i++) {
+      double factor = Math.min(combined(slots[i]), rescoring.maxBoost());
+      double score = Math.min(Float.MAX_VALUE, join(out[i], factor));
+      out[i] = score > 0 ? (float) score : 0;
+    }
+  }
+
+  private double combined(int slot) {
+    double result = Double.NaN;
+    double weights = 0;
+    for (int part = 0; part < functions.length; part++) {
+      if (filters.matched[part].has(slot) != 0) {
+        float weight = rescoring.parts().get(part).weight();
+        double value = functions[part].applyAsDouble(slot) * weight;
+        weights += weight;
+        result = Double.isNaN(result) ? value : combine(result, value);
+      }
+    }
+    return switch (rescoring.scoreMode()) {
+      case AVG -> weights == 0 ? 1 : result / weights;
+      case SUM -> weights == 0 ? 1 : result;
+      case MULTIPLY, FIRST, MAX, MIN -> Double.isNaN(result) ? 1 : result;
+    };
+  }
+
+  private double combine(double soFar, double value) {
+    return switch (rescoring.scoreMode()) {
+      case MULTIPLY -> soFar * value;
+      case SUM, AVG -> soFar + value;
+      case FIRST -> soFar;
+      case MAX -> Math.max(soFar, value);
+      case MIN -> Math.min(soFar, value);
+    };
+  }
+
+  private double join(double score, double factor) {
+    return switch (rescoring.boostMode()) {
+      case MULTIPLY -> score * factor;
+      case REPLACE -> factor;
+      case SUM -> score + factor;
+      case AVG -> (score + factor) / 2;
+      case MAX -> Math.max(score, factor);
+      case MIN -> Math.min(score, factor);
+    };
+  }
+
+  private static IntToDoubleFunction function(Formula formula, Segment segment) {
+    return switch (formula) {
+      case Formula.One _ -> _ -> 1;
+      case Formula.NumberDecay f ->
+          decay(
+              segment.numbers(f.field()),
+              stored -> Math.abs(LuceneLayout.toDouble(stored, f.floating()) - f.origin()),
+              f.curve());
+      case Formula.DistanceDecay f ->
+          decay(
+              segment.numbers(f.field()),
+              point -> LuceneLayout.meters(f.latitude(), f.longitude(), point),
+              f.curve());
+    };
+  }
+
+  private static IntToDoubleFunction decay(
+      @Nullable NumberField field, LongToDoubleFunction distance, Rescoring.Curve curve) {
+    DoubleUnaryOperator height = curve.height();
+    return slot -> {
+      if (field == null || field.start(slot) == field.end(slot)) {
+        return 1;
+      }
+      double nearest = Double.POSITIVE_INFINITY;
+      for (int index = field.start(slot); index < field.end(slot); index++) {
+        nearest = Math.min(nearest, distance.applyAsDouble(field.value(index)));
+      }
+      return height.applyAsDouble(nearest);
+    };
+  }
+}

@@ -1,0 +1,17 @@
+package io.evenkeel.index.match;
+
+import io.evenkeel.index.segment.Slots;
+
+/** Says how often something is in each listing that matched: a term, a phrase, or any of some. */
+interface Occurrences {
+  /** A clause, and how often what it looks for is in each of its matches. */
+  record Counted(Clause matcher, Occurrences occurrences) {}
+
+  void frequencies(int[] slots, int count, int[] out);
+
+  /** As {@code Postings.peak}. */
+  float peak();
+
+  /** As {@code Postings.keepReaching}. */
+  default void keepSaturated(int run, float saturation, Slots slots) {}
+}

@@ -1,0 +1,137 @@
+package io.evenkeel.index.match;
+
+import io.evenkeel.index.match.Occurrences.Counted;
+import io.evenkeel.index.segment.PhraseIndex;
+import io.evenkeel.index.segment.Postings;
+import io.evenkeel.index.segment.TermField;
+import io.evenkeel.query.plan.Node;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.StringHelper;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses how one segment is to find one exact phrase. */
+final class Phrases {
+  private final TermField field;
+  private final int slots;
+  private final Scratch scratch;
+  private final int[] numbers;
+  private final int[] offsets;
+  private final @Nullable IntPredicate completes;
+  private final List<PostingsClause> words = new ArrayList<>();
+
+  private Phrases(
+      TermField field, List<Node.Phrase.Word> given, boolean prefix, int slots, Scratch scratch) {
+    this.field = field;
+    this.slots = slots;
+    this.scratch = scratch;
+    numbers = new int[given.size() - (prefix ? 1 : 0)];
+    offsets = new int[given.size()];
+    for (int i = 0; i < offsets.length; i++) {
+      offsets[i] = given.get(i).position() - given.getFirst().position();
+    }
+    completes = prefix ? startingWith(field, new BytesRef(given.getLast().text())) : null;
+  }
+
+  /** Whether each word is at a position of its own, and a prefix is not alone. */
+  static boolean canFind(List<Node.Phrase.Word> words, boolean prefix) {
+    for (int i = 1; i < words.size(); i++) {
+      if (words.get(i).position() <= words.get(i - 1).position()) {
+        return false;
+      }
+    }
+    return words.size() > (prefix ? 1 : 0);
+  }
+
+  /** Adds clauses of which a listing with the phrase matches one, and none if no listing can. */
+  static void find(
+      TermField field,
+      List<Node.Phrase.Word> words,
+      boolean prefix,
+      int slots,
+      Scratch scratch,
+      List<Counted> out) {
+    var phrase = new Phrases(field, words, prefix, slots, scratch);
+    for (int i = 0; i < phrase.numbers.length; i++) {
+      Postings word = field.postings(scratch.utf8(words.get(i).text()), scratch.buffers.take());
+      if (word == null) {
+        return;
+      }
+      phrase.numbers[i] = word.number();
+      phrase.words.add(new PostingsClause(word, slots));
+    }
+    phrase.find(out);
+  }
+
+  private void find(List<Counted> out) {
+    PhraseIndex index = field.phrases();
+    if (index == null || offsets[offsets.length - 1] != offsets.length - 1) {
+      out.add(scanned(Clause.ALL));
+      return;
+    }
+    Postings stacked = index.stacked(scratch.buffers.take());
+    Clause plain = Clause.ALL;
+    if (stacked != null) {
+      var irregular = new PostingsClause(stacked, slots);
+      out.add(scanned(irregular));
+      plain = Not.of(irregular, scratch);
+    }
+    Counted quick = indexed(index, plain);
+    if (quick != null) {
+      out.add(quick);
+    }
+  }
+
+  private Counted scanned(Clause among) {
+    return checked(
+        new PhraseScan(field, numbers, offsets, completes, scratch.tokens), words, among);
+  }
+
+  /** Two common words in a row are asked for as a pair, which is far rarer than either. */
+  private @Nullable Counted indexed(PhraseIndex index, Clause among) {
+    List<PostingsClause> parts = new ArrayList<>();
+    PostingsClause anchor = null;
+    int anchorAt = 0;
+    boolean inPair = false;
+    for (int i = 0; i < numbers.length; i++) {
+      boolean startsPair =
+          i + 1 < numbers.length && index.isPaired(numbers[i]) && index.isPaired(numbers[i + 1]);
+      PostingsClause part = inPair ? null : words.get(i);
+      if (startsPair) {
+        Postings pair = index.pair(numbers[i], numbers[i + 1], scratch.buffers.take());
+        if (pair == null) {
+          return null;
+        }
+        part = new PostingsClause(pair, slots);
+      }
+      if (part != null) {
+        parts.add(part);
+        if (anchor == null || part.cost < anchor.cost) {
+          anchor = part;
+          anchorAt = i;
+        }
+      }
+      inPair = startsPair;
+    }
+    if (anchor == null || (parts.size() == 1 && completes == null)) {
+      return new Counted(AllOf.of(parts.getFirst(), among), parts.getFirst());
+    }
+    return checked(index.counter(numbers, completes, anchor.postings, anchorAt), parts, among);
+  }
+
+  private Counted checked(PhraseIndex.Counter counter, List<PostingsClause> parts, Clause among) {
+    var check = new PhraseCheck(counter, parts, scratch);
+    List<Clause> required = new ArrayList<>(parts);
+    required.add(among);
+    required.add(check);
+    return new Counted(AllOf.of(required), check);
+  }
+
+  private static IntPredicate startingWith(TermField field, BytesRef prefix) {
+    var buffer = new BytesRefBuilder();
+    return number -> StringHelper.startsWith(field.term(number, buffer), prefix);
+  }
+}

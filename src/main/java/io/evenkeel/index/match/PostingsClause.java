@@ -1,0 +1,34 @@
+package io.evenkeel.index.match;
+
+import io.evenkeel.index.segment.Postings;
+import io.evenkeel.index.segment.Slots;
+
+/** The slots of a term, or of anything else that has postings. */
+final class PostingsClause extends Clause implements Occurrences {
+  final Postings postings;
+
+  PostingsClause(Postings postings, int slots) {
+    super(postings.runs(), postings.count() / (slots + 1f), 0);
+    this.postings = postings;
+  }
+
+  @Override
+  public void match(int run, Slots in, Slots out) {
+    postings.match(run, in, out);
+  }
+
+  @Override
+  public void frequencies(int[] slots, int count, int[] out) {
+    postings.frequencies(slots, count, out);
+  }
+
+  @Override
+  public float peak() {
+    return postings.peak();
+  }
+
+  @Override
+  public void keepSaturated(int run, float saturation, Slots slots) {
+    postings.keepReaching(run, saturation, slots);
+  }
+}

@@ -1,0 +1,34 @@
+package io.evenkeel.index.match;
+
+import io.evenkeel.index.segment.Slots;
+import java.util.Arrays;
+import java.util.List;
+
+/** A clause that matches what another does, and gives scores of its own. */
+abstract class Scoring extends Clause {
+  private final Clause matcher;
+
+  Scoring(Clause matcher, float ceiling) {
+    super(matcher.runs, matcher.cost, ceiling);
+    this.matcher = matcher;
+  }
+
+  static Clause constant(Clause matcher, float score) {
+    return new Scoring(matcher, score) {
+      @Override
+      public void score(int[] slots, int count, float[] out) {
+        Arrays.fill(out, 0, count, score);
+      }
+    };
+  }
+
+  @Override
+  public final void match(int run, Slots in, Slots out) {
+    matcher.match(run, in, out);
+  }
+
+  @Override
+  final void addRequired(List<Clause> required) {
+    matcher.addRequired(required);
+  }
+}

@@ -1,0 +1,47 @@
+package io.evenkeel.index.rank;
+
+import io.evenkeel.index.segment.ShownSegment;
+import io.evenkeel.query.plan.SortValue;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A match that may be a hit. */
+final class Row {
+  /** A segment, and how each sort key is read in it. */
+  record Source(ShownSegment shown, List<Measure> measures) {}
+
+  Source source;
+  int slot;
+  float score;
+
+  /** Its number under the first sort key, inverted if that descends, so that less is better. */
+  long rank;
+
+  long tieBreak;
+  private @Nullable List<SortValue> values;
+
+  Row(Source source) {
+    this.source = source;
+  }
+
+  void set(Source from, int atSlot, float withScore, long withRank, long withTieBreak) {
+    source = from;
+    slot = atSlot;
+    score = withScore;
+    rank = withRank;
+    tieBreak = withTieBreak;
+    values = null;
+  }
+
+  /** All its sort values, which most rows are never asked for. */
+  List<SortValue> values() {
+    if (values == null) {
+      values = new ArrayList<>(source.measures.size());
+      for (Measure measure : source.measures) {
+        values.add(new SortValue(measure.number(slot, score), measure.text(slot)));
+      }
+    }
+    return values;
+  }
+}

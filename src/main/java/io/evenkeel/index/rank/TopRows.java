@@ -1,0 +1,155 @@
+package io.evenkeel.index.rank;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.evenkeel.index.match.Scratch;
+import io.evenkeel.index.segment.Segment;
+import io.evenkeel.index.segment.TokenBuffer;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.SortKey;
+import io.evenkeel.query.plan.SortValue;
+import io.evenkeel.query.result.AnswerWriter;
+import java.util.List;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.IntsRef;
+import org.jspecify.annotations.Nullable;
+
+/** The best rows so far that come after the plan's cursor, in a heap with the worst on top. */
+final class TopRows {
+  private final Plan plan;
+  private final boolean decidedByRank;
+  private final long flip;
+  private Row[] heap;
+  private int size;
+  private @Nullable Row spare;
+
+  TopRows(Plan plan, List<SortKey> keys) {
+    this.plan = plan;
+    SortKey first = keys.getFirst();
+    decidedByRank =
+        keys.size() == 1 && !(first instanceof SortKey.Keyword || first instanceof SortKey.Id);
+    flip = first.descending() ? -1 : 0;
+    heap = new Row[Math.min(plan.topN(), 128)];
+  }
+
+  /** Whether rows of equal rank have equal sort values. */
+  boolean isDecidedByRank() {
+    return decidedByRank;
+  }
+
+  boolean isFull() {
+    return size == plan.topN();
+  }
+
+  Row worst() {
+    return heap[0];
+  }
+
+  /** No row with a rank above this will be kept. */
+  long limit() {
+    return isFull() ? heap[0].rank : Long.MAX_VALUE;
+  }
+
+  /** Considers a row whose rank is from the cursor's to the limit. */
+  void offer(Row.Source source, int slot, float score, long rank, long tieBreak) {
+    if (decidedByRank && isFull() && rank == heap[0].rank && tieBreak > heap[0].tieBreak) {
+      return;
+    }
+    Row row = spare == null ? new Row(source) : spare;
+    row.set(source, slot, score, rank, tieBreak);
+    spare = row;
+    if (!plan.after().isEmpty() && !isAfterCursor(row)) {
+      return;
+    }
+    if (!isFull()) {
+      spare = null;
+      heap = ArrayUtil.grow(heap, size + 1);
+      int at = size++;
+      for (; at > 0 && compare(heap[(at - 1) / 2], row) < 0; at = (at - 1) / 2) {
+        heap[at] = heap[(at - 1) / 2];
+      }
+      heap[at] = row;
+    } else if (compare(row, heap[0]) < 0) {
+      spare = heap[0];
+      sink(row, size);
+    }
+  }
+
+  private boolean isAfterCursor(Row row) {
+    return row.rank != (plan.after().getFirst().number() ^ flip)
+        || plan.compare(row.values(), plan.after()) > 0;
+  }
+
+  /** Puts a row in the place of the top one, in a heap that ends there. */
+  private void sink(Row row, int end) {
+    int at = 0;
+    for (int child = 1; child < end; child = 2 * at + 1) {
+      child += child + 1 < end && compare(heap[child + 1], heap[child]) > 0 ? 1 : 0;
+      if (compare(heap[child], row) <= 0) {
+        break;
+      }
+      heap[at] = heap[child];
+      at = child;
+    }
+    heap[at] = row;
+  }
+
+  /** As {@code Hit.order}. */
+  private int compare(Row a, Row b) {
+    if (a.rank != b.rank) {
+      return a.rank < b.rank ? -1 : 1;
+    }
+    int order = decidedByRank ? 0 : plan.compare(a.values(), b.values());
+    order = order != 0 ? order : Long.compare(a.tieBreak, b.tieBreak);
+    return order != 0 ? order : compareIds(a, b);
+  }
+
+  private static int compareIds(Row a, Row b) {
+    var tokens = new TokenBuffer();
+    return id(a, idNumber(a, tokens), new BytesRefBuilder())
+        .compareTo(id(b, idNumber(b, tokens), new BytesRefBuilder()));
+  }
+
+  private static int idNumber(Row row, TokenBuffer tokens) {
+    IntsRef only = row.source.shown().ids().tokens(row.slot, tokens);
+    return only.ints[only.offset];
+  }
+
+  private static BytesRef id(Row row, int number, BytesRefBuilder buffer) {
+    return row.source.shown().ids().term(number, buffer);
+  }
+
+  /** Writes the rows in order, which uses them up. */
+  void write(AnswerWriter out, Scratch scratch) {
+    for (int end = size - 1; end > 0; end--) {
+      Row last = heap[end];
+      heap[end] = heap[0];
+      sink(last, end);
+    }
+    for (int i = 0; i < size; i++) {
+      Row row = heap[i];
+      if (!decidedByRank) {
+        row.values().forEach(value -> write(value, out));
+      } else if (!plan.sort().isEmpty()) {
+        out.sortNumber(row.rank ^ flip);
+      }
+      Segment segment = row.source.shown().segment();
+      BytesRef id = id(row, idNumber(row, scratch.tokens), scratch.bytes);
+      int owner = row.source.shown().owner(row.slot);
+      out.hit(
+          row.score, row.tieBreak, owner, segment.seqNo(row.slot), id.bytes, id.offset, id.length);
+    }
+  }
+
+  private static void write(SortValue value, AnswerWriter out) {
+    String text = value.text();
+    if (text == null) {
+      out.sortNumber(value.number());
+    } else {
+      byte[] utf8 = text.getBytes(UTF_8);
+      out.sortText(utf8, 0, utf8.length);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.evenkeel.index.segment;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+
+/** Walks the terms that one field has in the live slots of several segments, in byte order. */
+public final class MergedTerms {
+  /** Hears of each term. */
+  public interface Visitor {
+    /** The next term, which is valid only during the call, and how many live slots have it. */
+    void term(BytesRef term, int listings);
+
+    /** Says that a segment has the next term under that number. It comes before {@link #term}. */
+    default void from(int segment, int number) {}
+  }
+
+  /** The sums over the live slots, as in {@link TermField.Totals}. */
+  public record Sums(int listings, long tokens) {}
+
+  private static final class Cursor {
+    private final int segment;
+    private final TermField field;
+    private final int[] counts;
+    private final BytesRefBuilder buffer = new BytesRefBuilder();
+    private BytesRef term = buffer.get();
+    private int rank = -1;
+    private int number;
+
+    Cursor(int segment, TermField field, int[] counts) {
+      this.segment = segment;
+      this.field = field;
+      this.counts = counts;
+    }
+
+    boolean advance() {
+      while (++rank < counts.length) {
+        number = field.numberAt(rank);
+        if (counts[number] > 0) {
+          term = field.term(number, buffer);
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
+  private MergedTerms() {}
+
+  public static Sums visit(List<LiveSegment> segments, String name, Visitor visitor) {
+    var cursors = new PriorityQueue<Cursor>(Comparator.comparing(cursor -> cursor.term));
+    int listings = 0;
+    long tokens = 0;
+    for (int i = 0; i < segments.size(); i++) {
+      TermField field = segments.get(i).segment().terms(name);
+      if (field != null) {
+        LiveSegment.Counts counts = segments.get(i).count(field);
+        listings += counts.listings();
+        tokens += counts.tokens();
+        var cursor = new Cursor(i, field, counts.byTerm());
+        if (cursor.advance()) {
+          cursors.add(cursor);
+        }
+      }
+    }
+    var term = new BytesRefBuilder();
+    while (!cursors.isEmpty()) {
+      term.copyBytes(cursors.element().term);
+      int count = 0;
+      do {
+        Cursor cursor = cursors.remove();
+        count += cursor.counts[cursor.number];
+        visitor.from(cursor.segment, cursor.number);
+        if (cursor.advance()) {
+          cursors.add(cursor);
+        }
+      } while (!cursors.isEmpty() && cursors.element().term.bytesEquals(term.get()));
+      visitor.term(term.get(), count);
+    }
+    return new Sums(listings, tokens);
+  }
+}

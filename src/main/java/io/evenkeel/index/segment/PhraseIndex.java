@@ -1,0 +1,34 @@
+package io.evenkeel.index.segment;
+
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds phrases of adjacent words quickly. It knows nothing of listings with <em>stacked</em>
+ * terms, which share a position.
+ */
+public interface PhraseIndex {
+  /** Counts one phrase. */
+  interface Counter {
+    /** Writes its frequency in some slots that the anchor has, of the run that it last matched. */
+    void count(int[] slots, int count, int[] out);
+  }
+
+  /** The slots with stacked terms, or null if there are none. */
+  @Nullable Postings stacked(Postings.Buffer buffer);
+
+  /** Whether the term is so common that its pairs with other such terms have postings. */
+  boolean isPaired(int number);
+
+  /** The slots in which one paired term follows another, or null if there are none. */
+  @Nullable Postings pair(int first, int second, Postings.Buffer buffer);
+
+  /**
+   * Prepares to count a phrase.
+   *
+   * @param numbers its terms
+   * @param next if not null, the terms of which one must follow them
+   * @param anchor the postings of the term or pair that starts at {@code numbers[anchorAt]}
+   */
+  Counter counter(int[] numbers, @Nullable IntPredicate next, Postings anchor, int anchorAt);
+}

@@ -1,0 +1,60 @@
+package io.evenkeel.index.segment;
+
+import io.evenkeel.schema.LuceneLayout;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Some listings in searchable form, each in a slot. Nothing that it shows ever changes. */
+public abstract class Segment {
+  /** So that the runs of a segment are the bits of one long. */
+  public static final int MAX_SLOTS = Long.SIZE * Slots.RUN;
+
+  /** The number of slots. */
+  public abstract int size();
+
+  /** The text and keyword fields, by name. The ids are the keyword field {@code _id}. */
+  public abstract Map<String, ? extends TermField> termFields();
+
+  public abstract Map<String, ? extends NumberField> numberFields();
+
+  /** The distinct roles of its listings. */
+  public abstract List<Role> roles();
+
+  /** The place of a listing's role in {@link #roles}. */
+  public abstract int role(int slot);
+
+  /** {@code Hashes.tieBreak} of the listing. */
+  public abstract long tieBreak(int slot);
+
+  public abstract long seqNo(int slot);
+
+  /** See {@link Identity#stamp}. */
+  public abstract long stamp(int slot);
+
+  /** About how much memory it takes. */
+  public abstract long bytes();
+
+  /** Keeps it readable until the matching {@link #release}. The caller must already hold it. */
+  public void retain() {}
+
+  public void release() {}
+
+  public Sight sight(Selection selection) {
+    return Sight.of(this, selection);
+  }
+
+  public final @Nullable TermField terms(String field) {
+    return termFields().get(field);
+  }
+
+  public final @Nullable NumberField numbers(String field) {
+    return numberFields().get(field);
+  }
+
+  /** The ids of a segment that is not empty. */
+  public final TermField ids() {
+    return Objects.requireNonNull(terms(LuceneLayout.ID));
+  }
+}

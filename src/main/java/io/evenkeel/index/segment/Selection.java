@@ -1,0 +1,19 @@
+package io.evenkeel.index.segment;
+
+import java.util.Map;
+import java.util.Set;
+
+/** The shares that a search is to see, by group. */
+public record Selection(Map<Integer, Owners> groups) {
+  public static final int UNSEEN = -1;
+
+  /** The wanted owners of one group, as of a placement generation. */
+  public record Owners(long generation, Set<Integer> servers) {}
+
+  /** The server in whose share it sees the listings of a role, or {@link #UNSEEN}. */
+  public int ownerOf(Role role) {
+    Owners wanted = groups.get(role.group());
+    int owner = wanted == null ? UNSEEN : role.owner().at(wanted.generation());
+    return wanted != null && wanted.servers().contains(owner) ? owner : UNSEEN;
+  }
+}

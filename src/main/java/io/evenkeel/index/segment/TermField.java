@@ -1,0 +1,140 @@
+package io.evenkeel.index.segment;
+
+import io.evenkeel.wire.Hashes;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.IntsRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A text or keyword field of one segment. It can be read both ways: from a term to its listings,
+ * and from a listing to its terms. Terms are numbered from 0, in an order of the segment's own.
+ */
+public abstract class TermField {
+  public static final int NO_TERM = -1;
+
+  /**
+   * What the slots of a field add up to, dead ones included.
+   *
+   * @param listings how many have a term
+   * @param tokens the sum of all terms' frequencies
+   * @param postings the sum of all terms' listings
+   */
+  public record Totals(int listings, long tokens, long postings) {}
+
+  /** The entry of {@link #tokens} that says how far the next term is from the one before. */
+  public static int gap(int increment) {
+    return -1 - increment;
+  }
+
+  /** The inverse of {@link #gap}. */
+  public static int increment(int gap) {
+    return -1 - gap;
+  }
+
+  public abstract boolean isText();
+
+  /** The number of distinct terms. */
+  public abstract int size();
+
+  /** No slot from this one on has the field. */
+  public abstract int slots();
+
+  public abstract Totals totals();
+
+  /** The number of a term whose {@code Hashes.of} is given, or {@link #NO_TERM}. */
+  public abstract int find(BytesRef term, long hash);
+
+  public final int find(BytesRef term) {
+    return find(term, Hashes.of(term.bytes, term.offset, term.length));
+  }
+
+  /** Returns the term's bytes, which are valid until the buffer is used again. */
+  public abstract BytesRef term(int number, BytesRefBuilder buffer);
+
+  /** The number of the term that has this place in byte order. */
+  public abstract int numberAt(int rank);
+
+  /** Whether each term's number is its place in byte order. */
+  public abstract boolean isNumberedInOrder();
+
+  /** How many slots have the term. */
+  public abstract int listings(int number);
+
+  public abstract Postings postings(int number, Postings.Buffer buffer);
+
+  public abstract @Nullable Postings postings(BytesRef term, Postings.Buffer buffer);
+
+  /** The slots that have a value, even an empty text. */
+  public abstract Postings present(Postings.Buffer buffer);
+
+  /**
+   * A slot's term numbers, valid until the buffer is used again. Keywords are distinct. Text is in
+   * order, with a negative {@link #gap} before any term that does not come one position after the
+   * last, and a text without terms is a lone gap.
+   */
+  public abstract IntsRef tokens(int slot, TokenBuffer buffer);
+
+  /** Lucene's one-byte form of the length of a slot's text. For keywords it is 1. */
+  public abstract byte norm(int slot);
+
+  /** Writes {@code byNorm[norm(slot)]} for each slot. */
+  public abstract void lookUpNorms(int[] slots, int count, float[] byNorm, float[] out);
+
+  /** The average length for which {@link Postings#peak} was worked out. */
+  public abstract float averageLength();
+
+  /** Each keyword of some slots, as its number plus one. There may be zeros among them. */
+  public IntsRef keywords(int[] slots, int from, int to, TokenBuffer buffer) {
+    var each = new TokenBuffer();
+    int[] all = buffer.room(to - from);
+    int count = 0;
+    for (int i = from; i < to; i++) {
+      IntsRef keywords = tokens(slots[i], each);
+      all = buffer.grow(count + keywords.length);
+      for (int at = keywords.offset; at < keywords.offset + keywords.length; at++) {
+        all[count++] = 1 + keywords.ints[at];
+      }
+    }
+    return buffer.view(all, 0, count);
+  }
+
+  /** The same object for every view of a delta's field. */
+  public abstract KeywordNotes notes();
+
+  /** What the field has to find phrases faster than by reading {@link #tokens}. */
+  public @Nullable PhraseIndex phrases() {
+    return null;
+  }
+
+  /** The place in byte order of the first term that is not below the given one. */
+  public final int ceiling(BytesRef term, BytesRefBuilder buffer) {
+    return ceiling(term, 0, size(), buffer);
+  }
+
+  /** The same, where it is known to be from {@code from} to {@code to}. */
+  public final int ceiling(BytesRef term, int from, int to, BytesRefBuilder buffer) {
+    int low = from;
+    int high = to;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (term(numberAt(middle), buffer).compareTo(term) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** How often a slot has a term, found by reading all its tokens. */
+  public final int frequency(int number, int slot, TokenBuffer buffer) {
+    IntsRef tokens = tokens(slot, buffer);
+    int[] numbers = tokens.ints;
+    int count = 0;
+    for (int at = tokens.offset, end = at + tokens.length; at < end; at++) {
+      count += ((numbers[at] ^ number) - 1 & ~numbers[at]) >>> 31;
+    }
+    return count;
+  }
+}

@@ -1,0 +1,58 @@
+package io.evenkeel.index.shelf;
+
+import io.evenkeel.index.base.Base;
+import io.evenkeel.index.base.FoldPace;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files of one shelf. There is no list of them, and no record of which slots are dead: after a
+ * restart every whole file is opened, and the record store says what in it still holds.
+ */
+final class BaseFolder {
+  private static final Logger LOG = LoggerFactory.getLogger(BaseFolder.class);
+
+  private final Path path;
+
+  BaseFolder(Path path) {
+    this.path = path;
+  }
+
+  /** Opens each file that is whole, and deletes the rest. */
+  List<Base> openAll() throws IOException {
+    Files.createDirectories(path);
+    List<Base> bases = new ArrayList<>();
+    try (Stream<Path> files = Files.list(path)) {
+      for (Path file : files.sorted().toList()) {
+        try {
+          bases.add(Base.open(file, FoldPace.full()));
+        } catch (IOException e) {
+          LOG.warn("{}; its listings will be indexed again", e.getMessage());
+          IOUtils.rm(file);
+        }
+      }
+    } catch (IOException | RuntimeException e) {
+      bases.forEach(Base::release);
+      throw e;
+    }
+    return bases;
+  }
+
+  Path newFile() {
+    return path.resolve(UUID.randomUUID() + ".base");
+  }
+
+  /** Deletes a base's file and lets go of it. Searches that still hold it read on. */
+  static void discard(Base base) {
+    IOUtils.deleteFilesIgnoringExceptions(base.path());
+    base.release();
+  }
+}

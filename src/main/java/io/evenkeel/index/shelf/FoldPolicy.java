@@ -1,0 +1,91 @@
+package io.evenkeel.index.shelf;
+
+import io.evenkeel.index.segment.LiveSegment;
+import io.evenkeel.index.segment.Segment;
+import io.evenkeel.index.segment.TermField;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Chooses what to fold. Each segment costs every search a little, and each fold costs a lot once.
+ * So there is one rule: a base is folded together with all the smaller segments as soon as they,
+ * and its own dead slots, come to one <em>ratio</em>th of it. The faster listings arrive, the lower
+ * the ratio.
+ *
+ * @param deltaListings how many listings a delta takes before it is folded, unless they pour in
+ * @param calmRatio the ratio while few listings arrive
+ */
+public record FoldPolicy(int deltaListings, double calmRatio) {
+  /** Every search reads these, so they are kept to a large base, a small one and the delta. */
+  private static final FoldPolicy SERVED = new FoldPolicy(256, 32);
+
+  /** These are read only to cover for a neighbour. */
+  private static final FoldPolicy STANDBY = new FoldPolicy(1024, 3);
+
+  /** In a bulk load, eight bases of a size make one of the next. */
+  private static final double LEAST_RATIO = 1 / 7.0;
+
+  /** Up to this many slots filled or killed a second are calm. */
+  private static final double CALM_RATE = 100;
+
+  /** These keep a fold's arrays within the heap, and its sections' places within an int. */
+  private static final long MOST_TERMS = 2_500_000;
+
+  private static final long MOST_BYTES = 1L << 30;
+
+  /** Each server's differs by up to a quarter, so that servers loaded together fold apart. */
+  public static FoldPolicy of(boolean served, int server) {
+    FoldPolicy usual = served ? SERVED : STANDBY;
+    double spread = 0.75 + 0.5 * (server * 0.618034 % 1);
+    return new FoldPolicy((int) (usual.deltaListings * spread), usual.calmRatio * spread);
+  }
+
+  double ratio(double changesPerSecond) {
+    double calmness = CALM_RATE / Math.max(CALM_RATE, changesPerSecond);
+    return Math.max(LEAST_RATIO, calmRatio * calmness * calmness);
+  }
+
+  /**
+   * The segments to fold now, if any.
+   *
+   * @param deltas which must all be folded, and are few
+   * @param mostListings the most that may be folded
+   */
+  static List<LiveSegment> choose(
+      List<LiveSegment> deltas, List<LiveSegment> bases, double ratio, int mostListings) {
+    List<LiveSegment> rising = new ArrayList<>(bases);
+    rising.sort(Comparator.comparingInt(LiveSegment::liveCount));
+    List<LiveSegment> all = new ArrayList<>(deltas);
+    int chosen = all.size();
+    long listings = deltas.stream().mapToInt(LiveSegment::liveCount).sum();
+    long terms = deltas.stream().mapToLong(FoldPolicy::terms).sum();
+    long bytes = 0;
+    for (LiveSegment base : rising) {
+      int dead = base.segment().size() - base.liveCount();
+      terms += terms(base);
+      bytes += base.segment().bytes();
+      if (listings + base.liveCount() > mostListings || terms > MOST_TERMS || bytes > MOST_BYTES) {
+        break;
+      }
+      all.add(base);
+      chosen = base.liveCount() <= ratio * Math.max(listings, dead) ? all.size() : chosen;
+      listings += base.liveCount();
+    }
+    return chosen > 0 ? all.subList(0, chosen) : wasteful(rising, ratio, mostListings);
+  }
+
+  /** A base that is too large to fold with others is folded alone, to drop its dead slots. */
+  private static List<LiveSegment> wasteful(List<LiveSegment> bases, double ratio, int most) {
+    return bases.stream()
+        .filter(base -> base.liveCount() <= most)
+        .filter(base -> base.liveCount() <= ratio * (base.segment().size() - base.liveCount()))
+        .limit(1)
+        .toList();
+  }
+
+  private static long terms(LiveSegment live) {
+    Segment segment = live.segment();
+    return segment.termFields().values().stream().mapToLong(TermField::size).max().orElse(0);
+  }
+}

@@ -1,0 +1,250 @@
+package io.evenkeel.index.shelf;
+
+import io.evenkeel.index.base.Base;
+import io.evenkeel.index.base.FoldPace;
+import io.evenkeel.index.delta.Delta;
+import io.evenkeel.index.segment.LiveSegment;
+import io.evenkeel.index.segment.Postings;
+import io.evenkeel.index.segment.Segment;
+import io.evenkeel.schema.AnalysedListing;
+import io.evenkeel.store.Listing;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
+import org.apache.lucene.util.BytesRef;
+
+/**
+ * Some listings, in a few bases and a delta. New listings go to the delta. When that has enough it
+ * is <em>sealed</em>, and folded into a base in the background. Confined to one thread.
+ */
+public final class Shelf implements AutoCloseable {
+  /** The test that spares {@link #removeIf} looking at a segment's slots. */
+  public static final IntPredicate NO_SLOT = _ -> false;
+
+  /** A delta that fills faster than this is left to fill right up, as in a bulk load. */
+  private static final long LEAST_DELTA_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** The rate of writes is a mean over about this long, so a pause does not end a bulk load. */
+  private static final double RATE_SECONDS = 2;
+
+  /** While one fold runs, a second of this size at most may start, so deltas never wait long. */
+  private static final int MOST_IN_SECOND_FOLD = 40_000;
+
+  /** With this many sealed deltas on the heap, the next waits. */
+  private static final int MOST_SEALED = 2;
+
+  /**
+   * What a shelf needs of its server.
+   *
+   * @param searched whether searches are running, for which folds should make room
+   * @param wake is run, on any thread, when {@link #maintain} has something to do
+   */
+  public record Host(BooleanSupplier searched, Runnable wake) {}
+
+  private final BaseFolder folder;
+  private final FoldPolicy policy;
+  private final Host host;
+
+  /** The bases and the sealed deltas. */
+  private final List<LiveSegment> sealed = new ArrayList<>();
+
+  private final List<FoldJob> folds = new ArrayList<>();
+  private final Postings.Buffer buffer = new Postings.Buffer();
+  private OpenDelta open = new OpenDelta();
+  private long openSinceNanos;
+  private double changesPerSecond;
+  private int changesSinceRate;
+  private long rateAtNanos;
+  private volatile boolean pressed;
+
+  /** Opens the bases in a folder, with every slot live. */
+  public Shelf(Path path, FoldPolicy policy, Host host, long nowNanos) throws IOException {
+    this.policy = policy;
+    this.host = host;
+    folder = new BaseFolder(path);
+    folder.openAll().forEach(base -> sealed.add(LiveSegment.of(base)));
+    sortSealed();
+    openSinceNanos = nowNanos;
+    rateAtNanos = nowNanos;
+  }
+
+  /** The segments as they are now, largest first. Whoever keeps them must retain them. */
+  public List<LiveSegment> segments() {
+    List<LiveSegment> all = new ArrayList<>(sealed);
+    all.add(open.view());
+    return all;
+  }
+
+  /** Adds a listing whose id has no live slot. If folding is far behind, it waits for that. */
+  public void add(int group, Listing listing, AnalysedListing values, long nowNanos)
+      throws IOException {
+    open.delta.add(group, listing, values);
+    changesSinceRate++;
+    if (open.delta.fullness() >= 1) {
+      while (isBehind()) {
+        startFolds();
+        if (!folds.isEmpty()) {
+          finish(folds.getLast());
+        }
+      }
+      seal(nowNanos);
+      maintain(nowNanos);
+    }
+  }
+
+  /** Whether the next full delta will have to wait. */
+  public boolean isBehind() {
+    return sealedDeltas().size() >= MOST_SEALED;
+  }
+
+  /** Kills the slots of an id, whose hash is given. Returns whether there were any. */
+  public boolean remove(BytesRef id, long hash) {
+    return change(live -> live.without(id, hash, buffer), open.delta.hasId(id, hash));
+  }
+
+  /** Kills the live slots that each segment's test accepts. Returns whether there were any. */
+  public boolean removeIf(Function<Segment, IntPredicate> tests) {
+    return change(
+        live -> {
+          IntPredicate test = tests.apply(live.segment());
+          return test == NO_SLOT ? live : live.without(test);
+        },
+        true);
+  }
+
+  private boolean change(UnaryOperator<LiveSegment> kill, boolean inOpenDelta) {
+    int killed = 0;
+    for (int i = 0; i < sealed.size(); i++) {
+      LiveSegment before = sealed.get(i);
+      sealed.set(i, kill.apply(before));
+      killed += before.liveCount() - sealed.get(i).liveCount();
+    }
+    if (inOpenDelta) {
+      LiveSegment before = open.view();
+      open.live = kill.apply(before);
+      killed += before.liveCount() - open.live.liveCount();
+    }
+    changesSinceRate += killed;
+    return killed > 0;
+  }
+
+  /** Takes in finished folds, and starts those that are due. Returns whether segments changed. */
+  public boolean maintain(long nowNanos) throws IOException {
+    double seconds = (nowNanos - rateAtNanos) / 1e9;
+    changesPerSecond =
+        changesPerSecond * Math.exp(-seconds / RATE_SECONDS) + changesSinceRate / RATE_SECONDS;
+    changesSinceRate = 0;
+    rateAtNanos = nowNanos;
+    List<FoldJob> done = folds.stream().filter(FoldJob::isDone).toList();
+    for (FoldJob fold : done) {
+      finish(fold);
+    }
+    if (open.delta.size() >= policy.deltaListings()
+        && nowNanos - openSinceNanos >= LEAST_DELTA_NANOS
+        && sealedDeltas().isEmpty()) {
+      seal(nowNanos);
+    }
+    return startFolds() | !done.isEmpty();
+  }
+
+  private void seal(long nowNanos) {
+    sealed.add(open.view());
+    open = new OpenDelta();
+    openSinceNanos = nowNanos;
+  }
+
+  private List<LiveSegment> sealedDeltas() {
+    return sealed.stream().filter(live -> !(live.segment() instanceof Base)).toList();
+  }
+
+  /** Returns whether it dropped a segment that had no live slot. */
+  private boolean startFolds() {
+    List<LiveSegment> idle =
+        sealed.stream()
+            .filter(live -> folds.stream().noneMatch(fold -> fold.reads(live.segment())))
+            .toList();
+    List<LiveSegment> deltas = new ArrayList<>();
+    List<LiveSegment> bases = new ArrayList<>();
+    for (LiveSegment live : idle) {
+      if (live.liveCount() == 0) {
+        drop(live);
+      } else {
+        (live.segment() instanceof Base ? bases : deltas).add(live);
+      }
+    }
+    if (folds.size() < 2) {
+      double ratio = policy.ratio(changesPerSecond);
+      int most = folds.isEmpty() ? Segment.MAX_SLOTS : MOST_IN_SECOND_FOLD;
+      List<LiveSegment> chosen = FoldPolicy.choose(deltas, bases, ratio, most);
+      if (!chosen.isEmpty()) {
+        var pace = new FoldPace(() -> !pressed && host.searched.getAsBoolean());
+        folds.add(new FoldJob(chosen, folder.newFile(), pace, host.wake));
+      }
+    }
+    pressed = isBehind() || open.delta.fullness() > 0.5;
+    return deltas.size() + bases.size() < idle.size();
+  }
+
+  private void finish(FoldJob fold) throws IOException {
+    pressed = true;
+    folds.remove(fold);
+    LiveSegment folded =
+        fold.finish(
+            source ->
+                sealed.stream().filter(now -> now.segment() == source).findAny().orElseThrow());
+    sealed.stream().filter(live -> fold.reads(live.segment())).toList().forEach(this::drop);
+    sealed.add(folded);
+    sortSealed();
+  }
+
+  private void sortSealed() {
+    sealed.sort(Comparator.comparingInt(live -> -live.segment().size()));
+  }
+
+  private void drop(LiveSegment live) {
+    sealed.remove(live);
+    if (live.segment() instanceof Base base) {
+      BaseFolder.discard(base);
+    }
+  }
+
+  /** Whether no fold is running. */
+  public boolean isSettled() {
+    return folds.isEmpty();
+  }
+
+  /** Whether every file still has its checksum. */
+  public boolean isIntact() {
+    return sealed.stream()
+        .allMatch(live -> !(live.segment() instanceof Base b) || b.isIntact(FoldPace.full()));
+  }
+
+  /** Leaves the files. What is only in a delta is indexed again after the next start. */
+  @Override
+  public void close() {
+    folds.forEach(FoldJob::abandon);
+    folds.clear();
+    sealed.forEach(live -> live.segment().release());
+    sealed.clear();
+  }
+
+  /** The delta that takes new listings, and which of its slots are live. */
+  private static final class OpenDelta {
+    private final Delta delta = new Delta();
+    private LiveSegment live = LiveSegment.of(delta.view());
+
+    LiveSegment view() {
+      if (live.segment().size() < delta.size()) {
+        live = live.grownTo(delta.view());
+      }
+      return live;
+    }
+  }
+}
