@@ -2,17 +2,17 @@ package io.evenkeel.http;
 
 import io.evenkeel.http.Exchange.Phase;
 import io.evenkeel.runtime.ApiException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.Future;
@@ -205,17 +205,17 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       if (first.phase() != Phase.ANSWERED) {
         break;
       }
-      HttpObject message = first.nextMessage();
+      ByteBuf piece = first.nextPiece();
       if (!first.isBeingSent()) {
         unanswered.removeFirst();
         forWholeResponse.reset();
       }
-      context.write(message, context.voidPromise());
+      context.write(piece, context.voidPromise());
       wrote = true;
     }
     if (owesContinue && unanswered.size() == 1) {
       context.write(
-          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE),
+          Unpooled.copiedBuffer("HTTP/1.1 100 Continue\r\n\r\n", StandardCharsets.US_ASCII),
           context.voidPromise());
       owesContinue = false;
       wrote = true;
@@ -234,6 +234,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         return;
       }
       if (exchange.phase() == Phase.READY) {
+        threads.io().requestStarted();
         exchange.run(
             threads, reply -> context.executor().execute(() -> finish(context, exchange, reply)));
       }
@@ -245,6 +246,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void finish(ChannelHandlerContext context, Exchange exchange, Reply reply) {
+    threads.io().requestFinished();
     exchange.answer(reply);
     if (context.channel().isActive()) {
       advance(context);

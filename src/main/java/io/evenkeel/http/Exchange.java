@@ -6,10 +6,7 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Futures;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -49,7 +46,7 @@ final class Exchange {
    * @param quick renders small responses, and does nothing that could hold them up
    * @param workers virtual threads, for all that blocks or may take long
    */
-  record Threads(EventExecutor quick, Executor workers) {
+  record Threads(IoThread io, EventExecutor quick, Executor workers) {
     void runQuickly(Runnable task) {
       if (quick.inEventLoop()) {
         task.run();
@@ -156,13 +153,13 @@ final class Exchange {
         || request.body().size() > INLINE_BODY_BYTES) {
       threads.workers().execute(() -> handle(request, threads, done));
     } else {
-      handle(request, threads, done);
+      // After every socket has been read, so that requests are parsed back to back.
+      threads.io().execute(() -> handle(request, threads, done));
     }
   }
 
   private void handle(Accepted request, Threads threads, Consumer<Reply> done) {
-    Executor home = request.route().isBlocking() ? threads.workers() : threads::runQuickly;
-    Futures.attempt(() -> callHandler(request, home))
+    Futures.attempt(() -> callHandler(request, threads))
         .whenComplete(
             (answer, failure) -> {
               if (failure != null) {
@@ -175,14 +172,20 @@ final class Exchange {
             });
   }
 
-  private CompletableFuture<RestResponse> callHandler(Accepted request, Executor home) {
+  private CompletableFuture<RestResponse> callHandler(Accepted request, Threads threads) {
+    Executor home = request.route().isBlocking() ? threads.workers() : threads::runQuickly;
     try {
       return request
           .route()
           .handler()
           .handle(
               new RestRequest(
-                  request.params(), request.body().take(), startNanos, claim::add, home));
+                  request.params(),
+                  request.body().take(),
+                  startNanos,
+                  claim::add,
+                  home,
+                  threads.workers()));
     } catch (Error e) {
       return CompletableFuture.failedFuture(e); // A stack overflow must still get an answer.
     }
@@ -200,27 +203,19 @@ final class Exchange {
     phase = Phase.ANSWERED;
     reply = rendered;
     accepted = null;
-    if (!wantsBody) {
-      rendered.dropBody();
-    }
     RequestMetrics.record(routeName, rendered.status(), System.nanoTime() - startNanos);
   }
 
   /** The next part of the response. With the last, the request's memory is given back. */
-  HttpObject nextMessage() {
+  ByteBuf nextPiece() {
     Reply sending = Objects.requireNonNull(reply);
-    if (!sending.isBegun() && (!keepAlive || oldProtocol)) {
-      sending
-          .headers()
-          .set(
-              HttpHeaderNames.CONNECTION,
-              keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
-    }
-    HttpObject message = sending.next();
+    String connection =
+        keepAlive ? (oldProtocol ? "connection: keep-alive\r\n" : "") : "connection: close\r\n";
+    ByteBuf piece = sending.isBegun() ? sending.next() : sending.first(connection, wantsBody);
     if (sending.isSent()) {
       claim.release();
     }
-    return message;
+    return piece;
   }
 
   /** Whether some of the response has left, but not all. */
@@ -236,7 +231,7 @@ final class Exchange {
       claim.release();
     }
     if (reply != null) {
-      reply.dropBody();
+      reply.discard();
     }
   }
 

@@ -8,7 +8,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultEventExecutorGroup;
@@ -21,7 +20,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Listens for HTTP or HTTPS and hands requests to their routes. */
@@ -60,19 +59,20 @@ public final class HttpServer implements AutoCloseable {
     Credentials credentials = security == null ? null : Credentials.read(security.credentials());
     var table = new RouteTable(routes);
     var renderThreads =
-        new DefaultEventExecutorGroup(ioThreadCount(), new DefaultThreadFactory("render", true));
+        new DefaultEventExecutorGroup(
+            Math.ceilDiv(ioThreadCount(), 2), new DefaultThreadFactory("render", true));
     return bind(
         new InetSocketAddress(host, settings.port()),
         renderThreads,
         pipeline(
             security == null ? null : tls(security),
             new Semaphore(limits.connections()),
-            () ->
+            io ->
                 new Connection(
                     table,
                     limits,
                     new Gate(credentials),
-                    new Exchange.Threads(renderThreads.next(), workers))));
+                    new Exchange.Threads(io, renderThreads.next(), workers))));
   }
 
   private static SslContext tls(HttpSecurity security) throws IOException {
@@ -86,7 +86,7 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private static ChannelInitializer<Channel> pipeline(
-      @Nullable SslContext tls, Semaphore places, Supplier<Connection> connections) {
+      @Nullable SslContext tls, Semaphore places, Function<IoThread, Connection> connections) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -98,11 +98,8 @@ public final class HttpServer implements AutoCloseable {
         if (tls != null) {
           channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }
-        Connection connection = connections.get();
-        channel
-            .pipeline()
-            .addLast(
-                new RequestDecoder(connection::wantsInput), new HttpResponseEncoder(), connection);
+        Connection connection = connections.apply((IoThread) channel.eventLoop());
+        channel.pipeline().addLast(new RequestDecoder(connection::wantsInput), connection);
       }
     };
   }
@@ -112,7 +109,7 @@ public final class HttpServer implements AutoCloseable {
       EventExecutorGroup renderThreads,
       ChannelInitializer<Channel> pipeline)
       throws IOException {
-    EventLoopGroup ioThreads = Sockets.threads("http", ioThreadCount());
+    EventLoopGroup ioThreads = IoThread.group(ioThreadCount());
     ChannelFuture bound =
         new ServerBootstrap()
             .group(ioThreads)
@@ -138,11 +135,12 @@ public final class HttpServer implements AutoCloseable {
   }
 
   /**
-   * Few, because a busy thread finds more work waiting, while an idle one must be woken for each.
+   * Enough to keep the other cores busy, and no more: one thread serves about 12,000 searches a
+   * second, and each costs less the more of them it finds waiting.
    */
   private static int ioThreadCount() {
     int cores = Runtime.getRuntime().availableProcessors();
-    return Math.max(Math.min(2, cores), cores / 4);
+    return cores < 4 ? 1 : Math.max(2, cores / 8);
   }
 
   /** The port that it listens on. */

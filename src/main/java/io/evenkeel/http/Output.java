@@ -24,6 +24,13 @@ final class Output extends OutputStream {
   Output(ByteBufAllocator allocator, Allowance allowance) {
     this.allocator = allocator;
     this.allowance = allowance;
+    addPiece().setIndex(Reply.HEAD_ROOM, Reply.HEAD_ROOM);
+  }
+
+  private ByteBuf addPiece() {
+    allowance.takeBytes(PIECE_BYTES);
+    pieces.add(allocator.ioBuffer(PIECE_BYTES, PIECE_BYTES));
+    return pieces.getLast();
   }
 
   @Override
@@ -38,12 +45,9 @@ final class Output extends OutputStream {
       throw allowance.tooLong(MAX_BYTES);
     }
     for (int done = 0; done < length; ) {
-      if (size % PIECE_BYTES == 0) {
-        allowance.takeBytes(PIECE_BYTES);
-        pieces.add(allocator.ioBuffer(PIECE_BYTES, PIECE_BYTES));
-      }
-      int count = Math.min(length - done, PIECE_BYTES - size % PIECE_BYTES);
-      pieces.getLast().writeBytes(bytes, offset + done, count);
+      ByteBuf piece = pieces.getLast().isWritable() ? pieces.getLast() : addPiece();
+      int count = Math.min(length - done, piece.writableBytes());
+      piece.writeBytes(bytes, offset + done, count);
       done += count;
       size += count;
     }

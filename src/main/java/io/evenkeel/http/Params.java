@@ -2,6 +2,7 @@ package io.evenkeel.http;
 
 import io.evenkeel.runtime.ApiException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -83,10 +84,13 @@ public record Params(Map<String, String> values) {
 
   /** Comma-separated values. */
   public List<String> list(String name) {
-    return Arrays.stream(get(name, "").split(","))
-        .map(String::strip)
-        .filter(value -> !value.isEmpty())
-        .toList();
+    List<String> parts = new ArrayList<>(1);
+    for (String part : get(name, "").split(",", -1)) {
+      if (!part.isBlank()) {
+        parts.add(part.strip());
+      }
+    }
+    return parts;
   }
 
   /** A time such as {@code 30s}. */

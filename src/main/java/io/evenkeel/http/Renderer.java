@@ -12,8 +12,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.util.AsciiString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -38,8 +36,19 @@ record Renderer(boolean pretty, FilterPath filterPath) {
           .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
           .build();
 
-  private static final AsciiString JSON_TYPE =
-      AsciiString.cached("application/json; charset=UTF-8");
+  private static final String JSON_TYPE = "content-type: application/json; charset=UTF-8\r\n";
+  private static final String CHALLENGE =
+      "www-authenticate: Basic realm=\"Evenkeel\", charset=\"UTF-8\"\r\n";
+
+  /**
+   * A browser may show the response as a page: it loads nothing from elsewhere and is not framed.
+   */
+  private static final String CONFINED =
+      """
+      content-security-policy: default-src 'self'; img-src 'self' data:; frame-ancestors 'none'\r
+      x-content-type-options: nosniff\r
+      """;
+
   private static final int TOKENS_PER_CHECK = 64;
 
   static Renderer of(Params params) {
@@ -64,8 +73,10 @@ record Renderer(boolean pretty, FilterPath filterPath) {
       case RestResponse.OfJson(int status, JsonBody body, boolean _) ->
           new Reply(status, JSON_TYPE, json(body, allocator, allowance).pieces());
       case RestResponse.OfBytes(int status, String type, byte[] body) ->
-          confined(
-              new Reply(status, type, fill(allocator, allowance, out -> out.write(body)).pieces()));
+          new Reply(
+              status,
+              "content-type: " + type + "\r\n" + CONFINED,
+              fill(allocator, allowance, out -> out.write(body)).pieces());
     };
   }
 
@@ -74,7 +85,8 @@ record Renderer(boolean pretty, FilterPath filterPath) {
    * filter written for the answer would hide it.
    */
   Reply render(ApiException error) {
-    var bytes = new ByteArrayOutputStream(256);
+    var bytes = new ByteArrayOutputStream(1024);
+    bytes.writeBytes(new byte[Reply.HEAD_ROOM]);
     try {
       generate(json -> Errors.write(indented(json), error), bytes);
     } catch (IOException e) {
@@ -84,7 +96,9 @@ record Renderer(boolean pretty, FilterPath filterPath) {
       bytes.write('\n');
     }
     return new Reply(
-        error.status(), JSON_TYPE, List.of(Unpooled.wrappedBuffer(bytes.toByteArray())));
+        error.status(),
+        error.status() == 401 ? JSON_TYPE + CHALLENGE : JSON_TYPE,
+        List.of(Unpooled.wrappedBuffer(bytes.toByteArray()).skipBytes(Reply.HEAD_ROOM)));
   }
 
   private Output json(JsonBody body, ByteBufAllocator allocator, Allowance allowance) {
@@ -161,16 +175,5 @@ record Renderer(boolean pretty, FilterPath filterPath) {
         out.discard();
       }
     }
-  }
-
-  /** A browser may show this as a page: it loads nothing from elsewhere and cannot be framed. */
-  private static Reply confined(Reply reply) {
-    reply
-        .headers()
-        .add(
-            HttpHeaderNames.CONTENT_SECURITY_POLICY,
-            "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'")
-        .add("x-content-type-options", "nosniff");
-    return reply;
   }
 }

@@ -1,54 +1,39 @@
 package io.evenkeel.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpContent;
-import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
-import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.DefaultLastHttpContent;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpHeadersFactory;
-import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpVersion;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.List;
 
-/** A rendered response, which is handed to its connection a piece at a time. For one thread. */
+/**
+ * A rendered response, which is handed to its connection a piece at a time. For one thread.
+ *
+ * <p>The head goes into room that the first piece has left for it, so a small response is one
+ * buffer that is never copied. Nothing in a head comes from a client.
+ */
 final class Reply {
-  /** No header of a response comes from a client, so there is nothing to validate. */
-  private static final HttpHeadersFactory HEADERS =
-      DefaultHttpHeadersFactory.headersFactory().withValidation(false);
+  /** The bytes that the first piece must leave before its reader index. */
+  static final int HEAD_ROOM = 384;
 
-  private final HttpResponseStatus status;
-  private final HttpHeaders headers = HEADERS.newHeaders();
+  private final int status;
+  private final String headers;
   private final ArrayDeque<ByteBuf> pieces;
+  private int length;
   private boolean begun;
 
-  Reply(int status, CharSequence contentType, List<ByteBuf> body) {
-    this.status = HttpResponseStatus.valueOf(status);
+  /** {@code headers} are whole lines. There is at least one piece. */
+  Reply(int status, String headers, List<ByteBuf> body) {
+    this.status = status;
+    this.headers = headers;
     pieces = new ArrayDeque<>(body);
-    int length = 0;
     for (ByteBuf piece : body) {
       length += piece.readableBytes();
-    }
-    headers
-        .add(HttpHeaderNames.CONTENT_TYPE, contentType)
-        .addInt(HttpHeaderNames.CONTENT_LENGTH, length);
-    if (status == HttpResponseStatus.UNAUTHORIZED.code()) {
-      headers.add(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Evenkeel\", charset=\"UTF-8\"");
     }
   }
 
   int status() {
-    return status.code();
-  }
-
-  HttpHeaders headers() {
-    return headers;
+    return status;
   }
 
   boolean isBegun() {
@@ -56,28 +41,36 @@ final class Reply {
   }
 
   boolean isSent() {
-    return begun && pieces.isEmpty();
+    return pieces.isEmpty();
   }
 
-  /** The next message to write. */
-  HttpObject next() {
-    if (begun) {
-      ByteBuf piece = pieces.removeFirst();
-      return pieces.isEmpty()
-          ? new DefaultLastHttpContent(piece, EmptyHttpHeaders.INSTANCE)
-          : new DefaultHttpContent(piece);
-    }
+  /** The head, with more header lines, and as much of the body as shares its piece. */
+  ByteBuf first(String moreHeaders, boolean withBody) {
     begun = true;
-    if (pieces.size() > 1) {
-      return new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, headers);
+    ByteBuf piece = next();
+    if (!withBody) {
+      piece.writerIndex(HEAD_ROOM);
+      discard();
     }
-    ByteBuf body = pieces.isEmpty() ? Unpooled.EMPTY_BUFFER : pieces.removeFirst();
-    return new DefaultFullHttpResponse(
-        HttpVersion.HTTP_1_1, status, body, headers, EmptyHttpHeaders.INSTANCE);
+    String head =
+        "HTTP/1.1 "
+            + HttpResponseStatus.valueOf(status)
+            + "\r\n"
+            + headers
+            + moreHeaders
+            + "content-length: "
+            + length
+            + "\r\n\r\n";
+    byte[] bytes = head.getBytes(StandardCharsets.ISO_8859_1);
+    return piece.setBytes(HEAD_ROOM - bytes.length, bytes).readerIndex(HEAD_ROOM - bytes.length);
   }
 
-  /** Frees what has not been sent of the body. */
-  void dropBody() {
+  ByteBuf next() {
+    return pieces.removeFirst();
+  }
+
+  /** Frees what has not been sent. */
+  void discard() {
     pieces.forEach(ByteBuf::release);
     pieces.clear();
   }

@@ -14,9 +14,15 @@ import java.util.function.LongConsumer;
  * @param memory charges more bytes to the memory budget until the response is sent, or gives some
  *     back if the number is negative. It throws a 429 or 413, which must end the request
  * @param home where to go on after waiting, which is never a network thread
+ * @param workers for work that may take long
  */
 public record RestRequest(
-    Params params, byte[] body, long startNanos, LongConsumer memory, Executor home) {
+    Params params,
+    byte[] body,
+    long startNanos,
+    LongConsumer memory,
+    Executor home,
+    Executor workers) {
   /** The body as an object, which is empty if there is no body. */
   public ObjectNode json() {
     return Json.parseObject(body);

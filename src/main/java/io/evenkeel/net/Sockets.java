@@ -1,6 +1,7 @@
 package io.evenkeel.net;
 
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -28,10 +29,11 @@ public final class Sockets {
   private Sockets() {}
 
   public static EventLoopGroup threads(String name, int count) {
-    return new MultiThreadIoEventLoopGroup(
-        count,
-        new DefaultThreadFactory(name, true),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    return new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory(name, true), handlers());
+  }
+
+  public static IoHandlerFactory handlers() {
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
   public static Class<? extends ServerSocketChannel> serverChannel() {

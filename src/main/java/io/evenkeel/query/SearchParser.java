@@ -25,7 +25,6 @@ import io.evenkeel.schema.value.Units;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,7 +32,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +39,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param index the name of the index
  * @param nowMillis the time that {@code now} stands for
+ * @param beforeAutomaton runs before each pattern or fuzzy term is built, which is the only step
+ *     that can take long for a short body. What it throws ends the parsing
  */
-public record SearchParser(String index, Schema schema, TermStatistics statistics, long nowMillis) {
+public record SearchParser(
+    String index,
+    Schema schema,
+    TermStatistics statistics,
+    long nowMillis,
+    Runnable beforeAutomaton) {
   /** The most that {@code from + size} may be. */
   public static final int MAX_WINDOW = 10_000;
 
@@ -72,40 +77,29 @@ public record SearchParser(String index, Schema schema, TermStatistics statistic
           .flatMap(Set::stream)
           .collect(Collectors.toUnmodifiableSet());
 
-  /**
-   * Reads the body of {@code _search}, which may be empty. URL parameters override it. The body
-   * must not change afterwards, because it is kept to recognize a repeat.
-   */
-  public SearchRequest search(byte[] body, Map<String, String> parameters) {
-    Map<String, String> own = new HashMap<>(parameters);
-    own.keySet().retainAll(PARAMETERS);
-    var key = new RecentSearches.Key(index, schema, new BytesRef(body), own);
-    RecentSearches recent = RecentSearches.of(statistics);
-    SearchRequest request = recent.get(key);
-    if (request == null) {
-      ParseContext context = newContext();
-      request = search(context, body, own);
-
-      if (!context.usedNow()) {
-        recent.put(key, request);
-      }
-    }
-    return request;
+  /** A parser that builds automata without a pause. */
+  public SearchParser(String index, Schema schema, TermStatistics statistics, long nowMillis) {
+    this(index, schema, statistics, nowMillis, () -> {});
   }
 
-  private SearchRequest search(ParseContext context, byte[] body, Map<String, String> parameters) {
+  public SearchParser beforeEachAutomaton(Runnable action) {
+    return new SearchParser(index, schema, statistics, nowMillis, action);
+  }
+
+  /** Reads the body of {@code _search}, which may be empty. URL parameters override it. */
+  public SearchRequest search(byte[] body, Map<String, String> parameters) {
     ObjectNode json = read(body, parameters);
-    for (String name : PLAIN_PARAMETERS) {
-      if (parameters.containsKey(name)) {
-        json.put(name, parameters.get(name));
-      }
-    }
-    if (parameters.containsKey("sort")) {
-      json.set("sort", sortParameter(parameters.get("sort")));
-    }
+    parameters.forEach(
+        (name, value) -> {
+          if (PLAIN_PARAMETERS.contains(name)) {
+            json.put(name, value);
+          } else if (name.equals("sort")) {
+            json.set(name, sortParameter(value));
+          }
+        });
     boolean sourceInUrl = !Collections.disjoint(parameters.keySet(), SourceFilter.PARAMETERS);
     return search(
-        context,
+        newContext(),
         ParseContext.options(json, "search"),
         sourceInUrl ? SourceFilter.fromParameters(parameters) : null);
   }
@@ -120,7 +114,7 @@ public record SearchParser(String index, Schema schema, TermStatistics statistic
   }
 
   private ParseContext newContext() {
-    return new ParseContext(index, schema, statistics, nowMillis);
+    return new ParseContext(index, schema, statistics, nowMillis, beforeAutomaton);
   }
 
   private SearchRequest search(
@@ -186,8 +180,10 @@ public record SearchParser(String index, Schema schema, TermStatistics statistic
     options.allowOnly("explain", "false");
     options.allowOnly("profile", "false");
     // A number asks for a total that is exact at least that far, and totals are always exact.
+    String track = options.text("track_total_hits", "true");
     boolean total =
-        COUNT.matcher(options.text("track_total_hits", "true")).matches()
+        track.equals("true")
+            || COUNT.matcher(track).matches()
             || options.flag("track_total_hits", true);
     return new SearchRequest.Shown(
         total, options.flag("version", false), options.flag("seq_no_primary_term", false));

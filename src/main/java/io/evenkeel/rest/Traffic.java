@@ -15,9 +15,11 @@ public final class Traffic {
           .withoutExemplars()
           .register();
 
+  private static final long MAX_MICROS = 600_000_000;
+
   private final CounterDataPoint succeeded;
   private final CounterDataPoint failed;
-  private final Recorder micros = new Recorder(2);
+  private final Recorder micros = new Recorder(MAX_MICROS, 2);
   private volatile Histogram recent = new Histogram(2);
 
   public Traffic(String kind) {
@@ -29,7 +31,7 @@ public final class Traffic {
   public void record(int successes, int failures, long startNanos) {
     succeeded.inc(successes);
     failed.inc(failures);
-    micros.recordValue((System.nanoTime() - startNanos) / 1000);
+    micros.recordValue(Math.min(MAX_MICROS, (System.nanoTime() - startNanos) / 1000));
   }
 
   /** Ends the window that {@link #recentMillis} reports on, and starts the next. */

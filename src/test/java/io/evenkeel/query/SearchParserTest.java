@@ -12,7 +12,6 @@ import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.runtime.ApiException;
-import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.Glob;
 import java.io.IOException;
 import java.time.Duration;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -107,20 +107,14 @@ class SearchParserTest {
   }
 
   @Test
-  void aRepeatIsParsedAgainIfAnythingThatItDependsOnHasChanged() {
-    byte[] plain = "{\"query\":{\"exists\":{\"field\":\"n\"}}}".getBytes(UTF_8);
-    byte[] timed = "{\"query\":{\"range\":{\"posted\":{\"gt\":\"now\"}}}}".getBytes(UTF_8);
-    var later = new SearchParser("jobs", parser.schema(), parser.statistics(), NOW + 1);
-    var unmapped =
-        new SearchParser(
-            "jobs", Schema.parse(Schema.define(new byte[0])), parser.statistics(), NOW);
-    SearchRequest first = parser.search(plain, Map.of());
+  void onlyPatternsAndFuzzyTermsAnnounceThatTheyMayTakeLong() {
+    var announced = new AtomicInteger();
+    SearchParser counting = parser.beforeEachAutomaton(announced::incrementAndGet);
 
-    assertThat(later.search(plain.clone(), Map.of("preference", "a"))).isSameAs(first);
-    assertThat(parser.search(plain, Map.of("size", "1")).size()).isEqualTo(1);
-    assertThat(unmapped.search(plain, Map.of()).plan().query()).isEqualTo(Node.NONE);
-    assertThat(later.search(timed, Map.of()).plan())
-        .isNotEqualTo(parser.search(timed, Map.of()).plan());
+    counting.search(new byte[0], Map.of("q", "title:(staff nurse) AND n:[1 TO 5]"));
+    assertThat(announced).hasValue(0);
+    counting.search(new byte[0], Map.of("q", "title:(sta* n?rse nigth~1)"));
+    assertThat(announced).hasValue(3);
   }
 
   @Test

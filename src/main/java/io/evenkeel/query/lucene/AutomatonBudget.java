@@ -18,10 +18,16 @@ public final class AutomatonBudget {
   private static final int MAX_MIB = 8;
 
   private final Set<NearTerms> nearTerms = new HashSet<>();
+  private final Runnable beforeBuilding;
   private long bytes;
+
+  public AutomatonBudget(Runnable beforeBuilding) {
+    this.beforeBuilding = beforeBuilding;
+  }
 
   /** Counts a prefix, a wildcard or a range of terms, and returns it. */
   public Node count(Node pattern) {
+    beforeBuilding.run();
     try {
       add(((AutomatonQuery) LuceneQueries.matching(pattern)).ramBytesUsed());
       return pattern;
@@ -33,6 +39,7 @@ public final class AutomatonBudget {
   /** Counts a fuzzy term, and returns it. Fields that are searched for the same one share it. */
   public NearTerms count(NearTerms near) {
     if (nearTerms.add(near)) {
+      beforeBuilding.run();
       add(near.automaton().ramBytesUsed());
     }
     return near;

@@ -3,6 +3,7 @@ package io.evenkeel.query.parse;
 import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Node.Phrase.Word;
 import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
@@ -60,6 +61,9 @@ final class Match {
   private final boolean lenient;
   private final boolean synonymPhrases;
   private final ZeroTerms zeroTerms;
+
+  /** Fields usually share their analyzer, so the text is analysed once for all of them. */
+  private @Nullable PlainWords lastWords;
 
   Match(ParseContext context, Kind kind, Options options, boolean lenientByDefault) {
     this.context = context;
@@ -136,6 +140,25 @@ final class Match {
 
   /** Analyses the text as for a field, and lets {@code leaves} turn its terms into nodes. */
   @Nullable Node analyzed(Mapped.Leaf field, TextLeaves leaves) {
+    Analyzer own = requireNonNull(analyzerOf(field));
+    if (kind == Kind.WORDS || kind == Kind.PHRASE) {
+      if (lastWords == null || !lastWords.analyzer().equals(own)) {
+        lastWords = PlainWords.of(own, text);
+      }
+      List<Word> words = lastWords.words();
+      if (words != null) {
+        return words.isEmpty()
+            ? null
+            : kind == Kind.PHRASE
+                ? leaves.plainPhrase(words, slop)
+                : leaves.plainWords(words, operator, minimumShould);
+      }
+    }
+    return built(field, leaves);
+  }
+
+  /** As {@link #analyzed}, for any kind and any graph of terms. */
+  @Nullable Node built(Mapped.Leaf field, TextLeaves leaves) {
     var builder = new QueryBuilder(requireNonNull(analyzerOf(field)));
     builder.setAutoGenerateMultiTermSynonymsPhraseQuery(synonymPhrases);
     Query query =

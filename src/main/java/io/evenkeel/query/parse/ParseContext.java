@@ -32,13 +32,18 @@ public final class ParseContext {
 
   private final String index;
   private final Schema schema;
-  private final AutomatonBudget automata = new AutomatonBudget();
+  private final AutomatonBudget automata;
   private final Weights weights;
   private final long nowMillis;
   private int clauses;
-  private boolean usedNow;
 
-  public ParseContext(String index, Schema schema, TermStatistics statistics, long nowMillis) {
+  public ParseContext(
+      String index,
+      Schema schema,
+      TermStatistics statistics,
+      long nowMillis,
+      Runnable beforeAutomaton) {
+    this.automata = new AutomatonBudget(beforeAutomaton);
     this.index = index;
     this.schema = schema;
     this.weights = new Weights(statistics, this::countAutomaton, automata);
@@ -122,27 +127,19 @@ public final class ParseContext {
   /** Reads dates of a field, heeding the {@code format} and {@code time_zone} options. */
   public DateMath dates(DateFormat mapped, Options options) {
     String format = options.optionalText("format");
-    String zone = options.text("time_zone", "Z");
+    String zone = options.optionalText("time_zone");
     try {
       return new DateMath(
-          format == null ? mapped : DateFormat.of(format), ZoneId.of(zone), this::now);
+          format == null ? mapped : DateFormat.of(format),
+          zone == null ? ZoneOffset.UTC : ZoneId.of(zone),
+          () -> nowMillis);
     } catch (DateTimeException _) {
-      throw options.unsupported("time_zone", zone);
+      throw options.unsupported("time_zone", String.valueOf(zone));
     }
   }
 
   DateMath dates(DateFormat mapped) {
-    return new DateMath(mapped, ZoneOffset.UTC, this::now);
-  }
-
-  private long now() {
-    usedNow = true;
-    return nowMillis;
-  }
-
-  /** Whether what was parsed depends on the time. */
-  public boolean usedNow() {
-    return usedNow;
+    return new DateMath(mapped, ZoneOffset.UTC, () -> nowMillis);
   }
 
   /** Counts a clause against the limit. */

@@ -6,6 +6,7 @@ import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -162,6 +163,10 @@ public final class QueryParser {
   }
 
   private List<Node> clauses(Options options, String key, float boost) {
-    return options.list(key).stream().map(json -> parse(json, boost)).toList();
+    List<Node> clauses = new ArrayList<>();
+    for (JsonNode json : options.list(key)) {
+      clauses.add(parse(json, boost));
+    }
+    return clauses;
   }
 }

@@ -49,6 +49,30 @@ class TextLeaves {
     };
   }
 
+  /** Finished words that follow one another, each a clause of its own. */
+  final Node plainWords(List<Word> words, Match.Operator operator, @Nullable String minimumShould) {
+    List<Node> clauses = new ArrayList<>(words.size());
+    for (Word word : words) {
+      context.countClause();
+      clauses.add(position(List.of(word.text())));
+    }
+    if (clauses.size() == 1) {
+      return clauses.getFirst();
+    }
+    List<Node> must = operator == Match.Operator.AND ? clauses : List.of();
+    List<Node> should = operator == Match.Operator.AND ? List.of() : clauses;
+    return Nodes.bool(
+        must, should, List.of(), List.of(), MinimumShouldMatch.of(minimumShould, should.size()));
+  }
+
+  /** The same words as a phrase. */
+  final Node plainPhrase(List<Word> words, int slop) {
+    words.forEach(_ -> context.countClause());
+    return words.size() == 1
+        ? position(List.of(words.getFirst().text()))
+        : phrase(words, slop, false);
+  }
+
   /** Among words only the last is unfinished; among a phrase's spellings, each one is. */
   private static Match.Kind kindOf(Query clause, Match.Kind whole, boolean last) {
     if (whole == Match.Kind.WORDS_PREFIX && clause instanceof BooleanQuery spellings) {

@@ -158,9 +158,18 @@ public final class Nodes {
           minimum);
     }
 
+    /** Comparing a few nodes in pairs is quicker than hashing them. */
+    private static boolean mayRepeat(List<Node> nodes) {
+      boolean repeats = nodes.size() > 8;
+      for (int i = 1; i < nodes.size() && !repeats; i++) {
+        repeats = nodes.get(i) instanceof Node.Term term && nodes.indexOf(term) < i;
+      }
+      return repeats;
+    }
+
     /** Joins a term that is given twice into one of twice the weight, as Lucene would. */
     private static List<Node> sumRepeats(List<Node> nodes) {
-      if (nodes.size() < 2) {
+      if (!mayRepeat(nodes)) {
         return List.copyOf(nodes);
       }
       Map<Node, Integer> repeats = new HashMap<>();

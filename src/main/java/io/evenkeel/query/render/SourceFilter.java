@@ -66,7 +66,9 @@ public record SourceFilter(boolean enabled, List<Glob> includes, List<Glob> excl
   }
 
   private static List<Glob> globs(List<String> patterns) {
-    return patterns.stream().map(Glob::new).toList();
+    var globs = new Glob[patterns.size()];
+    Arrays.setAll(globs, i -> new Glob(patterns.get(i)));
+    return List.of(globs);
   }
 
   /** The JSON to show of a stored source. Values that are kept are copied byte for byte. */

@@ -79,11 +79,45 @@ public final class Searches {
 
   private CompletableFuture<Answer> run(
       RestRequest request, Params params, Function<SearchParser, SearchRequest> parse) {
-    return Futures.attempt(() -> searcher.search(params, parse, request.home()))
+    return start(request, params, parse)
+        .exceptionallyCompose(
+            failure ->
+                Futures.cause(failure) instanceof SlowToParse
+                    ? CompletableFuture.supplyAsync(
+                            () -> start(request, params, parse), request.workers())
+                        .thenCompose(Function.identity())
+                    : CompletableFuture.failedFuture(failure))
         .whenComplete(
             (answer, _) -> {
               int complete = answer != null && answer.isComplete() ? 1 : 0;
               traffic.record(complete, 1 - complete, request.startNanos());
             });
+  }
+
+  private CompletableFuture<Answer> start(
+      RestRequest request, Params params, Function<SearchParser, SearchRequest> parse) {
+    Runnable pause = Thread.currentThread().isVirtual() ? Searches::giveWay : SlowToParse::raise;
+    return Futures.attempt(
+        () ->
+            searcher.search(
+                params, parser -> parse.apply(parser.beforeEachAutomaton(pause)), request.home()));
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck") // A virtual thread's yield does hand over its carrier.
+  private static void giveWay() {
+    Thread.yield();
+  }
+
+  /** Moves a search to a worker, because its parsing would hold up a network thread. */
+  private static final class SlowToParse extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    SlowToParse() {
+      super(null, null, false, false);
+    }
+
+    static void raise() {
+      throw new SlowToParse();
+    }
   }
 }

@@ -3,11 +3,11 @@ package io.evenkeel.schema.json;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.runtime.ApiException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,16 +15,20 @@ import org.jspecify.annotations.Nullable;
  * rest by name. As in OpenSearch, numbers and booleans may be written as strings.
  */
 public final class Options {
+  /** Looking through this many is quicker than hashing them. */
+  private static final int FEW_KEYS = 16;
+
   private final JsonNode json;
   private final String name;
   private final String errorType;
-  private final Set<String> read = new HashSet<>(4);
+  private final Collection<String> read;
 
   /** Errors are 400s of type {@code errorType} that start with {@code [name]}. */
   public Options(JsonNode json, String name, String errorType) {
     this.json = json;
     this.name = name;
     this.errorType = errorType;
+    read = json.size() <= FEW_KEYS ? new ArrayList<>(json.size()) : new HashSet<>();
     if (!json.isObject()) {
       throw error("must be an object, but is [" + StrictJson.preview(json) + "]");
     }
@@ -48,7 +52,9 @@ public final class Options {
     if (value == null) {
       return null;
     }
-    read.add(key);
+    if (!read.contains(key)) {
+      read.add(key);
+    }
     return value.isNull() ? null : value;
   }
 
@@ -73,7 +79,12 @@ public final class Options {
   }
 
   public List<String> texts(String key) {
-    return list(key).stream().map(value -> scalar(key, value)).toList();
+    List<JsonNode> values = list(key);
+    List<String> texts = new ArrayList<>(values.size());
+    for (JsonNode value : values) {
+      texts.add(scalar(key, value));
+    }
+    return texts;
   }
 
   public String text(String key) {
@@ -100,10 +111,13 @@ public final class Options {
 
   /** A finite number. */
   public double number(String key, double fallback) {
-    String text = optionalText(key);
-    if (text == null) {
+    JsonNode value = get(key);
+    if (value == null) {
       return fallback;
+    } else if (value.isInt()) {
+      return value.intValue();
     }
+    String text = scalar(key, value);
     try {
       double number = Double.parseDouble(text);
       if (Double.isFinite(number)) {
@@ -161,6 +175,9 @@ public final class Options {
 
   /** The one name not read so far, such as a query's field. {@code what} says what it names. */
   public String soleRemaining(String what) {
+    if (read.isEmpty() && json.size() == 1) {
+      return json.fieldNames().next();
+    }
     List<String> keys = remaining();
     if (keys.size() != 1) {
       throw error("takes exactly one " + what + ", but found " + keys.stream().limit(10).toList());

@@ -1,0 +1,62 @@
+package io.evenkeel.http;
+
+import io.evenkeel.net.Sockets;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * An event loop that lets work gather while it is busy. A thread that is woken for each request
+ * pays for the waking and then runs on cold caches, which costs several times what the request
+ * does. So passes over the sockets are spaced out, in step with the requests in flight: a few
+ * clients never wait, and many wait a little for much less CPU. See journal/router-cpu.md.
+ */
+final class IoThread extends SingleThreadIoEventLoop {
+  private static final long NANOS_PER_REQUEST = 200_000;
+  private static final long MAX_GAP_NANOS = 4_000_000;
+
+  /** Up to this many in flight, there is too little to gather. */
+  private static final int LEAST_REQUESTS = 8;
+
+  private int inFlight;
+  private long lastPassNanos;
+
+  private IoThread(IoEventLoopGroup parent, Executor executor, IoHandlerFactory handlers) {
+    super(parent, executor, handlers);
+  }
+
+  static EventLoopGroup group(int count) {
+    return new MultiThreadIoEventLoopGroup(
+        count, new DefaultThreadFactory("http", true), Sockets.handlers()) {
+      @Override
+      protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... args) {
+        return new IoThread(this, executor, handlers);
+      }
+    };
+  }
+
+  void requestStarted() {
+    inFlight++;
+  }
+
+  void requestFinished() {
+    inFlight--;
+  }
+
+  @Override
+  protected int runIo() {
+    if (inFlight > LEAST_REQUESTS) {
+      long gap = Math.min(MAX_GAP_NANOS, (inFlight - LEAST_REQUESTS) * NANOS_PER_REQUEST);
+      LockSupport.parkNanos(lastPassNanos + gap - System.nanoTime());
+    }
+    int handled = super.runIo();
+    lastPassNanos = System.nanoTime();
+    return handled;
+  }
+}
