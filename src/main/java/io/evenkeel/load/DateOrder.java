@@ -1,5 +1,10 @@
 package io.evenkeel.load;
 
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.text.ParsePosition;
+import java.util.Optional;
+import java.time.YearMonth;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
@@ -24,11 +29,17 @@ enum DateOrder {
 
   private static final Pattern ISO =
       Pattern.compile(
-          "\\d{4}-\\d\\d-\\d\\d(T\\d\\d:\\d\\d(:\\d\\d(\\.\\d{1,9})?)?(Z|[-+]\\d\\d:\\d\\d)?)?");
+          "\\d{4}-(?:0[1-9]|1[0-2])-\\d\\d(?:T(?:[01]\\d|2[0-3]):[0-5]\\d(?::[0-5]\\d(?:\\.\\d{1,9})?)?"
+              + "(?:Z|[-+](?:0\\d|1[0-7]):[0-5]\\d)?)?");
   private static final Pattern HAS_YEAR = Pattern.compile("(?<!\\d)\\d{4}(?!\\d)");
 
   @SuppressWarnings("ImmutableEnumChecker") // An unmodifiable list of immutable formatters.
   private final List<DateTimeFormatter> spellings;
+
+  /** Trying the spellings is slow, and a file's dates repeat. */
+  @SuppressWarnings("ImmutableEnumChecker") // It changes no result.
+  private final LoadingCache<String, Optional<String>> recent =
+      Caffeine.newBuilder().maximumSize(10_000).executor(Runnable::run).build(this::respell);
 
   DateOrder(String... numeric) {
     Stream<String> plain =
@@ -45,18 +56,29 @@ enum DateOrder {
 
   /** Returns the date in ISO 8601, unchanged if it already is, or null if it is not a date. */
   @Nullable String toIso(String text) {
-    if (text.length() < 8 || !HAS_YEAR.matcher(text).find()) {
+    if (text.length() < 8) {
       return null;
     }
+    if (ISO.matcher(text).matches()) {
+      var month = YearMonth.of(Integer.parseInt(text, 0, 4, 10), Integer.parseInt(text, 5, 7, 10));
+      return month.isValidDay(Integer.parseInt(text, 8, 10, 10)) ? text : null;
+    }
+    return HAS_YEAR.matcher(text).find() ? recent.get(text).orElse(null) : null;
+  }
+
+  private Optional<String> respell(String text) {
     for (DateTimeFormatter spelling : spellings) {
-      try {
-        TemporalAccessor date = spelling.parse(text);
-        return ISO.matcher(text).matches() ? text : iso(date);
-      } catch (DateTimeParseException anotherSpelling) {
-        // Try the next.
+      // Asked first without an exception, which costs more than the parsing.
+      var position = new ParsePosition(0);
+      if (spelling.parseUnresolved(text, position) != null && position.getIndex() == text.length()) {
+        try {
+          return Optional.of(iso(spelling.parse(text)));
+        } catch (DateTimeParseException noSuchDay) {
+          // Try the next.
+        }
       }
     }
-    return null;
+    return Optional.empty();
   }
 
   private static String iso(TemporalAccessor date) {

@@ -31,7 +31,8 @@ enum DecimalMark {
   }
 
   @Nullable BigDecimal parse(String text) {
-    return number.matcher(text).matches()
+    boolean mayBe = !text.isEmpty() && Character.isDigit(text.charAt(text.length() - 1));
+    return mayBe && number.matcher(text).matches()
         ? new BigDecimal(grouping.matcher(text).replaceAll("").replace(mark, '.'))
         : null;
   }

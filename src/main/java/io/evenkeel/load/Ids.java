@@ -80,6 +80,9 @@ final class Ids {
     if (named || row.id() != null) {
       return id;
     }
+    if (id != null && id.endsWith(".0")) { // As pandas writes whole numbers once one is missing.
+      id = id.substring(0, id.length() - 2);
+    }
     return distinct(id != null ? id : Long.toHexString(Hashes.of(source, 0, source.length)));
   }
 

@@ -32,7 +32,16 @@ record ListingFile(Path path, Charset encoding, Shape shape) {
   /** More than the largest listing, so an object that is longer must hold several. */
   private static final int PEEK_CHARS = 3 << 20;
 
+  private static final int ROWS_AHEAD = 128;
   private static final char BYTE_ORDER_MARK = '\uFEFF';
+
+  /** As {@link #read}, but the sink runs on another thread, while the next rows are parsed. */
+  void readAhead(String task, Consumer<Row> sink) throws IOException {
+    var handoff = new Handoff<Row>(ROWS_AHEAD, rows -> rows.forEach(sink));
+    read(task, row -> handoff.add(row, 1));
+    handoff.flush();
+    handoff.await();
+  }
 
   /** Hands over every row in order, under a progress bar that names the task. */
   void read(String task, Consumer<Row> sink) throws IOException {

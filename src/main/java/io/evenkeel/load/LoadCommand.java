@@ -141,7 +141,7 @@ public final class LoadCommand implements Callable<Integer> {
     FieldPlan plan = plan(survey, definition(survey).path("mappings"));
     var loader = new Loader(plan.converter(), ids(survey, plan), _ -> {}, tally);
     plan.show(System.out);
-    file.read("Checking", loader);
+    file.readAhead("Checking", loader);
   }
 
   private void load(ListingFile file, ClusterClient client, Tally tally) throws IOException {
@@ -179,7 +179,7 @@ public final class LoadCommand implements Callable<Integer> {
     } else if (!plan.additions().isEmpty()) {
       client.send(Request.put(base + "/_mapping", additions)).orThrow();
     }
-    file.read("Loading ", loader);
+    file.readAhead("Loading ", loader);
     lanes.finish();
     new Retry().send(client, Request.post(base + "/_refresh")).orThrow();
     double seconds = (System.nanoTime() - startNanos) / 1e9;
@@ -190,7 +190,7 @@ public final class LoadCommand implements Callable<Integer> {
 
   private static Survey survey(ListingFile file) throws IOException {
     var survey = new Survey();
-    file.read("Reading ", survey);
+    file.readAhead("Reading ", survey);
     survey.requireLoadable();
     survey.notes().forEach(System.out::println);
     return survey;

@@ -13,19 +13,9 @@ final class Values {
 
   private static final Set<String> PLACEHOLDERS =
       Set.of(
-          "",
-          "-",
-          "n/a",
-          "na",
-          "#n/a",
-          "<na>",
-          "nan",
-          "nat",
-          "null",
-          "(null)",
-          "none",
-          "0000-00-00",
-          "0000-00-00 00:00:00");
+          ("|-|n/a|na|<na>|nan|nat|inf|-inf|null|(null)|none|0000-00-00|0000-00-00 00:00:00"
+                  + "|#n/a|#div/0!|#value!|#ref!|#num!|#name?")
+              .split("\\|", -1));
   private static final Pattern AMOUNT =
       Pattern.compile("\\p{Sc} ?\\d[\\d.,]*|\\d[\\d.,]* ?(\\p{Sc}|%|\\p{L}{1,5})");
   private static final Pattern WELL_KNOWN_TEXT =
@@ -42,7 +32,7 @@ final class Values {
 
   /** Whether this is a number with a currency or a unit. */
   static boolean isAmount(String text) {
-    return AMOUNT.matcher(text).matches();
+    return !startsWithLetter(text) && AMOUNT.matcher(text).matches();
   }
 
   /** PostgreSQL writes only the first letter. */
@@ -60,7 +50,9 @@ final class Values {
   static boolean isPoint(JsonNode value) {
     if (value.isTextual()) {
       String text = value.textValue().strip();
-      return LAT_LON.matcher(text).matches() || WELL_KNOWN_TEXT.matcher(text).matches();
+      return startsWithLetter(text)
+          ? text.startsWith("POINT") && WELL_KNOWN_TEXT.matcher(text).matches()
+          : LAT_LON.matcher(text).matches();
     }
     JsonNode coordinates = value.path("coordinates");
     boolean pair = coordinates.size() == 2 && coordinates.path(0).isValueNode();
@@ -71,6 +63,11 @@ final class Values {
   /** Whether a place has no coordinates at all, as in {@code {"lat": null, "lon": null}}. */
   static boolean isNowhere(JsonNode place) {
     return isBlank(place.has("coordinates") ? place.get("coordinates") : place);
+  }
+
+  /** Most values are words, and this spares them the patterns. */
+  private static boolean startsWithLetter(String text) {
+    return !text.isEmpty() && Character.isLetter(text.charAt(0));
   }
 
   private static boolean isBlank(JsonNode value) {

@@ -1,5 +1,7 @@
 package io.evenkeel.rest;
 
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBuf;
 import io.evenkeel.runtime.ApiException;
 import java.util.Arrays;
 
@@ -9,6 +11,10 @@ public final class Lines {
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
   private final byte[] body;
+
+  /** The same bytes. Netty searches them eight at a time. */
+  private final ByteBuf searchable;
+
   private int position;
   private int number;
 
@@ -19,6 +25,7 @@ public final class Lines {
           "The " + endpoint + " request must be terminated by a newline [\\n]");
     }
     this.body = body;
+    searchable = Unpooled.wrappedBuffer(body);
     position =
         Arrays.mismatch(body, BYTE_ORDER_MARK) == BYTE_ORDER_MARK.length
             ? BYTE_ORDER_MARK.length
@@ -32,10 +39,7 @@ public final class Lines {
   /** The next line, trimmed. */
   public Bytes next() {
     int start = position;
-    int end = start;
-    while (body[end] != '\n') {
-      end++;
-    }
+    int end = searchable.indexOf(start, body.length, (byte) '\n');
     position = end + 1;
     number++;
     return new Bytes(body, start, end).trimmed();
