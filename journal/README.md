@@ -62,3 +62,4 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Keeping a server under 1 GB](server-memory.md)
 - [Starting and stopping nodes](starting-nodes.md)
 - [Loading files](loading-files.md)
+- [Tasks and scrolls behind stateless routers](long-operations.md)

@@ -17,6 +17,12 @@ The price is a second pass. The survey reads 40 to 60 MB/s on one thread (216 MB
 indexes. It also means that a pipe cannot be loaded. In return, a cut gzip file, a stray quote or an
 ambiguous date stops the load before anything is written.
 
+Both passes over 60,000 real listings (`--dry-run`, on a busy machine) took 9.5 s as JSON Lines (417 MB) and 9.9 s as CSV. A profile gave
+29% to dates, because each spelling that missed threw an exception. One pattern for ISO dates and a cache for the rest brought that to 7%, and
+the times to 7.7 s and 9.0 s. With rows worked on by a second thread as well, a later pair of runs went from 10.8 s to 7.4 s, and from 13.3 s to 8.3 s.
+What is left is mostly decoding and Jackson. Parsing on many threads was not built: three servers took 1,400 of these listings a second, and one pass
+reads 16,000.
+
 One wrong guess: whole numbers were always `long`. Loading the 2015 file and then the 2026 file
 into one index showed the flaw, since later salaries have cents and the index ignores them. Fields
 named like money are now `double`, and fractions going into a whole-number field get a note.

@@ -1,6 +1,7 @@
 package io.evenkeel.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Futures;
 import java.io.IOException;
@@ -61,14 +62,21 @@ public final class Errors {
     json.writeEndObject();
   }
 
+  /** The same as a tree. */
+  public static ObjectNode cause(ApiException error) {
+    return Json.object().put("type", error.type()).put("reason", shortReason(error));
+  }
+
   private static void writeTypeAndReason(JsonGenerator json, ApiException error)
       throws IOException {
-    String reason = error.reason();
     json.writeStringField("type", error.type());
-    json.writeStringField(
-        "reason",
-        reason.length() <= MAX_REASON_CHARS
-            ? reason
-            : reason.substring(0, MAX_REASON_CHARS) + "...");
+    json.writeStringField("reason", shortReason(error));
+  }
+
+  private static String shortReason(ApiException error) {
+    String reason = error.reason();
+    return reason.length() <= MAX_REASON_CHARS
+        ? reason
+        : reason.substring(0, MAX_REASON_CHARS) + "...";
   }
 }

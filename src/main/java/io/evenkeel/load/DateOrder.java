@@ -1,13 +1,12 @@
 package io.evenkeel.load;
 
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.text.ParsePosition;
-import java.util.Optional;
-import java.time.YearMonth;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
+import java.time.YearMonth;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
@@ -18,6 +17,7 @@ import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +70,8 @@ enum DateOrder {
     for (DateTimeFormatter spelling : spellings) {
       // Asked first without an exception, which costs more than the parsing.
       var position = new ParsePosition(0);
-      if (spelling.parseUnresolved(text, position) != null && position.getIndex() == text.length()) {
+      if (spelling.parseUnresolved(text, position) != null
+          && position.getIndex() == text.length()) {
         try {
           return Optional.of(iso(spelling.parse(text)));
         } catch (DateTimeParseException noSuchDay) {

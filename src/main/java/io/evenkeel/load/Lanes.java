@@ -1,9 +1,7 @@
 package io.evenkeel.load;
 
 import io.evenkeel.load.BulkSender.Item;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**

@@ -35,12 +35,13 @@ public record SearchRequest(
   /** Optional parts of a response: {@code hits.total}, and each hit's version and sequence. */
   public record Shown(boolean total, boolean version, boolean seqNoAndTerm) {}
 
-  public void writeSort(Hit hit, JsonGenerator json) throws IOException {
-    if (sortFields.isEmpty()) {
+  /** Writes the hit's values for the first {@code count} sort fields. */
+  public void writeSort(Hit hit, int count, JsonGenerator json) throws IOException {
+    if (count <= 0) {
       return;
     }
     json.writeArrayFieldStart("sort");
-    for (int i = 0; i < sortFields.size(); i++) {
+    for (int i = 0; i < Math.min(count, sortFields.size()); i++) {
       JsonNode value = sortFields.get(i).writer().apply(hit.sort().get(i));
       if (value.isTextual() || value.isNull()) {
         json.writeString(value.textValue());

@@ -1,8 +1,8 @@
 package io.evenkeel.rest;
 
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.ByteBuf;
 import io.evenkeel.runtime.ApiException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 
 /** Walks the lines of a newline-delimited body. For one thread. */

@@ -21,6 +21,7 @@ import io.evenkeel.rest.cluster.Identity;
 import io.evenkeel.rest.cluster.Monitoring;
 import io.evenkeel.rest.cluster.Operations;
 import io.evenkeel.rest.cluster.Status;
+import io.evenkeel.rest.cluster.TaskEndpoints;
 import io.evenkeel.rest.document.Export;
 import io.evenkeel.rest.document.Reads;
 import io.evenkeel.rest.document.Writes;
@@ -28,12 +29,14 @@ import io.evenkeel.rest.index.Admin;
 import io.evenkeel.rest.index.Analyze;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.Inspection;
-import io.evenkeel.rest.search.DeleteByQuery;
+import io.evenkeel.rest.search.ByQuery;
+import io.evenkeel.rest.search.Scrolls;
 import io.evenkeel.rest.search.Searcher;
 import io.evenkeel.rest.search.Searches;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.ThreadLoop;
 import io.evenkeel.search.SearchService;
+import io.evenkeel.tasks.Tasks;
 import io.evenkeel.tree.Tree;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -92,6 +95,7 @@ public final class RouterNode implements AutoCloseable {
     var indexes = new Indexes(coordination, InstantSource.system());
     var searcher = new Searcher(indexes, searchService, coordination, InstantSource.system());
     var refresher = new Refresher(documents, searchService, coordination);
+    var tasks = new Tasks(node.name(), loop, calls, tree, InstantSource.system());
     var searches = new Traffic("search");
     var writes = new Traffic("write");
     loop.every(COORDINATOR_CHECK_PERIOD, coordination::checkCoordinators);
@@ -106,7 +110,9 @@ public final class RouterNode implements AutoCloseable {
             new Reads(indexes, documents, refresher).routes(),
             new Export(indexes, documents, cluster.groups()).routes(),
             new Searches(searcher, searches).routes(),
-            DeleteByQuery.routes(searcher, refresher),
+            ByQuery.routes(searcher, refresher, tasks),
+            new TaskEndpoints(tasks).routes(),
+            new Scrolls(searcher).routes(),
             new ClusterHealth(coordination).routes(),
             new Cat(coordination, searcher).routes(),
             new Status(node.name(), coordination, coordinators, balance, searches, writes).routes(),

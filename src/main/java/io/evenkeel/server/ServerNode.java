@@ -26,6 +26,7 @@ import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
 import io.evenkeel.store.RecordStore;
 import io.evenkeel.store.StoreException;
+import io.evenkeel.tasks.TaskBoard;
 import io.evenkeel.tree.MapBarrier;
 import io.evenkeel.tree.Tree;
 import io.evenkeel.wire.Codec;
@@ -125,6 +126,7 @@ public final class ServerNode implements AutoCloseable {
     }
     var tree = new Tree(node.address(), maps, calls);
     MapBarrier.serve(tree, maps);
+    TaskBoard.serve(calls, loop, tree);
     var headroom = new Headroom();
     var index =
         ServerIndex.start(node.data().resolve("index"), self.server(), store, maps, headroom);

@@ -21,7 +21,8 @@ class IdsTest {
 
   @Test
   void aGuessedFieldCostsNoRow() {
-    assertThat(ids(List.of("company_id", "jobId"), "{'jobId':'7~2'}", "{'jobId':7}", "{'jobId':7.0}"))
+    assertThat(
+            ids(List.of("company_id", "jobId"), "{'jobId':'7~2'}", "{'jobId':7}", "{'jobId':7.0}"))
         .containsExactly("7~2", "7", "7~2~2");
   }
 

@@ -107,7 +107,7 @@ final class SmallCluster {
         json.writeFieldName("_source");
         json.writeRawValue(new String(request.source().apply(source), UTF_8));
       }
-      request.writeSort(hit, json);
+      request.writeSort(hit, request.sortFields().size(), json);
       request.writeHighlight(source, json);
       json.writeEndObject();
     }

@@ -30,10 +30,13 @@ final class Writer {
 
   private final Indexes indexes;
   private final DocumentClient documents;
+  private final @Nullable OpenIndex only;
   private final List<Job> slice = new ArrayList<>();
   private final Setbacks setbacks = new Setbacks();
 
-  Writer(Indexes indexes, DocumentClient documents) {
+  /** Takes the one index to write to, or null to find or create each action's by name. */
+  Writer(Indexes indexes, DocumentClient documents, @Nullable OpenIndex only) {
+    this.only = only;
     this.indexes = indexes;
     this.documents = documents;
   }
@@ -86,10 +89,7 @@ final class Writer {
 
   /** Returns false if the first pass has met a change to the index. */
   private boolean pass(String name, List<Job> jobs, boolean first) {
-    OpenIndex index =
-        jobs.stream().anyMatch(Job::createsIndex)
-            ? indexes.namedOrCreated(name)
-            : indexes.named(name).join();
+    OpenIndex index = only == null ? open(name, jobs) : only;
     for (List<Job> round : rounds(jobs)) {
       for (List<Job> open = round; !open.isEmpty(); open = stillOpen(open)) {
         if (!attempt(indexes.reopen(index), open, first)) {
@@ -98,6 +98,12 @@ final class Writer {
       }
     }
     return true;
+  }
+
+  private OpenIndex open(String name, List<Job> jobs) {
+    return jobs.stream().anyMatch(Job::createsIndex)
+        ? indexes.namedOrCreated(name)
+        : indexes.named(name).join();
   }
 
   /**

@@ -84,15 +84,14 @@ public final class Writes {
   private Receipt write(List<Action> actions, RestRequest request) {
     Params params = request.params();
     String refresh = params.choice("refresh", "false", "true", "", "wait_for");
-    params.choice("wait_for_active_shards", "1", "2"); // No write is acknowledged with fewer.
+    checkIdleParameters(params);
     params.choice("require_alias", "false");
-    params.duration("timeout", Duration.ZERO);
     SourceFilter shown =
         SourceFilter.PARAMETERS.stream().anyMatch(params::has)
             ? SourceFilter.fromParameters(params.values())
             : null;
 
-    List<Outcome> outcomes = new Writer(indexes, documents).apply(actions, shown);
+    List<Outcome> outcomes = new Writer(indexes, documents, null).apply(actions, shown);
     List<String> done = idsDone(actions, outcomes);
     traffic.record(done.size(), actions.size() - done.size(), request.startNanos());
     if (refresh.equals("false") || done.isEmpty()) {
@@ -101,6 +100,12 @@ public final class Writes {
     boolean forced = !refresh.equals("wait_for");
 
     return new Receipt(actions, outcomes, forced, refresher.ids(done, forced).join().failures());
+  }
+
+  /** Checks the parameters that clients send with any write, and that change nothing here. */
+  public static void checkIdleParameters(Params params) {
+    params.choice("wait_for_active_shards", "1", "2"); // No write is acknowledged with fewer.
+    params.duration("timeout", Duration.ZERO);
   }
 
   private static List<String> idsDone(List<Action> actions, List<Outcome> outcomes) {

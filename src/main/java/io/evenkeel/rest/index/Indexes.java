@@ -53,6 +53,16 @@ public final class Indexes {
     return latest().thenApply(index -> open(name, index));
   }
 
+  /**
+   * The index with that id, and not a later one of its name. Throws a 404 if it is gone. Blocks.
+   */
+  public OpenIndex withId(String name, long id) {
+    IndexInfo known = coordination.map().index();
+    Optional<IndexInfo> index =
+        known != null && known.id() == id ? Optional.of(known) : latest().join();
+    return open(name, index.filter(info -> info.id() == id));
+  }
+
   /** Blocks until this router knows of every change made so far, and says whether it does. */
   public boolean catchUp() {
     return coordination.catchUp().join();

@@ -17,11 +17,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param result null if the request's wildcards selected no index
  */
-record Answer(String index, @Nullable SearchResult result) {
+record Answer(String index, @Nullable SearchResult result, @Nullable Scrolled scrolled) {
   static final Answer NO_INDEX = new Answer("", null);
 
   private static final int QUICK_HITS = 100;
   private static final int QUICK_BYTES = 256 * 1024;
+
+  /** A page of a scroll gives the first page's total, and hides the sort that breaks its ties. */
+  record Scrolled(long total, int shownSorts) {}
+
+  Answer(String index, @Nullable SearchResult result) {
+    this(index, result, null);
+  }
 
   /** The URL parameters that change only how an answer is written. */
   record Style(boolean typedKeys, boolean totalAsNumber) {
@@ -34,7 +41,7 @@ record Answer(String index, @Nullable SearchResult result) {
   }
 
   long total() {
-    return result == null ? 0 : result.merged().total();
+    return scrolled != null ? scrolled.total() : result == null ? 0 : result.merged().total();
   }
 
   boolean isComplete() {
@@ -125,7 +132,8 @@ record Answer(String index, @Nullable SearchResult result) {
       RawJson.writeField(json, "_source", shown.whole() ? request.source().apply(source) : source);
     }
     request.writeHighlight(source, json);
-    request.writeSort(shown.hit(), json);
+    request.writeSort(
+        shown.hit(), scrolled == null ? request.sortFields().size() : scrolled.shownSorts(), json);
     json.writeEndObject();
   }
 

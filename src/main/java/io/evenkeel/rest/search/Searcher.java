@@ -3,6 +3,7 @@ package io.evenkeel.rest.search;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.http.Params;
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.SearchRequest;
@@ -39,15 +40,20 @@ public record Searcher(
   CompletableFuture<Answer> search(
       Params params, Function<SearchParser, SearchRequest> parse, Executor caller) {
     boolean partialAllowed = params.flag("allow_partial_search_results", true);
-    Set<Integer> only = Preference.servers(params.get("preference", ""), coordination.map());
-    params.choice("search_type", "query_then_fetch", "dfs_query_then_fetch"); // Both get DFS.
-    params.flag("request_cache", false); // No cache changes an answer.
+    Set<Integer> only = onlyServers(params, coordination.map());
     Function<OpenIndex, CompletableFuture<Answer>> run =
         index ->
             search(index, clock.millis(), only, parse, caller)
                 .thenApply(result -> answer(index, result, partialAllowed));
     Supplier<CompletableFuture<Answer>> again = () -> withIndex(params, parse, run);
     return withIndex(params, parse, index -> againIfChanged(index, run.apply(index), again));
+  }
+
+  /** Checks the parameters that say how to search. Returns the servers to ask, or null for all. */
+  static @Nullable Set<Integer> onlyServers(Params params, ClusterMap map) {
+    params.choice("search_type", "query_then_fetch", "dfs_query_then_fetch"); // Both get DFS.
+    params.flag("request_cache", false); // No cache changes an answer.
+    return Preference.servers(params.get("preference", ""), map);
   }
 
   private CompletableFuture<Answer> withIndex(

@@ -34,6 +34,7 @@ public final class Searches {
             .params(Searcher.PARAMETERS)
             .params(Answer.Style.PARAMETERS)
             .params(SearchParser.PARAMETERS)
+            .params("scroll")
             .params(SearchParser.QUERY_PARAMETERS)
             .body(SearchParser.MAX_BODY_BYTES),
         Route.of("count", Role.READ, this::count)
@@ -53,6 +54,10 @@ public final class Searches {
     Params params = request.params();
     Answer.Style style = Answer.Style.of(params);
     request.memory().accept((long) PARSED_BYTES_PER_BYTE * request.body().length);
+    if (params.has("scroll")) {
+      return CompletableFuture.supplyAsync(
+          () -> new Scrolls(searcher).first(request), Thread::startVirtualThread);
+    }
     return run(request, params, parser -> parser.search(request.body(), params.values()))
         .thenApply(
             answer -> {

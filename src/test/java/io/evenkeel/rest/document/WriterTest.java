@@ -86,7 +86,7 @@ class WriterTest {
                     method.getName().equals("write")
                         ? ((List<?>) arguments[0]).stream().map(op -> write((WriteOp) op)).toList()
                         : Collections.nCopies(((List<?>) arguments[1]).size(), stored)));
-    return new Writer(new Indexes(coordination, InstantSource.system()), documents)
+    return new Writer(new Indexes(coordination, InstantSource.system()), documents, null)
         .apply(actions, null).stream().map(Outcome::status).toList();
   }
 

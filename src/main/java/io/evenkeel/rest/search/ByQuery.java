@@ -1,0 +1,206 @@
+package io.evenkeel.rest.search;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.http.Errors;
+import io.evenkeel.http.Json;
+import io.evenkeel.http.RestRequest;
+import io.evenkeel.http.RestResponse;
+import io.evenkeel.http.Role;
+import io.evenkeel.http.Route;
+import io.evenkeel.query.SearchParser;
+import io.evenkeel.rest.Refresher;
+import io.evenkeel.rest.Shards;
+import io.evenkeel.rest.document.Rewrites;
+import io.evenkeel.rest.index.IndexExpression;
+import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.search.SearchResult;
+import io.evenkeel.store.Listing;
+import io.evenkeel.tasks.Operation;
+import io.evenkeel.tasks.Task;
+import io.evenkeel.tasks.Tasks;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One {@code _delete_by_query} or {@code _update_by_query}. It pages through the matches in order
+ * of id, and fetches each page while it writes the last. A hit is the current version of a listing
+ * that still matches, and its write holds only for that version, so no edit made since is ever
+ * undone.
+ */
+public final class ByQuery implements Operation {
+  /** The pauses before whatever met an overload is tried again. */
+  private static final List<Duration> BACK_OFF =
+      Stream.of(50, 200, 500, 1000, 2000, 5000, 5000, 5000).map(Duration::ofMillis).toList();
+
+  private final ByQueryRequest request;
+  private final @Nullable Matches matches;
+  private final Refresher refresher;
+  private final ByQueryTally tally;
+
+  public static List<Route> routes(Searcher searcher, Refresher refresher, Tasks tasks) {
+    return Stream.of("delete", "update")
+        .map(
+            verb ->
+                Route.blocking(
+                        verb + "_by_query",
+                        Role.WRITE,
+                        http ->
+                            new ByQuery(verb.equals("delete"), http, searcher, refresher)
+                                .answer(http, tasks))
+                    .on("POST", "/{index}/_" + verb + "_by_query")
+                    .params(ByQueryRequest.PARAMETERS)
+                    .params(SearchParser.QUERY_PARAMETERS)
+                    .params(IndexExpression.PARAMETERS)
+                    .body(SearchParser.MAX_BODY_BYTES))
+        .toList();
+  }
+
+  private ByQuery(boolean deletes, RestRequest http, Searcher searcher, Refresher refresher) {
+    http.memory().accept((long) Searches.PARSED_BYTES_PER_BYTE * http.body().length);
+    this.refresher = refresher;
+    request = ByQueryRequest.parse(deletes, http);
+    tally = new ByQueryTally(request);
+    OpenIndex index =
+        searcher.indexes().select(IndexExpression.of(http.params())).join().orElse(null);
+    matches =
+        index == null
+            ? null
+            : new Matches(
+                searcher,
+                index,
+                searcher.clock().millis(),
+                request.search(),
+                request.queryParameters());
+  }
+
+  private RestResponse answer(RestRequest http, Tasks tasks) {
+    if (http.params().flag("wait_for_completion", true)) {
+      tasks.run(this);
+      return tally.response();
+    }
+    return RestResponse.ok(Json.object().put("task", tasks.start(this)));
+  }
+
+  @Override
+  public String action() {
+    return "indices:data/write/" + verb() + "/byquery";
+  }
+
+  @Override
+  public String description() {
+    return verb() + "-by-query [" + request.indexes() + "]";
+  }
+
+  private String verb() {
+    return request.deletes() ? "delete" : "update";
+  }
+
+  @Override
+  public String progress() {
+    return tally.progress().toString();
+  }
+
+  @Override
+  public String run(Task task) {
+    if (matches != null) {
+      try {
+        writePages(matches, task);
+      } catch (RuntimeException e) {
+        tally.fail(matches.index().name(), Errors.explain(e));
+      }
+    }
+    if (request.refresh()) {
+      for (Shards.Failure late : refresher.all().join().failures()) {
+        tally.add("", "", ApiException.unanswered(late.name() + ": " + late.reason()));
+      }
+    }
+    return tally.result().toString();
+  }
+
+  private void writePages(Matches matches, Task task) {
+    SearchResult first = search(matches, null, task);
+    tally.matched(first.merged().total());
+    List<Listing> page = listings(first);
+    while (!page.isEmpty()) {
+      JsonNode last = Json.MAPPER.createArrayNode().add(page.getLast().id());
+      var next =
+          CompletableFuture.supplyAsync(
+              () -> search(matches, last, task), Thread::startVirtualThread);
+      // A conflict does not count towards max_docs, so the page's rest may be needed after all.
+      for (int from = 0; from < page.size() && mayGoOn(task); ) {
+        int to = (int) Math.min(page.size(), from + tally.room());
+        writeBatch(matches, page.subList(from, to), task);
+        from = to;
+      }
+      page = mayGoOn(task) ? listings(next.join()) : List.of();
+    }
+  }
+
+  private boolean mayGoOn(Task task) {
+    if (!task.mayGoOn()) {
+      tally.cancel();
+    }
+    return tally.room() > 0;
+  }
+
+  private static List<Listing> listings(SearchResult result) {
+    return result.page().stream().map(SearchResult.Shown::listing).toList();
+  }
+
+  private SearchResult search(Matches matches, @Nullable JsonNode after, Task task) {
+    for (Duration pause : BACK_OFF) {
+      try {
+        return matches.page(after);
+      } catch (RuntimeException e) {
+        ApiException error = Errors.explain(e);
+        if (error.status() != 429) {
+          throw error;
+        }
+        tally.retried(true);
+        task.pause(pause);
+      }
+    }
+    return matches.page(after);
+  }
+
+  private void writeBatch(Matches matches, List<Listing> batch, Task task) {
+    long startNanos = System.nanoTime();
+    tally.beginBatch();
+    var rewrites =
+        new Rewrites(matches.searcher().indexes(), refresher.documents(), matches.index());
+    List<Listing> left = batch;
+    for (int tries = 0; !left.isEmpty(); tries++) {
+      Map<String, ApiException> errors =
+          request.deletes() ? rewrites.delete(left) : rewrites.index(left);
+      var again = new ArrayList<Listing>();
+      for (Listing listing : left) {
+        ApiException error = errors.get(listing.id());
+        if (error != null && error.status() == 429 && tries < BACK_OFF.size()) {
+          again.add(listing);
+        } else {
+          tally.add(matches.index().name(), listing.id(), error);
+        }
+      }
+      if (!again.isEmpty()) {
+        tally.retried(false);
+        task.pause(BACK_OFF.get(tries));
+      }
+      left = again.isEmpty() || mayGoOn(task) ? again : List.of();
+    }
+    if (request.perSecond() > 0 && tally.room() > 0) {
+      long dueNanos =
+          (long)
+              Math.min(
+                  1e9 * batch.size() / request.perSecond(), (double) Duration.ofHours(1).toNanos());
+      Duration pause = Duration.ofNanos(Math.max(0, dueNanos - (System.nanoTime() - startNanos)));
+      tally.throttle(pause);
+      task.pause(pause);
+    }
+  }
+}

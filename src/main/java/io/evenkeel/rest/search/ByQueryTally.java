@@ -1,0 +1,154 @@
+package io.evenkeel.rest.search;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Errors;
+import io.evenkeel.http.Json;
+import io.evenkeel.http.RestResponse;
+import io.evenkeel.runtime.ApiException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** What a delete or update by query has done so far, in OpenSearch's shapes. Thread-safe. */
+final class ByQueryTally {
+  /** A server keeps the results of many tasks in its memory. */
+  private static final int MOST_FAILURES_KEPT = 10;
+
+  private final ByQueryRequest request;
+  private final long startNanos = System.nanoTime();
+  private final ArrayNode failures = Json.MAPPER.createArrayNode();
+  private int status = 200;
+  private @Nullable ApiException refusal;
+  private long total;
+  private long written;
+  private long conflicts;
+  private int batches;
+  private int writeRetries;
+  private int searchRetries;
+  private long throttledNanos;
+  private long pausedUntilNanos = startNanos;
+  private boolean inDoubt;
+  private boolean cancelled;
+
+  ByQueryTally(ByQueryRequest request) {
+    this.request = request;
+  }
+
+  synchronized void matched(long matches) {
+    total = Math.min(request.maxDocs(), matches);
+  }
+
+  synchronized void beginBatch() {
+    batches++;
+  }
+
+  /** Takes the error of one write, or null if it was acknowledged. */
+  synchronized void add(String index, String id, @Nullable ApiException error) {
+    if (error == null) {
+      written++;
+      return;
+    }
+    inDoubt |= error.status() == 500;
+    conflicts += error.status() == 409 ? 1 : 0;
+    if (error.status() != 409 || !request.proceedsOnConflict()) {
+      list(index, id, error);
+    }
+  }
+
+  /** Takes an error that ends the whole operation. */
+  synchronized void fail(String index, ApiException error) {
+    if (batches == 0) {
+      refusal = error;
+    }
+    list(index, "", error);
+  }
+
+  private void list(String index, String id, ApiException error) {
+    status = status == 200 || status == 409 ? error.status() : Math.max(status, error.status());
+    ObjectNode failure = failures.addObject().put("index", index).put("id", id);
+    failure.put("status", error.status()).set("cause", Errors.cause(error));
+  }
+
+  synchronized void retried(boolean search) {
+    searchRetries += search ? 1 : 0;
+    writeRetries += search ? 0 : 1;
+  }
+
+  /** Notes a pause that the client's limit on the rate calls for. */
+  synchronized void throttle(Duration pause) {
+    throttledNanos += pause.toNanos();
+    pausedUntilNanos = System.nanoTime() + pause.toNanos();
+  }
+
+  synchronized void cancel() {
+    cancelled = true;
+    throttledNanos -= pauseLeftNanos();
+    pausedUntilNanos = startNanos;
+  }
+
+  /** How many more listings it may write. */
+  synchronized long room() {
+    return failures.isEmpty() && !cancelled ? request.maxDocs() - written : 0;
+  }
+
+  /** A task's {@code status}. */
+  synchronized ObjectNode progress() {
+    ObjectNode counts =
+        Json.object()
+            .put("total", Math.max(total, Math.min(request.maxDocs(), written + conflicts)))
+            .put("updated", request.deletes() ? 0 : written)
+            .put("created", 0)
+            .put("deleted", request.deletes() ? written : 0)
+            .put("batches", batches)
+            .put("version_conflicts", conflicts)
+            .put("noops", 0);
+    counts.putObject("retries").put("bulk", writeRetries).put("search", searchRetries);
+    long left = pauseLeftNanos();
+    counts
+        .put("throttled_millis", (throttledNanos - left) / 1_000_000)
+        .put("requests_per_second", request.perSecond());
+    if (cancelled) {
+      counts.put("canceled", "by user request");
+    }
+    return counts.put("throttled_until_millis", left / 1_000_000);
+  }
+
+  /** The last fields of {@code GET _tasks/ID}. */
+  synchronized ObjectNode result() {
+    if (refusal != null) {
+      return Json.object().set("error", Errors.cause(refusal));
+    }
+    ObjectNode report = report();
+    report.putArray("failures").addAll(failures.valueStream().limit(MOST_FAILURES_KEPT).toList());
+    return Json.object().set("response", report);
+  }
+
+  /** The reply to a client that waited. */
+  synchronized RestResponse response() {
+    if (refusal != null) {
+      throw refusal;
+    }
+    ObjectNode report = report().set("failures", failures);
+    report.remove("created");
+    if (request.deletes()) {
+      report.remove("updated");
+    }
+    if (status == 200 || status == 409 || (written == 0 && !inDoubt)) {
+      return RestResponse.json(status, report);
+    }
+    // A 429 or 503 would say that nothing was applied, and clients would resend the latter.
+    String reason = "stopped after " + written + " listings; see [failures]";
+    ObjectNode cause = Errors.cause(new ApiException(500, "partially_applied_exception", reason));
+    report.putObject("error").<ObjectNode>setAll(cause).putArray("root_cause").add(cause);
+    return RestResponse.json(500, report.put("status", 500));
+  }
+
+  private ObjectNode report() {
+    long tookMillis = (System.nanoTime() - startNanos) / 1_000_000;
+    return Json.object().put("took", tookMillis).put("timed_out", false).setAll(progress());
+  }
+
+  private long pauseLeftNanos() {
+    return Math.max(0, pausedUntilNanos - System.nanoTime());
+  }
+}

@@ -1,0 +1,58 @@
+package io.evenkeel.rest.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.query.SearchParser;
+import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.plan.NoStatistics;
+import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.search.SearchResult;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every match of one search, a page at a time. The sort must end in the id. A page is never
+ * partial, since the next would start after the listings that it lacked.
+ *
+ * @param nowMillis what {@code now} stands for on every page
+ * @param parameters the URL parameters that the search's parser reads
+ */
+record Matches(
+    Searcher searcher,
+    OpenIndex index,
+    long nowMillis,
+    ObjectNode body,
+    Map<String, String> parameters) {
+
+  /** Parses the search without running it, and throws its 400 if it has one. */
+  SearchRequest check() {
+    return new SearchParser(index.name(), index.schema(), new NoStatistics(), nowMillis)
+        .search(body.toString().getBytes(UTF_8), parameters);
+  }
+
+  /** The page after the hit with these sort values, or else the first. Blocks. */
+  SearchResult page(@Nullable JsonNode after) {
+    ObjectNode search = body.objectNode().setAll(body);
+    byte[] bytes =
+        (after == null ? search : search.set("search_after", after)).toString().getBytes(UTF_8);
+    OpenIndex known = searcher.indexes().reopen(index);
+    CompletableFuture<SearchResult> first = search(known, bytes);
+    first.exceptionally(_ -> null).join();
+    // If this router lacked a change to the mapping, the servers' replies have made it catch up.
+    OpenIndex newest = searcher.indexes().reopen(index);
+    SearchResult result =
+        (newest.info().equals(known.info()) ? first : search(newest, bytes)).join();
+    if (!result.missing().isEmpty()) {
+      throw Searcher.incomplete(result);
+    }
+    return result;
+  }
+
+  private CompletableFuture<SearchResult> search(OpenIndex asKnown, byte[] bytes) {
+    return searcher.search(
+        asKnown, nowMillis, null, parser -> parser.search(bytes, parameters), Runnable::run);
+  }
+}

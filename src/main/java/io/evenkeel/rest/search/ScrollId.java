@@ -1,0 +1,63 @@
+package io.evenkeel.rest.search;
+
+import io.evenkeel.query.SearchParser;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.wire.Codec;
+import io.evenkeel.wire.MalformedException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Base64;
+import java.util.Map;
+import java.util.zip.DeflaterInputStream;
+import java.util.zip.InflaterInputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a scroll's next page needs. The client holds it, so any router can serve that page, and
+ * can serve it again. It grants nothing that the client could not ask for in a search.
+ *
+ * @param body the search, with a sort that ends in the id
+ * @param shownSorts how many of its sort fields the client asked for
+ * @param total that of the first page
+ * @param after the last hit's sort values, as JSON
+ */
+record ScrollId(
+    String index,
+    long indexId,
+    long nowMillis,
+    String body,
+    Map<String, String> parameters,
+    int shownSorts,
+    long total,
+    @Nullable String after) {
+  private static final Codec<ScrollId> CODEC = Codec.of(ScrollId.class);
+
+  /** Room for the longest search, however badly it compresses. */
+  static final int MAX_BYTES = 2 * SearchParser.MAX_BODY_BYTES;
+
+  ScrollId next(long newTotal, @Nullable String newAfter) {
+    return new ScrollId(
+        index, indexId, nowMillis, body, parameters, shownSorts, newTotal, newAfter);
+  }
+
+  String encode() {
+    try (InputStream packed =
+        new DeflaterInputStream(new ByteArrayInputStream(CODEC.encode(this)))) {
+      return Base64.getUrlEncoder().withoutPadding().encodeToString(packed.readAllBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Throws a 400 for any text that {@link #encode} did not make. */
+  static ScrollId decode(String text) {
+    try (InputStream plain =
+        new InflaterInputStream(new ByteArrayInputStream(Base64.getUrlDecoder().decode(text)))) {
+      return CODEC.decode(plain.readNBytes(MAX_BYTES));
+    } catch (IOException | IllegalArgumentException | MalformedException _) {
+      throw ApiException.badRequest("Cannot parse scroll id");
+    }
+  }
+}

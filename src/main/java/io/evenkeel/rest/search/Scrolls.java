@@ -1,0 +1,184 @@
+package io.evenkeel.rest.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Errors;
+import io.evenkeel.http.Json;
+import io.evenkeel.http.Params;
+import io.evenkeel.http.RestRequest;
+import io.evenkeel.http.RestResponse;
+import io.evenkeel.http.Role;
+import io.evenkeel.http.Route;
+import io.evenkeel.query.SearchParser;
+import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.parse.SortField;
+import io.evenkeel.query.plan.SortKey;
+import io.evenkeel.query.result.Hit;
+import io.evenkeel.rest.Invalid;
+import io.evenkeel.rest.index.IndexExpression;
+import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.search.SearchResult;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Scrolls, as {@code search_after} with the search and the cursor packed into the id. They are no
+ * snapshot, which would show deleted listings. Ties are in order of id, which does not follow the
+ * groups. Every method blocks.
+ */
+public record Scrolls(Searcher searcher) {
+  private static final String PATH = "/_search/scroll";
+
+  public List<Route> routes() {
+    return List.of(
+        Route.blocking("scroll", Role.READ, this::next)
+            .on("GET POST", PATH, PATH + "/{scroll_id}")
+            .params("scroll", "scroll_id")
+            .params(Answer.Style.PARAMETERS)
+            .body(ScrollId.MAX_BYTES),
+        Route.blocking("clear_scroll", Role.READ, Scrolls::clear)
+            .on("DELETE", PATH, PATH + "/{scroll_id}")
+            .params("scroll_id")
+            .body(ScrollId.MAX_BYTES));
+  }
+
+  /** Answers a {@code _search} that has the {@code scroll} parameter. */
+  RestResponse first(RestRequest request) {
+    Params params = request.params();
+    params.duration("scroll", Duration.ZERO); // Nothing is held, so nothing expires.
+    if (Searcher.onlyServers(params, searcher.coordination().map()) != null) {
+      throw ApiException.badRequest(
+          "[_only_nodes] is not supported in a scroll, since listings move");
+    }
+    OpenIndex index = searcher.indexes().select(IndexExpression.of(params)).join().orElse(null);
+    if (index == null) {
+      Answer.Style style = Answer.Style.of(params);
+      return RestResponse.object(
+          200, json -> Answer.NO_INDEX.writeSearch(json, request.elapsedMillis(), style));
+    }
+    var parameters = new HashMap<>(params.values());
+    parameters.keySet().retainAll(SearchParser.PARAMETERS);
+    ObjectNode body = request.json();
+    var matches = new Matches(searcher, index, searcher.clock().millis(), body, parameters);
+    List<SortField> sort = check(matches).sortFields();
+    if (sort.stream().noneMatch(field -> field.key() instanceof SortKey.Id)) {
+      breakTiesById(body, parameters, sort.isEmpty());
+    }
+    String later = body.deepCopy().remove(List.of("aggs", "aggregations")).toString();
+    var id =
+        new ScrollId(
+            index.name(), index.id(), matches.nowMillis(), later, parameters, sort.size(), 0, null);
+    SearchResult page = matches.page(null);
+    return answer(request, id.next(page.merged().total(), null), page);
+  }
+
+  private static SearchRequest check(Matches matches) {
+    SearchRequest search = matches.check();
+    String problem = null;
+    if (search.size() == 0) {
+      problem = "[size] cannot be [0]";
+    } else if (search.from() > 0) {
+      problem = "using [from] is not allowed";
+    } else if (!search.shown().total()) {
+      problem = "disabling [track_total_hits] is not allowed";
+    } else if (matches.body().has("search_after") || matches.body().has("collapse")) {
+      problem = "[search_after] and [collapse] cannot be used";
+    }
+    if (problem != null) {
+      throw Invalid.request(problem + " in a scroll context");
+    }
+    return search;
+  }
+
+  private static void breakTiesById(
+      ObjectNode body, Map<String, String> parameters, boolean byScore) {
+    if (byScore || parameters.containsKey("sort")) {
+      parameters.put("sort", (byScore ? "_score" : parameters.get("sort")) + ",_id");
+    } else {
+      JsonNode sort = body.get("sort");
+      body.set(
+          "sort", (sort instanceof ArrayNode keys ? keys : body.arrayNode().add(sort)).add("_id"));
+    }
+  }
+
+  private RestResponse next(RestRequest request) {
+    ObjectNode body = request.json();
+    Invalid.refuseUnknownFields("[scroll]", body, Set.of("scroll", "scroll_id"));
+    var values = new HashMap<>(request.params().values());
+    values.putAll(Json.scalars(body).values());
+    new Params(values).duration("scroll", Duration.ZERO);
+    String text = values.get("scroll_id");
+    if (text == null) {
+      throw Invalid.request("scrollId is missing");
+    }
+    ScrollId id = ScrollId.decode(text);
+    request.memory().accept((long) Searches.PARSED_BYTES_PER_BYTE * id.body().length());
+    var matches =
+        new Matches(searcher, indexOf(id), id.nowMillis(), parse(id.body()), id.parameters());
+    JsonNode after = id.after() == null ? null : parse(id.after()).get("sort");
+    return answer(request, id, matches.page(after));
+  }
+
+  private OpenIndex indexOf(ScrollId id) {
+    try {
+      return searcher.indexes().withId(id.index(), id.indexId());
+    } catch (RuntimeException e) {
+      ApiException error = Errors.explain(e);
+      throw error.status() == 404
+          ? new ApiException(
+              404,
+              "search_context_missing_exception",
+              "the index [" + id.index() + "] of this scroll has been deleted")
+          : error;
+    }
+  }
+
+  private static RestResponse answer(RestRequest request, ScrollId id, SearchResult page) {
+    Answer.Style style = Answer.Style.of(request.params());
+    String nextId = (page.page().isEmpty() ? id : id.next(id.total(), cursor(page))).encode();
+    var answer = new Answer(id.index(), page, new Answer.Scrolled(id.total(), id.shownSorts()));
+    request.memory().accept(answer.sourceBytes());
+    return RestResponse.object(
+        200,
+        json -> {
+          json.writeStringField("_scroll_id", nextId);
+          answer.writeSearch(json, request.elapsedMillis(), style);
+        });
+  }
+
+  private static String cursor(SearchResult page) {
+    Hit last = page.page().getLast().hit();
+    List<SortField> fields = page.request().sortFields();
+    ObjectNode cursor = Json.object();
+    for (int i = 0; i < fields.size(); i++) {
+      cursor.withArrayProperty("sort").add(fields.get(i).writer().apply(last.sort().get(i)));
+    }
+    return cursor.toString();
+  }
+
+  /** There is nothing to free, but clients expect to be told so. */
+  private static RestResponse clear(RestRequest request) {
+    ObjectNode body = request.json();
+    Invalid.refuseUnknownFields("[clear_scroll]", body, Set.of("scroll_id"));
+    JsonNode given = body.path("scroll_id");
+    List<String> ids =
+        given.isArray()
+            ? given.valueStream().map(JsonNode::asText).toList()
+            : given.isTextual() ? List.of(given.asText()) : request.params().list("scroll_id");
+    if (ids.isEmpty()) {
+      throw Invalid.request("no scroll ids specified");
+    }
+    return RestResponse.ok(Json.object().put("succeeded", true).put("num_freed", 0));
+  }
+
+  private static ObjectNode parse(String json) {
+    return Json.parseObject(json.getBytes(UTF_8));
+  }
+}

@@ -1,0 +1,127 @@
+package io.evenkeel.tasks;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Clock;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Request;
+import io.evenkeel.tree.Tree;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** What routers have said of their tasks. Every server has one, and only the root's is used. */
+public final class TaskBoard {
+  /** A running task that has not been reported for this long is given up. */
+  static final Duration SILENCE = Duration.ofSeconds(30);
+
+  /** How long routers take to learn of a new root, and to report to it. */
+  static final Duration SETTLING = Duration.ofSeconds(4);
+
+  static final Duration TICK = Duration.ofMillis(500);
+
+  private static final int MOST_TASKS = 1_000;
+
+  /** A router's running tasks, and the ended ones that this board may lack. */
+  record Report(List<TaskState> tasks) implements Request<Orders> {}
+
+  /** The ids to cancel. The board's number is new whenever it starts empty. */
+  record Orders(long board, List<String> cancel) {}
+
+  /** Asks for these tasks, or with none for all that are running. */
+  record Lookup(List<String> ids, boolean cancel) implements Request<Found> {}
+
+  /** Until the board is settled, it may lack tasks, or take them for lost. */
+  record Found(List<Entry> entries, boolean settled) {}
+
+  /** A task is lost if its router fell silent before it ended. */
+  public record Entry(TaskState state, boolean lost) {
+    public boolean running() {
+      return !lost && !state.ended();
+    }
+  }
+
+  private record Posted(TaskState state, long heardNanos, boolean cancel) {}
+
+  private final Clock clock;
+  private final long number = ThreadLocalRandom.current().nextLong();
+
+  /** By id, the longest unreported first. */
+  private final LinkedHashMap<String, Posted> posted = new LinkedHashMap<>();
+
+  private long tickNanos;
+  private long rootSinceNanos;
+
+  TaskBoard(Clock clock) {
+    this.clock = clock;
+    tickNanos = clock.nowNanos();
+    rootSinceNanos = tickNanos;
+  }
+
+  /** Makes this server answer. */
+  public static void serve(Calls calls, Loop loop, Tree tree) {
+    var board = new TaskBoard(loop);
+    loop.every(TICK, () -> board.tick(tree.isRoot()));
+    calls.serve(Report.class, Runnable::run, report -> completedFuture(board.post(report)));
+    calls.serve(Lookup.class, Runnable::run, lookup -> completedFuture(board.find(lookup)));
+  }
+
+  /** A server that was frozen may have been replaced as the root without ever seeing so. */
+  synchronized void tick(boolean isRoot) {
+    long now = clock.nowNanos();
+    if (!isRoot || now - tickNanos > SETTLING.toNanos() / 2) {
+      rootSinceNanos = now;
+    }
+    tickNanos = now;
+  }
+
+  synchronized Orders post(Report report) {
+    var cancel = new ArrayList<String>();
+    for (TaskState state : report.tasks()) {
+      String id = state.label().id();
+      Posted before = posted.get(id);
+      if (before != null && before.state().ended()) {
+        continue; // This report was overtaken.
+      }
+      boolean unwanted = before != null && before.cancel();
+      posted.putLast(id, new Posted(state, clock.nowNanos(), unwanted));
+      if (unwanted) {
+        cancel.add(id);
+      }
+    }
+    while (posted.size() > MOST_TASKS) {
+      // A stream of requests that were waited for must not push out a result that is yet to be
+      // fetched.
+      posted.remove(
+          posted.values().stream()
+              .map(Posted::state)
+              .filter(state -> state.ended() && !state.label().background())
+              .map(state -> state.label().id())
+              .findFirst()
+              .orElse(posted.firstEntry().getKey()));
+    }
+    return new Orders(number, cancel);
+  }
+
+  synchronized Found find(Lookup lookup) {
+    var entries = new ArrayList<Entry>();
+    for (String id : lookup.ids().isEmpty() ? List.copyOf(posted.keySet()) : lookup.ids()) {
+      Posted task = posted.get(id);
+      if (task == null) {
+        continue;
+      }
+      boolean silent = clock.nowNanos() - task.heardNanos() > SILENCE.toNanos();
+      var entry = new Entry(task.state(), silent && !task.state().ended());
+      if (entry.running() || !lookup.ids().isEmpty()) {
+        entries.add(entry);
+      }
+      if (lookup.cancel()) {
+        posted.put(id, new Posted(task.state(), task.heardNanos(), true));
+      }
+    }
+    return new Found(entries, tickNanos - rootSinceNanos >= SETTLING.toNanos());
+  }
+}

@@ -1,0 +1,231 @@
+package io.evenkeel.rest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.client.ClusterClient;
+import io.evenkeel.client.Request;
+import io.evenkeel.client.Response;
+import io.evenkeel.local.Wait;
+import io.evenkeel.testing.TestCluster;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Scrolls, writes by query and their tasks. Requests take turns between two routers. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class LongOperationsIT {
+  private static final int LISTINGS = 60;
+  private static final String SLOWLY =
+      "?wait_for_completion=false&scroll_size=5&requests_per_second=";
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() {
+    cluster = TestCluster.start(3, 2);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void load() {
+    cluster.deleteIndex();
+    send(
+        "PUT",
+        "/jobs",
+        "{'mappings': {'dynamic': false, 'properties': {'n': {'type': 'long'}, 'title': {'type': 'text'}}}}");
+    String bulk =
+        IntStream.range(0, LISTINGS)
+            .mapToObj(
+                i ->
+                    "{'index': {'_id': '%d'}}\n{'n': %d, 'city': 'Oslo', 'title': 'night%s'}\n"
+                        .formatted(i, i % 3, " nurse".repeat(1 + i % 4)))
+            .collect(Collectors.joining());
+    cluster.client().send(Request.ndjson("/jobs/_bulk?refresh", bulk.replace('\'', '"'))).orThrow();
+  }
+
+  @Test
+  void anUpdateByQueryIndexesItsMatchesUnderTheCurrentMapping() throws IOException {
+    send("PUT", "/jobs/_mapping", "{'properties': {'city': {'type': 'keyword'}}}");
+    assertThat(count("city:Oslo")).isZero();
+
+    JsonNode some =
+        send("POST", "/jobs/_update_by_query?refresh&scroll_size=7&max_docs=15&q=n:1", "");
+
+    assertThat(some.toString()).contains("\"total\":15,\"updated\":15,\"deleted\":0,\"batches\":3");
+    assertThat(count("city:Oslo AND n:1")).isEqualTo(count("city:Oslo")).isEqualTo(15);
+    try (var client = OfficialClient.of(cluster.url())) {
+      assertThat(client.api().updateByQuery(all -> all.index("jobs")).updated())
+          .isEqualTo(LISTINGS);
+    }
+    assertThat(send("GET", "/jobs/_doc/0", "").get("_version").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void anUpdateByQueryUndoesNoEditOrDeleteMadeMeanwhile() {
+    String task =
+        send("POST", "/jobs/_update_by_query" + SLOWLY + "40&conflicts=proceed", "")
+            .get("task")
+            .asText();
+    for (int id = 0; id < LISTINGS; id += 2) {
+      send("PUT", "/jobs/_doc/" + id, "{'n': 7}");
+      send("DELETE", "/jobs/_doc/" + (id + 1), "");
+    }
+
+    assertThat(finished(task).at("/response/failures")).isEmpty();
+    send("POST", "/jobs/_refresh", "");
+    assertThat(count("*")).isEqualTo(count("n:7")).isEqualTo(LISTINGS / 2);
+  }
+
+  @Test
+  void anUpdateByQueryDoesNotBringADeletedIndexBack() {
+    String task = send("POST", "/jobs/_update_by_query" + SLOWLY + "5", "").get("task").asText();
+    cluster.deleteIndex();
+
+    assertThat(finished(task).toString()).contains("index_not_found_exception");
+    assertThat(cluster.send("GET", "/jobs", "").status()).isEqualTo(404);
+  }
+
+  @Test
+  void aTaskIsShownAndCancelledThroughTheOtherRouter() throws IOException {
+    var other = cluster.local().endpoint().urls().getLast();
+    String task;
+    try (var first = new ClusterClient(cluster.local().endpoint().only(cluster.url()))) {
+      task =
+          first
+              .send(Request.post("/jobs/_delete_by_query" + SLOWLY + "0.01&q=*"))
+              .json()
+              .get("task")
+              .asText();
+    }
+    awaitDeleted(task, 5);
+
+    try (var client = OfficialClient.of(other)) {
+      assertThat(client.api().tasks().get(get -> get.taskId(task)).completed()).isFalse();
+      assertThat(client.api().tasks().list(list -> list.actions("*byquery").detailed(true)).nodes())
+          .containsOnlyKeys("router-0");
+      assertThat(client.api().tasks().cancel(cancel -> cancel.taskId(task)).nodes()).hasSize(1);
+      assertThat(
+              client.api().tasks().get(get -> get.taskId(task).waitForCompletion(true)).completed())
+          .isTrue();
+    }
+
+    assertThat(finished(task).get("response").toString())
+        .contains("\"total\":60", "\"deleted\":5,", "by user request");
+    send("POST", "/jobs/_refresh", "");
+    assertThat(count("*")).isEqualTo(LISTINGS - 5);
+    assertThat(send("GET", "/_tasks", "").get("nodes")).isEmpty();
+    assertThat(send("POST", "/_tasks/" + task + "/_cancel", "").has("node_failures")).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"", "'sort': '_doc',", "'sort': {'n': 'desc'},", "'sort': ['n', '_score'],"})
+  void aScrollShowsEachListingOnceInOrderWhileOthersComeAndGo(String sort) {
+    String search =
+        "{"
+            + sort
+            + "'query': {'match': {'title': 'nurse'}}, 'aggs': {'n': {'max': {'field': 'n'}}}}";
+    JsonNode whole = send("POST", "/jobs/_search?size=100", search).at("/hits/hits");
+    JsonNode page = send("POST", "/jobs/_search?scroll=1m&size=7", search);
+    assertThat(page.at("/aggregations/n/value").asInt()).isEqualTo(2);
+
+    var hits = new ArrayList<JsonNode>();
+    while (!page.at("/hits/hits").isEmpty()) {
+      page.at("/hits/hits").forEach(hits::add);
+      send("DELETE", "/jobs/_doc/" + hits.getLast().get("_id").asText(), "");
+      send("PUT", "/jobs/_doc/new" + hits.size(), "{'title': 'porter'}");
+      var next = Map.of("scroll", "1m", "scroll_id", page.get("_scroll_id").asText());
+      page = cluster.client().send(Request.post("/_search/scroll", next)).orThrow().json();
+      assertThat(page.at("/hits/total/value").asInt()).isEqualTo(LISTINGS);
+      assertThat(page.has("aggregations")).isFalse();
+    }
+
+    assertThat(hits.stream().map(hit -> hit.get("_id"))).hasSize(LISTINGS).doesNotHaveDuplicates();
+    assertThat(hits.stream().map(LongOperationsIT::rank))
+        .isEqualTo(whole.valueStream().map(LongOperationsIT::rank).toList());
+  }
+
+  @Test
+  void theOfficialClientScrollsAndClearsAndAScrollEndsWithItsIndex() throws IOException {
+    try (var client = OfficialClient.of(cluster.url())) {
+      var first =
+          client.api().search(s -> s.index("jobs").size(50).scroll(t -> t.time("1m")), Void.class);
+      var second = client.api().scroll(s -> s.scrollId(first.scrollId()), Void.class);
+      assertThat(second.hits().hits()).hasSize(LISTINGS - 50);
+      assertThat(client.api().clearScroll(c -> c.scrollId(second.scrollId())).succeeded()).isTrue();
+
+      load();
+      Response stale = cluster.send("GET", "/_search/scroll?scroll_id=" + first.scrollId(), "");
+      assertThat(stale.status()).isEqualTo(404);
+      assertThat(
+              cluster.send("GET", "/_search/scroll/" + first.scrollId().substring(9), "").status())
+          .isEqualTo(400);
+    }
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void tasksOutliveTheServerThatListsThem() {
+    String ended =
+        send("POST", "/jobs/_delete_by_query?wait_for_completion=false&q=n:0", "")
+            .get("task")
+            .asText();
+    finished(ended);
+    String running =
+        send("POST", "/jobs/_delete_by_query" + SLOWLY + "0.01&q=n:1", "").get("task").asText();
+    awaitDeleted(running, 5);
+
+    String root = send("GET", "/_evenkeel/status", "").at("/servers/0/name").asText();
+    cluster.local().node(root).kill();
+
+    assertThat(finished(ended).at("/response/deleted").asInt()).isEqualTo(LISTINGS / 3);
+    send("POST", "/_tasks/_cancel?actions=*byquery&wait_for_completion", "");
+    assertThat(finished(running).get("response").toString()).contains("by user request");
+  }
+
+  /** What a hit is sorted by first. */
+  private static String rank(JsonNode hit) {
+    return hit.path("sort").size()
+        + " "
+        + hit.at("/sort/0")
+        + (hit.has("sort") ? "" : hit.get("_score"));
+  }
+
+  private static void awaitDeleted(String task, int deleted) {
+    assertThat(
+            Wait.until(
+                Duration.ofSeconds(30),
+                () ->
+                    send("GET", "/_tasks/" + task, "").at("/task/status/deleted").asInt()
+                        == deleted))
+        .isTrue();
+  }
+
+  private static JsonNode finished(String task) {
+    return send("GET", "/_tasks/" + task + "?wait_for_completion=true", "");
+  }
+
+  private static long count(String query) {
+    return send("GET", "/jobs/_count?q=" + Request.escape(query), "").get("count").asLong();
+  }
+
+  private static JsonNode send(String method, String path, String body) {
+    return cluster.send(method, path, body.replace('\'', '"')).orThrow().json();
+  }
+}

@@ -1,0 +1,84 @@
+package io.evenkeel.tasks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenkeel.tasks.TaskBoard.Entry;
+import io.evenkeel.tasks.TaskBoard.Lookup;
+import io.evenkeel.tasks.TaskBoard.Report;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TaskBoardTest {
+  private long nowNanos;
+  private final TaskBoard board = new TaskBoard(() -> nowNanos);
+
+  @Test
+  void aTaskHasStoppedItselfBeforeTheBoardGivesItUp() {
+    var task = new Task(state(1, true, null).label(), () -> "{}", () -> nowNanos);
+    board.post(new Report(List.of(task.state())));
+    assertThat(task.mayGoOn()).isTrue();
+
+    nowNanos = TaskBoard.SILENCE.toNanos();
+    assertThatThrownBy(task::mayGoOn).hasMessageContaining("no server has heard");
+    assertThat(find("r:1").running()).isTrue();
+
+    nowNanos++;
+    assertThat(find("r:1").lost()).isTrue();
+    assertThat(board.find(new Lookup(List.of(), false)).entries()).isEmpty();
+  }
+
+  @Test
+  void aBoardVouchesForAnAbsenceOnlyAfterItHasBeenTheRootForAWhile() {
+    var all = new Lookup(List.of(), false);
+    while (nowNanos < TaskBoard.SETTLING.toNanos()) {
+      assertThat(board.find(all).settled()).isFalse();
+      nowNanos += TaskBoard.TICK.toNanos();
+      board.tick(true);
+    }
+    assertThat(board.find(all).settled()).isTrue();
+
+    nowNanos += TaskBoard.SETTLING.toNanos();
+    board.tick(true);
+    assertThat(board.find(all).settled()).as("after a freeze").isFalse();
+  }
+
+  @Test
+  void aLateReportDoesNotReviveATaskThatHasEnded() {
+    board.post(new Report(List.of(state(1, true, "done"))));
+    board.post(new Report(List.of(state(1, true, null))));
+
+    assertThat(find("r:1").state().result()).isEqualTo("done");
+  }
+
+  @Test
+  void aCancellationIsRepeatedUntilTheTaskEnds() {
+    var report = new Report(List.of(state(1, true, null), state(2, true, null)));
+    board.post(report);
+    board.find(new Lookup(List.of("r:2"), true));
+
+    assertThat(board.post(report).cancel()).containsExactly("r:2");
+    assertThat(board.post(report).cancel()).containsExactly("r:2");
+  }
+
+  @Test
+  void requestsThatWereWaitedForDoNotPushOutABackgroundResult() {
+    board.post(new Report(List.of(state(0, true, "done"))));
+    for (int number = 1; number < 1500; number++) {
+      board.post(new Report(List.of(state(number, false, "done"))));
+    }
+
+    assertThat(board.find(new Lookup(List.of("r:0", "r:1"), false)).entries())
+        .extracting(entry -> entry.state().label().id())
+        .containsExactly("r:0");
+  }
+
+  private Entry find(String id) {
+    return board.find(new Lookup(List.of(id), false)).entries().getFirst();
+  }
+
+  private static TaskState state(int number, boolean background, String result) {
+    return new TaskState(
+        new TaskState.Label("r", number, "a", "d", 0, background), 0, false, "{}", result);
+  }
+}
