@@ -27,7 +27,9 @@ final class Definitions {
       settings.remove(List.of("uuid", "creation_date", "provided_name", "version"));
       definition.putObject("settings").set("index", settings);
     }
-    return definition;
+    return found.path("aliases").isEmpty()
+        ? definition
+        : definition.set("aliases", found.get("aliases"));
   }
 
   /**

@@ -175,6 +175,9 @@ public final class LoadCommand implements Callable<Integer> {
           Json.MAPPER
               .readerForUpdating(definition)
               .readValue(Json.object().<JsonNode>set("mappings", additions));
+      if (whole.get("aliases") instanceof ObjectNode aliases) {
+        aliases.remove(index); // An export may be restored under what was its alias.
+      }
       client.send(Request.put(base, whole)).orThrow();
     } else if (!plan.additions().isEmpty()) {
       client.send(Request.put(base + "/_mapping", additions)).orThrow();

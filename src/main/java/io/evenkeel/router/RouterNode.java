@@ -26,6 +26,7 @@ import io.evenkeel.rest.document.Export;
 import io.evenkeel.rest.document.Reads;
 import io.evenkeel.rest.document.Writes;
 import io.evenkeel.rest.index.Admin;
+import io.evenkeel.rest.index.Aliases;
 import io.evenkeel.rest.index.Analyze;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.Inspection;
@@ -105,6 +106,7 @@ public final class RouterNode implements AutoCloseable {
             Identity.routes(cluster, node.name()),
             new Admin(indexes, coordination, refresher).routes(),
             new Inspection(indexes).routes(),
+            new Aliases(indexes, coordination).routes(),
             new Analyze(indexes).routes(),
             new Writes(indexes, documents, refresher, writes).routes(),
             new Reads(indexes, documents, refresher).routes(),

@@ -103,6 +103,23 @@ public final class Schema {
     return next.toString();
   }
 
+  /** The definition with these aliases, which this package does not read, in place of its own. */
+  public String withAliases(ObjectNode aliases) {
+    ObjectNode next = definition.deepCopy();
+    return (aliases.isEmpty() ? next.without("aliases") : next.set("aliases", aliases)).toString();
+  }
+
+  /** A copy of the aliases, as {@code GET _alias} shows them. */
+  public ObjectNode aliases() {
+    return definition.get("aliases") instanceof ObjectNode all
+        ? all.deepCopy()
+        : StrictJson.newObject();
+  }
+
+  public boolean hasAlias(String name) {
+    return definition.path("aliases").has(name);
+  }
+
   private String merged(JsonNode mappings, int mappingVersion) {
     ObjectNode next = definition.deepCopy();
     var merge = new MappingMerge();

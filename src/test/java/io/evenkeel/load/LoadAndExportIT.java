@@ -107,6 +107,7 @@ class LoadAndExportIT {
         "load", Files.writeString(folder.resolve("jobs.jsonl"), lines), url, "--index=jobs");
     String versioned = "/jobs/_doc/x%2Fy?version_type=external&version=";
     cluster.send("PUT", versioned + 77, "{\"title\":\"nurse\"}").orThrow();
+    cluster.send("PUT", "/jobs/_alias/current", "").orThrow();
     JsonNode mapping = cluster.send("GET", "/jobs/_mapping", "").json();
     Path first = folder.resolve("first.jsonl");
     Path second = folder.resolve("second.jsonl");
@@ -114,7 +115,7 @@ class LoadAndExportIT {
     Launcher.succeed("export", first, url, "--index=jobs");
     cluster.deleteIndex();
     Launcher.succeed("load", first, url, "--index=jobs");
-    Launcher.succeed("export", second, url, "--index=jobs");
+    Launcher.succeed("export", second, url, "--index=current");
 
     assertThat(Files.readAllLines(second)).hasSize(2501 + 2).isEqualTo(Files.readAllLines(first));
     assertThat(Files.readString(second)).contains("{\"from\":2499.10}");

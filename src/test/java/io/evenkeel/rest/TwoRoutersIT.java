@@ -50,6 +50,38 @@ class TwoRoutersIT {
   }
 
   @Test
+  @Order(1)
+  void anAliasSwitchedThroughOneRouterHoldsForTheOther() {
+    cluster.deleteIndex();
+    cluster.send("PUT", "/jobs-v1", "{\"aliases\": {\"Old\": {}}}").orThrow();
+    String add = "{\"add\": {\"index\": \"jobs-v1\", \"alias\": \"%s\"}}";
+    String swap =
+        "{\"actions\": [{\"remove\": {\"index\": \"*\", \"alias\": \"Old\"}}, " + add + "]}";
+
+    assertThat(cluster.send("POST", "/_aliases", swap.formatted("_bad")).status()).isEqualTo(400);
+    assertThat(cluster.send("PUT", "/Old/_doc/1", "{}").text()).contains("\"_index\":\"jobs-v1\"");
+    cluster.send("POST", "/_aliases", swap.formatted("jobs")).orThrow();
+    assertThat(cluster.send("GET", "/Old/_count", "").status()).isEqualTo(404);
+
+    String bulk =
+        """
+        {"index": {"_index": "jobs", "_id": "1"}}
+        {"n": 1}
+        {"index": {"_index": "jobs-v1", "_id": "1"}}
+        {"n": 2}
+        {"update": {"_index": "jobs", "_id": "1"}}
+        {"doc": {"n": 3}}
+        """;
+    cluster.client().send(Request.ndjson("/_bulk?refresh", bulk)).orThrow();
+    for (String read : List.of("/jobs/_doc/1", "/jobs/_search?version=true")) {
+      assertThat(cluster.send("GET", read, "").text())
+          .contains("\"_index\":\"jobs-v1\"", "\"_version\":4", "{\"n\":3}");
+    }
+    assertThat(cluster.send("DELETE", "/jobs", "").text()).contains("matches an alias");
+    assertThat(cluster.send("PUT", "/jobs", "").text()).contains("already exists as alias");
+  }
+
+  @Test
   @Order(2)
   void healthIsYellowUntilEveryCoordinatorVotes() {
     String green = "/_cluster/health?wait_for_status=green&timeout=";

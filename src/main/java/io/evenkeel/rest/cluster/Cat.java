@@ -9,6 +9,7 @@ import io.evenkeel.map.Group;
 import io.evenkeel.map.Health;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.rest.Coordination;
+import io.evenkeel.rest.index.Aliases;
 import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.rest.search.Searcher;
@@ -32,8 +33,9 @@ public record Cat(Coordination coordination, Searcher searcher) {
                 _ ->
                     RestResponse.text(
                         200,
-                        "/_cat/count\n/_cat/health\n/_cat/indices\n/_cat/nodes\n/_cat/shards\n"))
+                        "/_cat/aliases\n/_cat/count\n/_cat/health\n/_cat/indices\n/_cat/nodes\n/_cat/shards\n"))
             .on("GET", "/_cat"),
+        table("cat_aliases", this::aliases).on("GET", "/_cat/aliases", "/_cat/aliases/{name}"),
         table("cat_health", _ -> health()).on("GET", "/_cat/health"),
         table("cat_nodes", _ -> nodes()).on("GET", "/_cat/nodes"),
         table("cat_count", this::count).on("GET", "/_cat/count", "/_cat/count/{index}"),
@@ -103,6 +105,26 @@ public record Cat(Coordination coordination, Searcher searcher) {
           row.inSyncGroups(),
           row.leads());
     }
+    return table;
+  }
+
+  private Table aliases(Params params) {
+    var table =
+        new Table("alias", "index", "filter", "routing.index", "routing.search", "is_write_index");
+    searcher.indexes().catchUp();
+    select(params)
+        .ifPresent(
+            index ->
+                Aliases.matching(index, params.list("name"))
+                    .forEachEntry(
+                        (alias, options) ->
+                            table.add(
+                                alias,
+                                index.name(),
+                                "-",
+                                "-",
+                                "-",
+                                options.path("is_write_index").asText("-"))));
     return table;
   }
 

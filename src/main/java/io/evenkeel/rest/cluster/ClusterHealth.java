@@ -11,6 +11,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Health;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.rest.Coordination;
+import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
 import java.time.Duration;
 import java.util.List;
@@ -85,7 +86,7 @@ public final class ClusterHealth {
             name ->
                 name.contains("*")
                     || name.equals("_all")
-                    || (index != null && index.name().equals(name)));
+                    || (index != null && OpenIndex.answersTo(index, name)));
   }
 
   private static Predicate<ClusterMap> nodesCondition(String expression) {

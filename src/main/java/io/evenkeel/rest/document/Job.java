@@ -33,6 +33,7 @@ final class Job {
   private boolean upserts;
   private boolean refusedByMapping;
   private int retriesLeft;
+  private String indexName;
   private WriteOp.Kind kind;
   private Condition condition;
   private byte @Nullable [] source;
@@ -44,6 +45,7 @@ final class Job {
     this.action = action;
     this.shownByDefault = shownByDefault;
     retriesLeft = action.retries();
+    indexName = action.index();
     condition = action.condition();
     kind =
         switch (action.type()) {
@@ -109,6 +111,11 @@ final class Job {
     }
   }
 
+  /** Notes the index that the action's name or alias stands for. */
+  void aimAt(OpenIndex index) {
+    indexName = index.name();
+  }
+
   /** Turns an update into a write that holds only if the listing is still as it was read. */
   void baseOn(ReadResult stored) {
     Update changes = update();
@@ -141,7 +148,14 @@ final class Job {
     if (after == null) {
       outcome =
           new Outcome.Done(
-              200, "noop", listing.version(), listing.seqNo(), listing.term(), 0, show(before));
+              indexName,
+              200,
+              "noop",
+              listing.version(),
+              listing.seqNo(),
+              listing.term(),
+              0,
+              show(before));
     } else {
       source = Bytes.of(after).atMost(Limits.LISTING_BYTES, "the updated listing").toArray();
     }
@@ -181,7 +195,7 @@ final class Job {
         && failed.status() == 409) {
       retriesLeft--;
     } else {
-      outcome = Outcome.of(result, show(source));
+      outcome = Outcome.of(indexName, result, show(source));
     }
   }
 

@@ -81,15 +81,16 @@ final class MultiGet {
         (index, positions) ->
             results.put(index, reads.read(index, List.copyOf(positions.keySet()))));
     return CompletableFuture.allOf(results.values().toArray(CompletableFuture[]::new))
-        .handle((_, _) -> RestResponse.object(200, json -> write(json, results)));
+        .handle((_, _) -> RestResponse.object(200, json -> write(json, reads, results)));
   }
 
-  private void write(JsonGenerator json, Map<String, CompletableFuture<List<ReadResult>>> results)
+  private void write(
+      JsonGenerator json, Reads reads, Map<String, CompletableFuture<List<ReadResult>>> results)
       throws IOException {
     json.writeArrayFieldStart("docs");
     for (Wanted one : wanted) {
       json.writeStartObject();
-      json.writeStringField("_index", one.index());
+      json.writeStringField("_index", reads.concrete(one.index()));
       json.writeStringField("_id", one.id());
       writeResult(json, one, Objects.requireNonNull(results.get(one.index())));
       json.writeEndObject();

@@ -12,11 +12,13 @@ sealed interface Outcome {
   /**
    * The listing is as the action asked.
    *
+   * @param index its own name, even if the action gave an alias
    * @param result OpenSearch's word for what happened
    * @param copies how many servers synced the write; 0 if there was nothing to write
    * @param source the listing after an update, if the client asked to see it
    */
   record Done(
+      String index,
       int status,
       String result,
       long version,
@@ -33,7 +35,7 @@ sealed interface Outcome {
     }
   }
 
-  static Outcome of(WriteResult result, byte @Nullable [] shownSource) {
+  static Outcome of(String index, WriteResult result, byte @Nullable [] shownSource) {
     return switch (result) {
       case WriteResult.Failed failed -> new Failed(failed.toException());
       case WriteResult.Written(
@@ -43,6 +45,7 @@ sealed interface Outcome {
               long term,
               int copies) ->
           new Done(
+              index,
               status(effect),
               effect.name().toLowerCase(Locale.ROOT),
               version,

@@ -81,7 +81,7 @@ public final class Reads {
               return RestResponse.object(
                   listing == null ? 404 : 200,
                   json -> {
-                    json.writeStringField("_index", params.require("index"));
+                    json.writeStringField("_index", concrete(params.require("index")));
                     json.writeStringField("_id", params.require("id"));
                     writeListing(json, listing, filter);
                   });
@@ -113,6 +113,11 @@ public final class Reads {
   private CompletableFuture<ReadResult> readOne(Params params) {
     Action.versionType(params); // Checked, though every type reads alike.
     return read(params.require("index"), List.of(params.require("id"))).thenApply(List::getFirst);
+  }
+
+  /** The name to show for an index that has just been read, perhaps through an alias. */
+  String concrete(String index) {
+    return indexes.concrete(index);
   }
 
   CompletableFuture<List<ReadResult>> read(String index, List<String> ids) {

@@ -53,10 +53,11 @@ record Receipt(
   }
 
   private void writeFields(JsonGenerator json, Action action, Outcome outcome) throws IOException {
-    json.writeStringField("_index", action.index());
+    json.writeStringField(
+        "_index", outcome instanceof Outcome.Done done ? done.index() : action.index());
     json.writeStringField("_id", action.id());
     switch (outcome) {
-      case Outcome.Done done -> writeDone(json, action, done);
+      case Outcome.Done done -> writeDone(json, done);
       case Outcome.Failed failed -> {
         json.writeFieldName("error");
         Errors.writeCause(json, failed.error());
@@ -64,7 +65,7 @@ record Receipt(
     }
   }
 
-  private void writeDone(JsonGenerator json, Action action, Outcome.Done done) throws IOException {
+  private void writeDone(JsonGenerator json, Outcome.Done done) throws IOException {
     boolean wrote = done.copies() > 0;
     json.writeNumberField("_version", done.version());
     json.writeStringField("result", done.result());
@@ -73,7 +74,7 @@ record Receipt(
     }
     // Every copy has the write, whatever became of the refresh.
     new Shards(done.copies(), done.copies(), wrote ? unrefreshed : List.of())
-        .write(json, action.index(), false);
+        .write(json, done.index(), false);
     Reads.writePosition(json, done.seqNo(), done.term());
     byte[] source = done.source();
     if (source != null) {

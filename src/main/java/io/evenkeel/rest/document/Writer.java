@@ -62,12 +62,23 @@ final class Writer {
     return outcomes;
   }
 
-  private static Map<String, List<Job>> byIndex(List<Job> jobs) {
-    return jobs.stream()
-        .filter(Job::isOpen)
+  /** Writes to an index and to its aliases go together, or they would lose their order. */
+  private Map<String, List<Job>> byIndex(List<Job> jobs) {
+    List<Job> open = stillOpen(jobs);
+    List<String> names = open.stream().map(job -> job.action().index()).distinct().toList();
+    if (names.size() == 1) {
+      return Map.of(names.getFirst(), open);
+    } else if (!names.isEmpty()) {
+      indexes.catchUp();
+    }
+    Map<String, String> concrete =
+        names.stream().collect(Collectors.toMap(name -> name, indexes::concrete));
+    return open.stream()
         .collect(
             Collectors.groupingBy(
-                job -> job.action().index(), LinkedHashMap::new, Collectors.toList()));
+                job -> concrete.get(job.action().index()),
+                LinkedHashMap::new,
+                Collectors.toList()));
   }
 
   /**
@@ -90,6 +101,7 @@ final class Writer {
   /** Returns false if the first pass has met a change to the index. */
   private boolean pass(String name, List<Job> jobs, boolean first) {
     OpenIndex index = only == null ? open(name, jobs) : only;
+    jobs.forEach(job -> job.aimAt(index));
     for (List<Job> round : rounds(jobs)) {
       for (List<Job> open = round; !open.isEmpty(); open = stillOpen(open)) {
         if (!attempt(indexes.reopen(index), open, first)) {

@@ -57,7 +57,7 @@ public final class Admin {
             .params(IndexExpression.PARAMETERS));
   }
 
-  private static Route change(String name, Function<RestRequest, RestResponse> handler) {
+  static Route change(String name, Function<RestRequest, RestResponse> handler) {
     return Route.blocking(name, Role.ADMIN, handler)
         .params("timeout")
         .params(Coordination.TIMEOUT_PARAMETERS);
@@ -87,7 +87,11 @@ public final class Admin {
   }
 
   private RestResponse delete(RestRequest request) {
-    selectLatest(request).ifPresent(indexes::delete);
+    indexes.catchUp();
+    indexes
+        .select(IndexExpression.of(request.params()).withoutAliases())
+        .join()
+        .ifPresent(indexes::delete);
     return RestResponse.ok(acknowledged());
   }
 

@@ -14,9 +14,14 @@ import org.jspecify.annotations.Nullable;
  * @param ignoreUnavailable a name that is not the index's is no error
  * @param allowNone selecting nothing is no error
  * @param expands wildcards match open indexes, and the index is always open
+ * @param throughAliases an alias stands for its index, as it does except in changes to its names
  */
 public record IndexExpression(
-    List<String> parts, boolean ignoreUnavailable, boolean allowNone, boolean expands) {
+    List<String> parts,
+    boolean ignoreUnavailable,
+    boolean allowNone,
+    boolean expands,
+    boolean throughAliases) {
   /** The URL parameters that {@link #of} reads. */
   public static final List<String> PARAMETERS =
       List.of("ignore_unavailable", "allow_no_indices", "expand_wildcards");
@@ -31,7 +36,18 @@ public record IndexExpression(
         parts.isEmpty() || parts.equals(List.of("_all")) ? ALL : parts,
         params.flag("ignore_unavailable", false),
         params.flag("allow_no_indices", true),
-        !params.has("expand_wildcards") || expandsOpen(params.list("expand_wildcards")));
+        !params.has("expand_wildcards") || expandsOpen(params.list("expand_wildcards")),
+        true);
+  }
+
+  /** The indexes of an action on aliases. */
+  static IndexExpression concrete(List<String> parts) {
+    return new IndexExpression(
+        parts.equals(List.of("_all")) ? ALL : parts, false, false, true, false);
+  }
+
+  IndexExpression withoutAliases() {
+    return new IndexExpression(parts, ignoreUnavailable, allowNone, expands, false);
   }
 
   private static boolean expandsOpen(List<String> states) {
@@ -49,16 +65,31 @@ public record IndexExpression(
       boolean wildcard = part.indexOf('*') >= 0;
       if (index != null
           && (expands || !wildcard)
-          && new Glob(excludes ? part.substring(1) : part).matches(index.name())) {
+          && matches(new Glob(excludes ? part.substring(1) : part), index)) {
         selected = !excludes;
       } else if (!wildcard && !excludes && !ignoreUnavailable) {
-        throw ApiException.noSuchIndex(part);
+        throw index != null && OpenIndex.answersTo(index, part)
+            ? ApiException.badRequest(
+                "The provided expression ["
+                    + part
+                    + "] matches an alias, specify the corresponding concrete indices instead.")
+            : ApiException.noSuchIndex(part);
       }
     }
     if (!selected && !allowNone) {
       throw ApiException.noSuchIndex(String.join(",", parts));
     }
     return selected;
+  }
+
+  private boolean matches(Glob pattern, IndexInfo index) {
+    return pattern.matches(index.name())
+        || (throughAliases
+            && OpenIndex.of(index)
+                .schema()
+                .aliases()
+                .propertyStream()
+                .anyMatch(alias -> pattern.matches(alias.getKey())));
   }
 
   /** As {@link #selects}, but false in place of a 404. */

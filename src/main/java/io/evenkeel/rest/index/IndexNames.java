@@ -6,7 +6,7 @@ import io.evenkeel.runtime.ApiException;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** OpenSearch's rules for the name of a new index. */
+/** OpenSearch's rules for the name of a new index or alias. */
 final class IndexNames {
   private static final String FORBIDDEN = "\\/*?\"<>| ,#:";
   private static final int MAX_BYTES = 255;
@@ -14,19 +14,31 @@ final class IndexNames {
   private IndexNames() {}
 
   static void check(String name) {
-    String problem = problem(name);
+    String problem =
+        name.toLowerCase(Locale.ROOT).equals(name) ? problem(name) : "must be lowercase";
     if (problem != null) {
-      throw new ApiException(
-          400, "invalid_index_name_exception", "Invalid index name [" + name + "], " + problem);
+      throw invalid("index", name, problem);
     }
+  }
+
+  static void checkAlias(String alias, String index) {
+    String problem =
+        alias.equals(index) ? "an index exists with the same name as the alias" : problem(alias);
+    if (problem != null) {
+      throw invalid("alias", alias, problem);
+    }
+  }
+
+  static ApiException invalid(String kind, String name, String problem) {
+    return new ApiException(
+        400,
+        "invalid_" + kind + "_name_exception",
+        "Invalid %s name [%s], %s".formatted(kind, name, problem));
   }
 
   private static @Nullable String problem(String name) {
     if (name.isEmpty() || name.equals(".") || name.equals("..")) {
       return "must not be empty, '.' or '..'";
-    }
-    if (!name.toLowerCase(Locale.ROOT).equals(name)) {
-      return "must be lowercase";
     }
     if (name.chars().anyMatch(c -> FORBIDDEN.indexOf(c) >= 0 || Character.isISOControl(c))) {
       return "must not contain control characters or any of [" + FORBIDDEN + "]";

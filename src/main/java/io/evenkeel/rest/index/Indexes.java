@@ -1,8 +1,11 @@
 package io.evenkeel.rest.index;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Json;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.IndexInfo;
@@ -10,6 +13,7 @@ import io.evenkeel.map.Outcome;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.json.StrictJson;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -44,10 +48,10 @@ public final class Indexes {
                     : Optional.empty());
   }
 
-  /** The index of exactly that name. Fails with a 404 if there is none. */
+  /** The index of exactly that name or alias. Fails with a 404 if there is none. */
   public CompletableFuture<OpenIndex> named(String name) {
     IndexInfo known = coordination.map().index();
-    if (known != null && known.name().equals(name)) {
+    if (known != null && OpenIndex.answersTo(known, name)) {
       return completedFuture(OpenIndex.of(known));
     }
     return latest().thenApply(index -> open(name, index));
@@ -68,6 +72,12 @@ public final class Indexes {
     return coordination.catchUp().join();
   }
 
+  /** The name of the index that this router knows by that name or alias, or else the same. */
+  public String concrete(String name) {
+    IndexInfo known = coordination.map().index();
+    return known != null && OpenIndex.answersTo(known, name) ? known.name() : name;
+  }
+
   /** Whether this router knows of no later mapping, and no deletion. */
   public boolean isCurrent(OpenIndex index) {
     return index.info().equals(coordination.map().index());
@@ -76,21 +86,30 @@ public final class Indexes {
   /** The index of that name, created with no mapping if the cluster has none. Blocks. */
   public OpenIndex namedOrCreated(String name) {
     IndexInfo known = coordination.map().index();
-    if (known != null && known.name().equals(name)) {
+    if (known == null || !OpenIndex.answersTo(known, name)) {
+      known = coordination.latest().join().index(); // It may be an alias that was just added.
+    }
+    if (known != null && OpenIndex.answersTo(known, name)) {
       return OpenIndex.of(known);
     }
-    tryCreate(name, new byte[0]);
+    tryCreate(name, NO_SCHEMA.withAliases(Json.object()));
     IndexInfo index = coordination.map().index();
-    if (index != null && !index.name().equals(name)) {
+    if (index != null && !OpenIndex.answersTo(index, name)) {
       throw onlyOne(name, index);
     }
     return open(name, Optional.ofNullable(index));
   }
 
-  /** Creates the index from a body of settings and mappings. Blocks. */
+  /** Creates the index from a body of settings, mappings and aliases. Blocks. */
   void create(String name, byte[] body) {
-    if (!tryCreate(name, body)) {
+    ObjectNode request = StrictJson.body(body, "parse_exception");
+    ObjectNode aliases = AliasChange.ofNewIndex(name, request.remove("aliases"));
+    Schema schema = Schema.parse(Schema.define(request.toString().getBytes(UTF_8)));
+    if (!tryCreate(name, schema.withAliases(aliases))) {
       IndexInfo other = coordination.map().index();
+      if (other != null && OpenIndex.of(other).schema().hasAlias(name)) {
+        throw IndexNames.invalid("index", name, "already exists as alias");
+      }
       throw other != null && !other.name().equals(name)
           ? onlyOne(name, other)
           : new ApiException(
@@ -98,11 +117,11 @@ public final class Indexes {
     }
   }
 
-  private boolean tryCreate(String name, byte[] body) {
+  private boolean tryCreate(String name, String definition) {
     IndexNames.check(name);
     var command =
         new Command.CreateIndex(
-            name, Schema.define(body), clock.millis(), ThreadLocalRandom.current().nextLong());
+            name, definition, clock.millis(), ThreadLocalRandom.current().nextLong());
     return refuseInvalid(coordination.submit(command)).isEmpty();
   }
 
@@ -124,22 +143,24 @@ public final class Indexes {
    * it lacks them, and the caller decides again. Blocks.
    */
   public OpenIndex proposeMappings(OpenIndex index, JsonNode mappings) {
-    return propose(index, index.withMappings(mappings));
+    propose(index, index.withMappings(mappings));
+    return reopen(index);
   }
 
   /** Changes the definition, however many other changes come between. Blocks. */
   void redefine(OpenIndex index, Function<OpenIndex, String> change) {
     OpenIndex current = index;
-    while (!change.apply(current).equals(current.info().definition())) {
-      current = propose(current, change.apply(current));
+    String wanted = change.apply(current);
+    while (!wanted.equals(current.info().definition()) && !propose(current, wanted)) {
+      current = reopen(current);
+      wanted = change.apply(current);
     }
   }
 
-  private OpenIndex propose(OpenIndex index, String definition) {
-    refuseInvalid(
-        coordination.submit(
-            new Command.UpdateIndex(index.id(), index.info().mappingVersion(), definition)));
-    return reopen(index);
+  /** Returns false if another change came first. */
+  private boolean propose(OpenIndex index, String definition) {
+    var command = new Command.UpdateIndex(index.id(), index.info().mappingVersion(), definition);
+    return refuseInvalid(coordination.submit(command)).isEmpty();
   }
 
   /** The same index with the newest mapping here. Throws a 404 if it has been deleted. */
@@ -162,7 +183,7 @@ public final class Indexes {
 
   private static OpenIndex open(String name, Optional<IndexInfo> index) {
     return index
-        .filter(info -> info.name().equals(name))
+        .filter(info -> OpenIndex.answersTo(info, name))
         .map(OpenIndex::of)
         .orElseThrow(() -> ApiException.noSuchIndex(name));
   }

@@ -43,33 +43,33 @@ public final class Inspection {
             Role.READ,
             request -> {
               ObjectNode byName = Json.object();
-              select(request)
+              select(indexes, request.params())
                   .ifPresent(
                       index -> byName.set(index.name(), describe.apply(index, request.params())));
               return RestResponse.ok(byName);
             }));
   }
 
-  private static Route common(Route route) {
+  static Route common(Route route) {
     return route
         .params("local")
         .params(IndexExpression.PARAMETERS)
         .params(Coordination.TIMEOUT_PARAMETERS);
   }
 
-  private Optional<OpenIndex> select(RestRequest request) {
-    if (!request.params().flag("local", false)) {
+  static Optional<OpenIndex> select(Indexes indexes, Params params) {
+    if (!params.flag("local", false)) {
       indexes.catchUp();
     }
-    return indexes.select(IndexExpression.of(request.params())).join();
+    return indexes.select(IndexExpression.of(params)).join();
   }
 
   private RestResponse exists(RestRequest request) {
-    return RestResponse.text(select(request).isPresent() ? 200 : 404, "");
+    return RestResponse.text(select(indexes, request.params()).isPresent() ? 200 : 404, "");
   }
 
   private static ObjectNode whole(OpenIndex index, Params params) {
-    ObjectNode whole = Json.object().set("aliases", Json.object());
+    ObjectNode whole = Json.object().set("aliases", index.schema().aliases());
     whole.setAll(mappings(index));
     whole.setAll(settings(index, params));
     return whole;

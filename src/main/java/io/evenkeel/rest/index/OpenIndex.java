@@ -18,6 +18,11 @@ public record OpenIndex(IndexInfo info, Schema schema) {
     return info.name();
   }
 
+  /** Whether this is the index's name or one of its aliases. */
+  public static boolean answersTo(IndexInfo info, String name) {
+    return info.name().equals(name) || Schema.parse(info.definition()).hasAlias(name);
+  }
+
   /** Differs from that of every other index that the cluster has held. */
   public String uuid() {
     return Long.toString(info.createdMillis(), Character.MAX_RADIX) + "-" + info.id();

@@ -57,6 +57,9 @@ public record Scrolls(Searcher searcher) {
       throw ApiException.badRequest(
           "[_only_nodes] is not supported in a scroll, since listings move");
     }
+    if (params.flag("request_cache", false)) {
+      throw Invalid.request("[request_cache] cannot be used in a scroll context");
+    }
     OpenIndex index = searcher.indexes().select(IndexExpression.of(params)).join().orElse(null);
     if (index == null) {
       Answer.Style style = Answer.Style.of(params);

@@ -19,7 +19,7 @@ class ReceiptTest {
     var receipt =
         new Receipt(
             List.of(new Action(Action.Type.INDEX, "jobs", "a", Condition.NONE, Action.NO_BODY, 0)),
-            List.of(new Outcome.Done(201, "created", 1, 0, 1, 3, null)),
+            List.of(new Outcome.Done("jobs", 201, "created", 1, 0, 1, 3, null)),
             true,
             IntStream.range(0, 3).mapToObj(i -> new Shards.Failure(i, "s" + i, "late")).toList());
     var bytes = new ByteArrayOutputStream();

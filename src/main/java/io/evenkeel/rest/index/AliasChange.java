@@ -1,0 +1,105 @@
+package io.evenkeel.rest.index;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Json;
+import io.evenkeel.rest.Invalid;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.json.Glob;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One action of {@code POST _aliases}. Aliases are part of the index's definition, so several
+ * actions are one change to the map, and a router that is behind is caught up as for a mapping.
+ *
+ * @param aliases names to add, or patterns to remove
+ * @param options what an added alias is shown with; null to remove
+ * @param mustExist whether removing what is not there fails; if null, only when nothing else is
+ *     done
+ */
+record AliasChange(
+    List<String> indexes,
+    List<String> aliases,
+    @Nullable ObjectNode options,
+    @Nullable Boolean mustExist) {
+  private static final int MOST_ALIASES = 1_000;
+
+  /** Reads the object inside {@code add} or {@code remove}. */
+  static AliasChange parse(String verb, JsonNode action) {
+    if (!verb.equals("add") && !verb.equals("remove")) {
+      throw ApiException.badRequest("the alias action [" + verb + "] is not supported");
+    }
+    boolean adds = verb.equals("add");
+    Invalid.refuseUnknownFields(
+        "[" + verb + "]",
+        action,
+        Set.of("index", "indices", "alias", "aliases", adds ? "is_write_index" : "must_exist"));
+    return new AliasChange(
+        names(action, "index", "indices"),
+        names(action, "alias", "aliases"),
+        adds ? options(action) : null,
+        action.hasNonNull("must_exist") ? Json.scalars(action).flag("must_exist", false) : null);
+  }
+
+  /** Checks the {@code aliases} of a request to create an index. */
+  static ObjectNode ofNewIndex(String index, @Nullable JsonNode given) {
+    if (given != null && !given.isObject()) {
+      throw ApiException.badRequest("[aliases] must be an object");
+    }
+    ObjectNode aliases = Json.object();
+    if (given != null) {
+      given.forEachEntry(
+          (name, body) -> {
+            Invalid.refuseUnknownFields("alias [" + name + "]", body, Set.of("is_write_index"));
+            new AliasChange(List.of(index), List.of(name), options(body), null)
+                .applyTo(aliases, index);
+          });
+    }
+    return aliases;
+  }
+
+  /** Makes the change to an index's aliases. Returns false if it removes what is not there. */
+  boolean applyTo(ObjectNode all, String index) {
+    if (options == null) {
+      List<Glob> patterns =
+          aliases.stream().map(name -> new Glob(name.equals("_all") ? "*" : name)).toList();
+      return all.properties()
+          .removeIf(alias -> patterns.stream().anyMatch(each -> each.matches(alias.getKey())));
+    }
+    for (String alias : aliases) {
+      IndexNames.checkAlias(alias, index);
+      if (all.<ObjectNode>set(alias, options).size() > MOST_ALIASES) {
+        throw ApiException.badRequest("an index may have at most " + MOST_ALIASES + " aliases");
+      }
+    }
+    return true;
+  }
+
+  ApiException notFound() {
+    return new ApiException(404, "aliases_not_found_exception", "aliases " + aliases + " missing");
+  }
+
+  private static ObjectNode options(JsonNode action) {
+    if (!action.hasNonNull("is_write_index")) {
+      return Json.object();
+    }
+    Json.scalars(action).choice("is_write_index", "true");
+    return Json.object().put("is_write_index", true);
+  }
+
+  private static List<String> names(JsonNode action, String one, String many) {
+    List<JsonNode> names =
+        Stream.of(action.path(one), action.path(many))
+            .filter(value -> !value.isMissingNode())
+            .flatMap(value -> value.isArray() ? value.valueStream() : Stream.of(value))
+            .toList();
+    if (names.isEmpty()
+        || names.stream().anyMatch(name -> !name.isTextual() || name.asText().isEmpty())) {
+      throw ApiException.badRequest("[%s] or [%s] can't be empty".formatted(one, many));
+    }
+    return names.stream().map(JsonNode::asText).toList();
+  }
+}

@@ -1,0 +1,172 @@
+package io.evenkeel.rest.index;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Json;
+import io.evenkeel.http.Params;
+import io.evenkeel.http.RestRequest;
+import io.evenkeel.http.RestResponse;
+import io.evenkeel.http.Role;
+import io.evenkeel.http.Route;
+import io.evenkeel.rest.Coordination;
+import io.evenkeel.rest.Invalid;
+import io.evenkeel.rest.Limits;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.json.Glob;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The endpoints that change and show the index's other names. */
+public record Aliases(Indexes indexes, Coordination coordination) {
+  private static final int MOST_ACTIONS = 1_000;
+
+  public List<Route> routes() {
+    return List.of(
+        Admin.change("update_aliases", this::update)
+            .on("POST", "/_aliases")
+            .body(Limits.JSON_BODY_BYTES),
+        Admin.change("put_alias", this::put)
+            .on(
+                "PUT POST",
+                "/{index}/_alias/{name}",
+                "/{index}/_aliases/{name}",
+                "/_alias/{name}",
+                "/_aliases/{name}")
+            .on("PUT", "/{index}/_alias", "/{index}/_aliases", "/_alias")
+            .body(Limits.JSON_BODY_BYTES),
+        Admin.change("delete_alias", this::delete)
+            .on("DELETE", "/{index}/_alias/{name}", "/{index}/_aliases/{name}"),
+        Inspection.common(
+                Route.blocking("get_alias", Role.READ, request -> get(request.params(), false)))
+            .on(
+                "GET",
+                "/_alias",
+                "/_aliases",
+                "/_alias/{name}",
+                "/{index}/_alias",
+                "/{index}/_alias/{name}"),
+        Inspection.common(
+                Route.blocking("alias_exists", Role.READ, request -> get(request.params(), true)))
+            .on("HEAD", "/_alias/{name}", "/{index}/_alias/{name}"));
+  }
+
+  /** The aliases that match the patterns. A later one that starts with a minus takes some out. */
+  public static ObjectNode matching(OpenIndex index, List<String> patterns) {
+    ObjectNode aliases = index.schema().aliases();
+    aliases
+        .properties()
+        .removeIf(alias -> !patterns.isEmpty() && !isWanted(alias.getKey(), patterns));
+    return aliases;
+  }
+
+  private static boolean isWanted(String alias, List<String> patterns) {
+    for (String pattern : patterns.reversed()) {
+      boolean excludes = pattern.startsWith("-");
+      if (pattern.equals("_all") || new Glob(pattern.substring(excludes ? 1 : 0)).matches(alias)) {
+        return !excludes;
+      }
+    }
+    return false;
+  }
+
+  private RestResponse update(RestRequest request) {
+    ObjectNode body = request.requiredJson();
+    Invalid.refuseUnknownFields("[aliases]", body, Set.of("actions"));
+    JsonNode actions = body.path("actions");
+    if (!actions.isArray() || actions.isEmpty() || actions.size() > MOST_ACTIONS) {
+      throw ApiException.badRequest(
+          "[actions] must be an array of 1 to " + MOST_ACTIONS + " actions");
+    }
+    return apply(actions.valueStream().map(Aliases::parse).toList());
+  }
+
+  private static AliasChange parse(JsonNode action) {
+    if (!action.isObject() || action.size() != 1) {
+      throw ApiException.badRequest("each of [actions] must be an object with one operation");
+    }
+    return AliasChange.parse(action.fieldNames().next(), action.elements().next());
+  }
+
+  private RestResponse put(RestRequest request) {
+    Params params = request.params();
+    ObjectNode action = request.json();
+    if (!action.has("index")) {
+      params.list("index").forEach(action.withArrayProperty("indices")::add);
+    }
+    if (!action.has("alias") && params.has("name")) {
+      action.put("alias", params.get("name"));
+    }
+    return apply(List.of(AliasChange.parse("add", action)));
+  }
+
+  private RestResponse delete(RestRequest request) {
+    Params params = request.params();
+    return apply(List.of(new AliasChange(params.list("index"), params.list("name"), null, true)));
+  }
+
+  private RestResponse apply(List<AliasChange> changes) {
+    indexes.catchUp();
+    List<OpenIndex> targets =
+        changes.stream()
+            .map(
+                change ->
+                    indexes.select(IndexExpression.concrete(change.indexes())).join().orElseThrow())
+            .toList();
+    indexes.redefine(
+        targets.getFirst(), index -> index.schema().withAliases(changed(index, changes)));
+    return RestResponse.ok(Json.object().put("acknowledged", coordination.spread()));
+  }
+
+  private static ObjectNode changed(OpenIndex index, List<AliasChange> changes) {
+    ObjectNode aliases = index.schema().aliases();
+    boolean any = false;
+    for (AliasChange change : changes) {
+      boolean found = change.applyTo(aliases, index.name());
+      if (!found && Boolean.TRUE.equals(change.mustExist())) {
+        throw change.notFound();
+      }
+      any |= found || change.mustExist() != null;
+    }
+    if (!any) {
+      throw changes.getFirst().notFound();
+    }
+    return aliases;
+  }
+
+  private RestResponse get(Params params, boolean exists) {
+    Optional<OpenIndex> index = Inspection.select(indexes, params);
+    List<String> patterns = params.list("name");
+    ObjectNode found = index.map(open -> matching(open, patterns)).orElseGet(Json::object);
+    List<String> missing = missing(patterns, found);
+    ObjectNode body = Json.object();
+    if (!missing.isEmpty()) {
+      String noun = missing.size() == 1 ? "alias" : "aliases";
+      body.put("error", "%s [%s] missing".formatted(noun, String.join(",", missing)))
+          .put("status", 404);
+    }
+    if (index.isPresent() && (patterns.isEmpty() || !found.isEmpty())) {
+      body.putObject(index.get().name()).set("aliases", found);
+    }
+    return RestResponse.json(!missing.isEmpty() || (exists && found.isEmpty()) ? 404 : 200, body);
+  }
+
+  /**
+   * The plain names that were asked for and not found. A minus excludes only from the first
+   * wildcard on.
+   */
+  private static List<String> missing(List<String> patterns, ObjectNode found) {
+    var missing = new TreeSet<String>();
+    boolean afterWildcard = false;
+    for (String pattern : patterns) {
+      afterWildcard |= pattern.equals("_all") || pattern.contains("*");
+      if (afterWildcard && pattern.startsWith("-")) {
+        missing.removeIf(new Glob(pattern.substring(1))::matches);
+      } else if (!pattern.equals("_all") && !pattern.contains("*") && !found.has(pattern)) {
+        missing.add(pattern);
+      }
+    }
+    return List.copyOf(missing);
+  }
+}
