@@ -33,7 +33,7 @@ final class Leadership {
     this.calls = calls;
     this.excuses = excuses;
     loop = parts.loop();
-    sequencer = new Sequencer(runner, loop);
+    sequencer = new Sequencer(runner, loop, () -> census.map().servers().size());
     prober = new Prober(loop, calls, this::submitOwn);
     planner = new Planner(parts.cluster(), parts.tuning().grace(), loop.random());
   }

@@ -164,9 +164,9 @@ final class MemberPlan {
     }
   }
 
-  /** Whether a change that can wait may start now. At most an eighth of the groups change. */
+  /** Whether a change that can wait may start now. At most 24 groups change, or an eighth. */
   private boolean mayChange(Group group, int leaver) {
-    return traffic.changingGroups() < Math.max(4, map.groups().size() / 8)
+    return traffic.changingGroups() < Math.max(24, map.groups().size() / 8)
         && traffic.handovers(leaver) < HANDOVERS_PER_SERVER
         && !planned.containsKey(group.id())
         && !traffic.isChanging(group)

@@ -3,35 +3,39 @@ package io.evenkeel.coordinator;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls;
 import io.evenkeel.map.Outcome;
+import io.evenkeel.map.Publications;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Packs the commands that reach a leader into log entries, one entry at a time. Every entry is a
- * version that every node receives, so entries are spaced, and publications wait for a slow beat.
+ * version that every node receives, so entries are spaced, and publications wait for their beat.
  */
 final class Sequencer {
   private static final long URGENT_GAP_NANOS = Duration.ofMillis(20).toNanos();
-  private static final long PUBLICATION_GAP_NANOS = Duration.ofMillis(500).toNanos();
 
   private record Waiting(List<Command> commands, CompletableFuture<CoordinatorCalls.Reply> reply) {}
 
   private final RaftRunner runner;
   private final Loop loop;
+  private final IntSupplier servers;
   private final List<Waiting> waiting = new ArrayList<>();
   private Loop.@Nullable Timer timer;
   private boolean urgent;
   private boolean replicating;
   private long lastEntryNanos;
 
-  Sequencer(RaftRunner runner, Loop loop) {
+  /** It asks {@code servers} for the size of the cluster. */
+  Sequencer(RaftRunner runner, Loop loop, IntSupplier servers) {
+    this.servers = servers;
     this.runner = runner;
     this.loop = loop;
-    lastEntryNanos = loop.nowNanos() - PUBLICATION_GAP_NANOS;
+    lastEntryNanos = loop.nowNanos() - Publications.gap(Integer.MAX_VALUE).toNanos();
   }
 
   CompletableFuture<CoordinatorCalls.Reply> submit(List<Command> commands) {
@@ -52,7 +56,8 @@ final class Sequencer {
     if (timer != null) {
       timer.cancel();
     }
-    long dueNanos = lastEntryNanos + (urgent ? URGENT_GAP_NANOS : PUBLICATION_GAP_NANOS);
+    long gapNanos = Publications.gap(servers.getAsInt()).toNanos();
+    long dueNanos = lastEntryNanos + (urgent ? URGENT_GAP_NANOS : gapNanos);
     timer = loop.schedule(Duration.ofNanos(Math.max(0, dueNanos - loop.nowNanos())), this::flush);
   }
 

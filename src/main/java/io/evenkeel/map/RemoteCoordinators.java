@@ -21,9 +21,6 @@ public final class RemoteCoordinators implements CoordinatorClient {
   private static final Duration FIRST_TIMEOUT = Duration.ofMillis(250);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
 
-  /** Publications can wait, so a server's leaders send theirs together. */
-  private static final Duration PUBLICATION_PERIOD = Duration.ofMillis(100);
-
   private static final int DIRECT_PUBLISHERS = 32;
 
   private record Waiting(
@@ -75,7 +72,9 @@ public final class RemoteCoordinators implements CoordinatorClient {
         () -> {
           queue.add(waiting);
           if (queue.size() == 1) {
-            loop.schedule(canWait ? PUBLICATION_PERIOD : Duration.ZERO, () -> flush(queue));
+            // Publications wait for their beat anyway, so a server's leaders send theirs together.
+            Duration beat = Publications.gap(maps.current().servers().size());
+            loop.schedule(canWait ? beat.dividedBy(5) : Duration.ZERO, () -> flush(queue));
           }
         });
     return waiting.outcome();

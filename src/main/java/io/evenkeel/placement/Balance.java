@@ -1,5 +1,6 @@
 package io.evenkeel.placement;
 
+import io.evenkeel.placement.census.History;
 import java.util.List;
 
 /**
@@ -7,10 +8,9 @@ import java.util.List;
  * servers that are up and not draining.
  *
  * @param tracked the number of words that carry the promise
- * @param floor the mean from which a word is tracked now
- * @param ratioFrom32 the worst ratio if the floor were 32, or 0 if no word would be tracked
  * @param steered the number of words that placement looks at
  * @param moved the listings moved so far
+ * @param waited the writes that have waited for balance, since their leaders started
  * @param words the least level tracked words, worst first; empty while none is tracked
  * @param history the worst ratio over the last ten minutes, oldest first
  * @param missing the names of servers whose counts are not included
@@ -18,12 +18,11 @@ import java.util.List;
  */
 public record Balance(
     int tracked,
-    double floor,
-    double ratioFrom32,
     int steered,
     long moved,
+    long waited,
     List<Word> words,
-    List<Sample> history,
+    List<History.Sample> history,
     List<String> missing,
     List<String> filling) {
 
@@ -33,7 +32,4 @@ public record Balance(
       return max / mean;
     }
   }
-
-  /** The worst tracked word's ratio (0 if none was tracked), and the listings moved until then. */
-  public record Sample(int secondsAgo, float ratio, long moved) {}
 }

@@ -1,5 +1,6 @@
 package io.evenkeel.placement;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -13,6 +14,9 @@ public interface BalanceClient {
 
   /** The least level words against the servers, which share rows if there are more than that. */
   CompletableFuture<HeatMap> heatMap(int words, int maxRows);
+
+  /** The words that no move can level. It asks one server, and gives none if that one is slow. */
+  CompletableFuture<List<String>> unlevelable();
 
   /** The listings that each server serves, by name. One that takes over a second is left out. */
   CompletableFuture<Map<String, Integer>> listings();

@@ -4,31 +4,36 @@ import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.CoordinatorClient;
 import io.evenkeel.map.Group;
-import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.OwnGroups;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.placement.census.Answers;
+import io.evenkeel.placement.census.CensusTaker;
+import io.evenkeel.placement.counts.Reporter;
+import io.evenkeel.placement.counts.ShareCounter;
+import io.evenkeel.placement.moves.MoveDriver;
+import io.evenkeel.placement.rule.Gate;
+import io.evenkeel.placement.rule.Loads;
+import io.evenkeel.placement.rule.Watch;
 import io.evenkeel.replication.Mover;
 import io.evenkeel.replication.Placer;
-import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
 import io.evenkeel.runtime.ThreadLoop;
-import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
-import io.evenkeel.store.Listing;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A server's part in placement. Replication takes it as its placer and as a listener, and is then
+ * A server's part in placement, on two threads: one counts words and answers the census, and one
+ * takes reports and plans moves. Replication takes it as its placer and as a listener, and is then
  * handed to {@link #moveWith}. Thread-safe. Close it before the record store.
  */
 public final class PlacementService implements Placer, ChangeListener, AutoCloseable {
+  private static final Duration WAITS_LOGGED_EVERY = Duration.ofSeconds(10);
+
   /** The parts of a server that placement works with. */
   public record Host(
       int server,
@@ -38,185 +43,152 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
       Tree tree,
       RecordReader records) {}
 
-  private static final Rule RULE = Naive.ENABLED ? Naive.RULE : Rule.DEFAULT;
-
   private final Host host;
   private final boolean steers;
-  private final Loop counting;
-  private final Loop planning;
-  private final List<ThreadLoop> threads = new ArrayList<>();
-  private final Loads loads = new Loads(RULE);
-  private final Gate gate = new Gate(loads);
-  private final Floor floor = new Floor();
-  private final Naive naive = new Naive();
+  private final ThreadLoop counting = new ThreadLoop("word-counts");
+  private final ThreadLoop planning = new ThreadLoop("move-plans");
+  private final Loads loads;
   private final ShareCounter counter;
-  private final Neighbours neighbours;
+  private final Reporter reporter;
+  private final Watcher watcher;
+  private final MoveDriver moves;
+  private final CensusTaker census;
+  private final Waits waits;
+  private final Admitter admitter;
+
+  // For the counting thread.
   private final OwnGroups ownGroups;
-  private volatile @Nullable MoveDriver driver;
-  private volatile Neighbourhood neighbourhood = Neighbourhood.OUT_OF_SYNC;
-  private @Nullable IndexInfo lastIndex;
+  private ClusterMap lastMap = ClusterMap.EMPTY;
+  private List<Integer> up = List.of();
+  private int filling;
 
-  private PlacementService(ClusterConfig cluster, Host host, Loop counting, Loop planning) {
+  private PlacementService(ClusterConfig cluster, Host host) {
     this.host = host;
+    steers = cluster.placement() == ClusterConfig.Placement.TWO_CHOICE;
     ownGroups = new OwnGroups(host.server());
-    this.steers = cluster.placement() == ClusterConfig.Placement.TWO_CHOICE;
-    this.counting = counting;
-    this.planning = planning;
-    counter = new ShareCounter(host.server(), counting, host.maps(), host.records(), loads::words);
-    neighbours = new Neighbours(host.server(), counting, host.network(), loads, gate, counter);
+    loads = new Loads(host.server());
+    var gate = new Gate(loads, Gate.Mode.GUARDED);
+    counter =
+        new ShareCounter(
+            host.server(), counting, host.maps(), host.records(), () -> loads.means().words());
+    reporter = new Reporter(host.server(), counting, host.network(), counter, loads::means);
+    watcher = new Watcher(planning, host.network(), loads);
+    moves =
+        new MoveDriver(
+            host.maps(), new MoveDriver.Tools(planning, host.records(), loads, gate, steers));
+    census =
+        new CensusTaker(counting, host.tree(), host.maps(), host.coordinators(), host.network());
+    waits = new Waits(counting);
+    admitter = new Admitter(host.maps(), gate, moves, waits, this::hurry);
   }
 
-  /** Starts on two threads of its own: one counts words, and one plans moves. */
   public static PlacementService start(ClusterConfig cluster, Host host) {
-    var counting = new ThreadLoop("word-counts");
-    var planning = new ThreadLoop("move-plans");
-    PlacementService service = start(cluster, host, counting, planning);
-    service.threads.addAll(List.of(planning, counting));
-    return service;
-  }
-
-  /** Starts on the caller's loops, which may be one and the same. */
-  public static PlacementService start(
-      ClusterConfig cluster, Host host, Loop counting, Loop planning) {
-    var service = new PlacementService(cluster, host, counting, planning);
+    var service = new PlacementService(cluster, host);
     service.begin();
     return service;
   }
 
   private void begin() {
-    new Answers(
-            host.server(),
-            counting,
-            host.maps(),
-            loads,
-            floor,
-            counter,
-            this::moved,
-            neighbours::listChanged)
+    var leading = new Answers.Leading(moves::moved, waits::count, waits::takeStuckWords);
+    new Answers(host.server(), counting, host.maps(), loads, counter, leading, this::steered)
         .registerWith(host.tree());
-    new CensusTaker(counting, host, loads, floor).start();
+    census.start();
     if (steers) {
-      neighbours.start();
-      counting.every(Duration.ofSeconds(1), () -> gate.settled(floor.settled(counting.nowNanos())));
+      reporter.start();
+      host.network().listen(Reporter.Update.class, planning, (_, update) -> reported(update));
+      counting.every(WAITS_LOGGED_EVERY, () -> waits.log(counter.counts()::nameOrHash));
     }
     host.maps().subscribe(counting, this::mapChanged);
   }
 
   /** Starts to plan moves for the groups that this server leads. */
   public void moveWith(Mover mover) {
-    Placer replacer =
-        Naive.ENABLED ? (_, _, candidates, _) -> Naive.wholeShare(host.server(), candidates) : this;
-    var tools =
-        new LedGroup.Tools(planning, host.records(), mover, replacer, steers && RULE.levels());
-    var started = new MoveDriver(host.maps(), loads, gate, tools);
-    driver = started;
-    counting.execute(() -> mapChanged(host.maps().current()));
-    started.start();
-  }
-
-  @Override
-  public int place(int group, long idHash, int[] candidates, long[] words) {
-    if (!steers) {
-      return BY_HASH.place(group, idHash, candidates, words);
-    }
-    synchronized (loads) {
-      SteeredWords list = loads.words();
-      return loads.place(
-          candidates, list.slotsOf(Naive.ENABLED ? naive.fixedWords(list, words) : words));
-    }
+    moves.moveWith(mover);
   }
 
   @Override
   public int admit(Write write) {
-    IndexInfo index = host.maps().current().index();
-    Listing before = write.before();
-    boolean known =
-        index != null
-            && index.id() == write.op().indexId()
-            && (before == null || before.mappingVersion() <= index.mappingVersion());
-    if (!steers || !RULE.waits() || index == null || !known || changesNoWord(write)) {
-      return Placer.super.admit(write);
-    }
-    int listings =
-        (write.op().source() == null ? 0 : 1) - (before == null || before.deleted() ? 0 : 1);
-    var change =
-        Gate.Write.of(
-            write,
-            before == null ? Gate.UNPLACED : before.owner().server(),
-            listings,
-            before == null
-                ? new long[0]
-                : StoredListing.wordsOf(before, Schema.parse(index.definition())),
-            write.op().words());
-    Gate.Patience patience = neighbourhood.patience(write.bulk());
-    int server = gate.admit(change, write.candidates(), patience, counting.nowNanos());
-    if (server == WAIT) {
-      neighbours.hurry();
-    }
-    return server;
+    return (steers ? admitter : BY_HASH).admit(write);
   }
 
-  private static boolean changesNoWord(Write write) {
-    Listing before = write.before();
-    return before != null
-        && before.mappingVersion() == write.op().mappingVersion()
-        && Arrays.equals(before.source(), write.op().source());
+  @Override
+  public void onRoom(Runnable task) {
+    admitter.onRoom(task);
   }
 
   @Override
   public void applied(int group, long position, List<Change> changes) {
-    MoveDriver moves = driver;
-    if (moves != null) {
-      moves.applied(group, changes);
-    }
+    moves.applied(group, changes);
     List<Change> served = changes.stream().filter(counter::concerns).toList();
     if (!served.isEmpty()) {
-      counting.execute(
-          () -> {
-            counter.apply(group, position, served);
-            neighbours.countsChanged();
-          });
+      counting.execute(() -> counter.apply(group, position, served));
     }
   }
 
   @Override
   public void reset(int group) {
-    MoveDriver moves = driver;
-    if (moves != null) {
-      moves.reset(group);
-    }
+    moves.reset(group);
     counting.execute(() -> counter.recount(group));
   }
 
+  private void hurry() {
+    watcher.hurry();
+    census.hurry();
+  }
+
+  private void reported(Reporter.Update update) {
+    watcher.receive(update);
+    if (update.pressed()) {
+      moves.hurry();
+    }
+    reconsider();
+  }
+
+  private void steered(boolean newList) {
+    if (steers && newList) {
+      reporter.sendSoon();
+    }
+    planning.execute(
+        () -> {
+          watcher.takeAll();
+          reconsider();
+        });
+  }
+
+  private void reconsider() {
+    admitter.roomMayHaveCome();
+    moves.planSoon();
+  }
+
+  /** Its cost is in step with this server's own groups, unless a server has changed. */
   private void mapChanged(ClusterMap map) {
-    followIndex(map.index());
+    if (!map.serversChangedSince(lastMap).isEmpty()) {
+      up =
+          map.servers().stream()
+              .filter(server -> server.state() == ServerInfo.State.UP)
+              .map(ServerInfo::id)
+              .toList();
+      filling = (int) map.servers().stream().filter(ServerInfo::fillsNow).count();
+    }
+    lastMap = map;
     counter.mapChanged(map);
     List<Group> own = ownGroups.in(map);
-    neighbourhood = Neighbourhood.of(map, own);
-    neighbours.mapChanged(map, steers ? own : List.of());
-    MoveDriver moves = driver;
-    if (moves != null) {
-      moves.lead(own.stream().filter(g -> g.leader() == host.server()).map(Group::id).toList());
+    Watch watch = Watch.of(map, host.server(), own, up, filling);
+    if (steers) {
+      reporter.mapChanged(map, watch);
     }
-  }
-
-  private void followIndex(@Nullable IndexInfo next) {
-    IndexInfo last = lastIndex;
-    lastIndex = next;
-    if (last != null && (next == null || next.id() != last.id())) {
-      floor.restart();
-      gate.settled(0);
-    }
-  }
-
-  private long moved() {
-    MoveDriver moves = driver;
-    return moves == null ? 0 : moves.moved();
+    planning.execute(
+        () -> {
+          watcher.mapChanged(map, watch);
+          moves.lead(own.stream().filter(group -> group.leader() == host.server()).toList());
+          admitter.roomMayHaveCome();
+        });
   }
 
   @Override
   public void close() {
     counting.execute(counter::close);
-    threads.forEach(ThreadLoop::close);
+    planning.close();
+    counting.close();
   }
 }

@@ -3,13 +3,18 @@ package io.evenkeel.placement;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.ServerInfo;
-import io.evenkeel.placement.Questions.Count;
-import io.evenkeel.placement.Questions.CountEach;
-import io.evenkeel.placement.Questions.Counted;
-import io.evenkeel.placement.Questions.Describe;
-import io.evenkeel.placement.Questions.Description;
-import io.evenkeel.placement.Questions.Name;
-import io.evenkeel.placement.Questions.ServerCounts;
+import io.evenkeel.placement.census.CensusTaker;
+import io.evenkeel.placement.census.Questions.Count;
+import io.evenkeel.placement.census.Questions.CountEach;
+import io.evenkeel.placement.census.Questions.Counted;
+import io.evenkeel.placement.census.Questions.CountsBy;
+import io.evenkeel.placement.census.Questions.Describe;
+import io.evenkeel.placement.census.Questions.Description;
+import io.evenkeel.placement.census.Questions.Name;
+import io.evenkeel.placement.census.Questions.NameUnlevelable;
+import io.evenkeel.placement.census.Questions.Revision;
+import io.evenkeel.placement.steering.SteeredWords;
+import io.evenkeel.placement.steering.Tally;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.tree.Gathered;
 import io.evenkeel.tree.Tree;
@@ -31,8 +36,7 @@ public final class TreeBalanceClient implements BalanceClient {
   private static final int MAX_HEAT_WORDS = 100;
 
   /** The steered words as counted just now, and which of them are tracked, worst first. */
-  private record Survey(
-      Description about, Counted counted, double floor, int[] tracked, List<Integer> missing) {
+  private record Survey(Description about, Counted counted, int[] tracked, List<Integer> missing) {
     long[] worstWords(int limit) {
       return Arrays.stream(tracked).limit(limit).mapToLong(i -> about.words()[i]).toArray();
     }
@@ -64,12 +68,9 @@ public final class TreeBalanceClient implements BalanceClient {
     }
     return new Balance(
         survey.tracked().length,
-        survey.floor(),
-        tally.worstRatio(
-            tally.tracked(
-                survey.about().words(), CensusTaker.pinnedIn(maps.current()), Means.FLOOR)),
         survey.about().words().length - 1,
         survey.counted().moved(),
+        survey.counted().waited(),
         words,
         survey.about().history(),
         namesOf(survey.missing()),
@@ -100,8 +101,18 @@ public final class TreeBalanceClient implements BalanceClient {
                   .thenCombine(
                       tree.gather(new CountEach(worst), TIMEOUT),
                       (names, each) ->
-                          new HeatMap(names, rows(survey, answerOf(each).byServer(), maxRows)));
+                          new HeatMap(names, rows(survey, answerOf(each).byId(), maxRows)));
             });
+  }
+
+  @Override
+  public CompletableFuture<List<String>> unlevelable() {
+    return tree.askRoot(new NameUnlevelable(), Duration.ofMillis(250))
+        .thenApply(
+            root ->
+                root.answer() == null
+                    ? List.of()
+                    : answerOf(root).byHash().values().stream().sorted().toList());
   }
 
   @Override
@@ -110,9 +121,9 @@ public final class TreeBalanceClient implements BalanceClient {
         .thenApply(each -> each.answer() == null ? Map.of() : byName(answerOf(each)));
   }
 
-  private Map<String, Integer> byName(ServerCounts ofOneWord) {
+  private Map<String, Integer> byName(CountsBy ofOneWord) {
     var counts = new LinkedHashMap<String, Integer>();
-    new TreeMap<>(ofOneWord.byServer()).forEach((id, count) -> counts.put(nameOf(id), count[0]));
+    new TreeMap<>(ofOneWord.byId()).forEach((id, count) -> counts.put(nameOf(id), count[0]));
     return counts;
   }
 
@@ -141,34 +152,29 @@ public final class TreeBalanceClient implements BalanceClient {
         .thenApply(TreeBalanceClient::answerOf)
         .thenCompose(
             about ->
-                tree.gather(new Count(about.words()), TIMEOUT)
+                tree.gather(new Count(whole(about.words()), false), TIMEOUT)
                     .thenApply(counted -> survey(about, counted)));
+  }
+
+  private static Revision whole(long[] words) {
+    return Revision.between(SteeredWords.NONE, new SteeredWords(words));
   }
 
   private Survey survey(Description about, Gathered<Counted> gathered) {
     Counted counted = answerOf(gathered);
     Tally tally = counted.tally();
-    double listings = tally.servers() == 0 ? 0 : tally.mean(SteeredWords.TOTAL);
-    double floor = Floor.of(listings, about.settled());
     int[] tracked =
-        Arrays.stream(tally.tracked(about.words(), CensusTaker.pinnedIn(maps.current()), floor))
+        Arrays.stream(tally.tracked(about.words(), CensusTaker.pinnedIn(maps.current())))
             .boxed()
             .sorted(Comparator.comparingDouble(i -> -tally.ratio(i)))
             .mapToInt(Integer::intValue)
             .toArray();
-    return new Survey(about, counted, floor, tracked, gathered.missing());
+    return new Survey(about, counted, tracked, gathered.missing());
   }
 
-  /** The words' text. One that has just become too rare for any server to know it is in hex. */
   private CompletableFuture<List<String>> names(long[] words) {
     return tree.gather(new Name(words), TIMEOUT)
-        .thenApply(
-            gathered -> {
-              Map<Long, String> names = answerOf(gathered).byHash();
-              return Arrays.stream(words)
-                  .mapToObj(word -> names.getOrDefault(word, "#" + Long.toHexString(word)))
-                  .toList();
-            });
+        .thenApply(gathered -> Arrays.stream(words).mapToObj(answerOf(gathered)::of).toList());
   }
 
   private List<String> namesOf(List<Integer> servers) {

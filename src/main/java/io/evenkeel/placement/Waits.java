@@ -1,49 +1,89 @@
 package io.evenkeel.placement;
 
+import io.evenkeel.runtime.Clock;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/**
- * Bounds how long writes wait for balance. When one has waited its longest, moves are evidently not
- * curing the excess, and no write waits until the excess has been out of sight for a while.
- */
+/** Counts and logs the writes that wait for balance at this leader. Thread-safe. */
 final class Waits {
-  private static final long QUIET_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final Logger LOG = LoggerFactory.getLogger(Waits.class);
 
-  /** A router sends a waiting write again well within this time, unless it has given up. */
+  /** Moves usually make room well within this time. Past it, the census asks whether they can. */
+  private static final long STUCK_NANOS = Duration.ofMillis(400).toNanos();
+
+  /** A waiting write is tried again well within this time, unless its router has given up. */
   private static final long ABANDONED_NANOS = Duration.ofSeconds(2).toNanos();
 
   private record Wait(long firstNanos, long lastNanos) {}
 
-  // In order of the last attempt.
-  private final LinkedHashMap<Long, Wait> byId = new LinkedHashMap<>();
-  private final Duration longest;
-  private boolean waived;
-  private long lastExcessNanos;
+  private final Clock clock;
 
-  Waits(Duration longest) {
-    this.longest = longest;
+  // By the id's hash, in order of the last attempt.
+  private final LinkedHashMap<Long, Wait> waiting = new LinkedHashMap<>();
+  private final Set<Long> stuckWords = new HashSet<>();
+  private long count;
+  private long countLogged;
+  private long longestNanos;
+  private Set<Long> longestFor = Set.of();
+
+  Waits(Clock clock) {
+    this.clock = clock;
   }
 
-  /** Whether a write that would break a limit has to wait. */
-  boolean holds(long idHash, long nowNanos) {
-    while (!byId.isEmpty() && nowNanos - byId.firstEntry().getValue().lastNanos > ABANDONED_NANOS) {
-      byId.pollFirstEntry();
+  /** Notes that a write was held back, again or for the first time. */
+  synchronized void held(long idHash, Supplier<Set<Long>> obstacles) {
+    long now = clock.nowNanos();
+    while (!waiting.isEmpty()
+        && now - waiting.firstEntry().getValue().lastNanos > ABANDONED_NANOS) {
+      waiting.pollFirstEntry();
     }
-    Wait earlier = byId.remove(idHash);
-    long firstNanos = earlier == null ? nowNanos : earlier.firstNanos;
-    waived &= nowNanos - lastExcessNanos < QUIET_NANOS;
-    waived |= nowNanos - firstNanos >= longest.toNanos();
-    lastExcessNanos = nowNanos;
-    if (!waived) {
-      byId.put(idHash, new Wait(firstNanos, nowNanos));
+    Wait earlier = waiting.remove(idHash);
+    long first = earlier == null ? now : earlier.firstNanos;
+    waiting.put(idHash, new Wait(first, now));
+    count += earlier == null ? 1 : 0;
+    if (now - first >= Math.min(STUCK_NANOS, longestNanos)) {
+      Set<Long> words = obstacles.get();
+      stuckWords.addAll(now - first >= STUCK_NANOS ? words : Set.of());
+      longestFor = now - first >= longestNanos ? words : longestFor;
+      longestNanos = Math.max(longestNanos, now - first);
     }
-    return !waived;
   }
 
-  void admitted(long idHash) {
-    if (!byId.isEmpty()) {
-      byId.remove(idHash);
+  synchronized void admitted(long idHash) {
+    if (!waiting.isEmpty()) {
+      waiting.remove(idHash);
+    }
+  }
+
+  /** How many writes have waited since this server started. */
+  synchronized long count() {
+    return count;
+  }
+
+  /** The words that have held a write for long since the last call. */
+  synchronized List<Long> takeStuckWords() {
+    List<Long> words = List.copyOf(stuckWords);
+    stuckWords.clear();
+    return words;
+  }
+
+  /** Logs the waits since the last call, if there were any. */
+  synchronized void log(LongFunction<String> nameOf) {
+    if (count > countLogged || longestNanos > 0) {
+      LOG.info(
+          "{} writes waited for balance. The longest wait was {} ms, for the words {}",
+          count - countLogged,
+          Duration.ofNanos(longestNanos).toMillis(),
+          longestFor.stream().limit(5).map(nameOf::apply).toList());
+      countLogged = count;
+      longestNanos = 0;
     }
   }
 }

@@ -24,11 +24,14 @@ final class Admissions {
 
   private final Host host;
   private final Map<Integer, Member> members;
+  private final Parked parked;
   private final LinkedHashMap<RequestId, Long> expiries = new LinkedHashMap<>();
 
   Admissions(Host host, Map<Integer, Member> members) {
     this.host = host;
     this.members = members;
+    parked = new Parked(host.loop);
+    host.parts.placer().onRoom(parked::wake);
   }
 
   void receive(Address from, WriteAttempt attempt) {
@@ -39,9 +42,12 @@ final class Admissions {
       reply(from, attempt.attempt(), List.of());
     } else if (expiries.putIfAbsent(attempt.attempt(), attempt.expiresNanos()) == null) {
       var declined = new ArrayList<Verdict>();
+      parked.listen();
       for (Part part : attempt.parts()) {
         Obstacle obstacle = admit(from, attempt, part);
-        if (obstacle != null) {
+        if (obstacle == Obstacle.UNEVEN) {
+          parked.add(new Waiting(from, attempt, part));
+        } else if (obstacle != null) {
           declined.add(new Verdict.Declined(part.request(), obstacle));
         }
       }
@@ -72,7 +78,7 @@ final class Admissions {
       }
       receipt = Sequencer.log(member, leader, candidates, part);
       if (receipt == null) {
-        return Obstacle.OVERLOADED;
+        return Obstacle.UNEVEN;
       }
     } else if (!leader.writable()) {
       return Obstacle.TOO_FEW_REPLICAS;
@@ -117,6 +123,42 @@ final class Admissions {
     host.parts
         .network()
         .send(to, new WriteReply(attempt, host.self, host.now(), host.map.version(), verdicts));
+  }
+
+  /** A part that waits for its placer. Each try checks everything again, its expiry included. */
+  private final class Waiting implements Parked.Waiter {
+    private final Address from;
+    private final WriteAttempt attempt;
+    private final Part part;
+
+    Waiting(Address from, WriteAttempt attempt, Part part) {
+      this.from = from;
+      this.attempt = attempt;
+      this.part = part;
+    }
+
+    @Override
+    public boolean bulk() {
+      return part.bulk();
+    }
+
+    @Override
+    public boolean tryAgain() {
+      Obstacle obstacle = admit(from, attempt, part);
+      if (obstacle != null && obstacle != Obstacle.UNEVEN) {
+        decline(obstacle);
+      }
+      return obstacle != Obstacle.UNEVEN;
+    }
+
+    @Override
+    public void giveUp() {
+      decline(Obstacle.UNEVEN);
+    }
+
+    private void decline(Obstacle obstacle) {
+      reply(from, attempt.attempt(), List.of(new Verdict.Declined(part.request(), obstacle)));
+    }
   }
 
   void tick() {

@@ -62,6 +62,8 @@ sealed interface ClientMessage extends Message {
     NOT_LEADER,
     TOO_FEW_REPLICAS,
     OVERLOADED,
+    /** Its first write could take a word past the promise, and moves have yet to make room. */
+    UNEVEN,
     NO_INDEX,
     OLD_MAPPING;
 

@@ -179,6 +179,9 @@ final class Leader {
     }
     countWitnesses();
     acknowledge();
+    if (established()) {
+      moves.advance();
+    }
   }
 
   /** A joiner is no witness, since a member that has yet to take its pledge would not ask it. */

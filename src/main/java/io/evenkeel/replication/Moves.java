@@ -104,6 +104,7 @@ final class Moves {
   private CompletableFuture<Integer> log(Marks marks, List<Edit> edits) {
     leader.append(marks, edits, null);
     awaitedPosition = member.log().last().position();
+    leader.needed().forEach(link -> link.askSearchable(true));
     batchSize = edits.size();
     batch = new CompletableFuture<>();
     return batch;
@@ -112,6 +113,11 @@ final class Moves {
   void tick() {
     float headroom = host.neighbours.leastHeadroom(member.group().inSync());
     offer = new Offer(candidates(), member.settling.generation().value(), headroom);
+    advance();
+  }
+
+  /** Takes the batch's next step at once, because writes may be waiting for it. */
+  void advance() {
     if (!underWay()) {
       finish(batchSize);
     } else if (member.searchable() >= awaitedPosition

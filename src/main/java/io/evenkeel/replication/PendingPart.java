@@ -17,6 +17,9 @@ final class PendingPart {
   /** How long a part that no leader has admitted is retried: longer than a failover takes. */
   static final long REFUSAL = 4 * Timing.SECOND;
 
+  /** How long a part may wait for moves to make room for it. */
+  private static final long BALANCE_WAIT = 10 * Timing.SECOND;
+
   final Part part;
   final long bytes;
   final long createdNanos;
@@ -77,14 +80,18 @@ final class PendingPart {
     if (attempt == lastAttempt) {
       obstacle = why;
       busyNanos = isBusy() ? nowNanos : busyNanos;
-      pauseNanos = Math.min(2 * pauseNanos, 250 * Timing.MILLI);
+      // A part that waits for balance has had its pause at the leader.
+      pauseNanos =
+          why == Obstacle.UNEVEN ? Timing.MILLI : Math.min(2 * pauseNanos, 250 * Timing.MILLI);
       dueNanos = nowNanos + pauseNanos;
     }
     return pauseNanos;
   }
 
   private boolean isBusy() {
-    return obstacle == Obstacle.OVERLOADED || obstacle == Obstacle.EXPIRED;
+    return obstacle == Obstacle.OVERLOADED
+        || obstacle == Obstacle.UNEVEN
+        || obstacle == Obstacle.EXPIRED;
   }
 
   private boolean overdue(long nowNanos) {
@@ -93,6 +100,7 @@ final class PendingPart {
     // Time spent waiting for a busy leader is no part of a failover.
     long leaderless = Math.min(unheardFor(nowNanos), nowNanos - busyNanos);
     return obstacle.isIndexChange()
+        || (obstacle == Obstacle.UNEVEN && declinedLast && nowNanos - startedNanos > BALANCE_WAIT)
         || (hopeless && !isBusy() && leaderless > REFUSAL)
         || unheardFor(nowNanos) > Timing.WRITE_DEADLINE
         || nowNanos - startedNanos > Timing.LONGEST_WRITE;

@@ -1,6 +1,7 @@
 package io.evenkeel.replication;
 
 import io.evenkeel.store.Listing;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,9 +10,14 @@ import org.jspecify.annotations.Nullable;
  */
 @FunctionalInterface
 public interface Placer {
-  /** Picks by the id's hash alone. */
+  /** Picks by the id's hash alone, and makes nothing wait. */
   Placer BY_HASH =
-      (group, idHash, candidates, words) -> candidates[Math.floorMod(idHash, candidates.length)];
+      write -> {
+        Listing before = write.before();
+        return before != null
+            ? before.owner().server()
+            : byHash(write.idHash(), write.candidates());
+      };
 
   /** What {@link #admit} returns for a write that is not to be logged yet. */
   int WAIT = -1;
@@ -20,31 +26,30 @@ public interface Placer {
    * A write that adds, changes or deletes a listing, and is logged unless it has to wait.
    *
    * @param position where in the group's log it would be
+   * @param seqNo the number that it would get
+   * @param generation the group's newest generation that searches see
+   * @param candidates one or more servers, in rising order. The array must not be changed
    * @param before the stored listing or tombstone, whose server it keeps
-   * @param bulk whether its client sent many writes at once, and can be slowed
+   * @param following the writes that come after it in the same request
    */
   record Write(
       int group,
       long position,
+      long seqNo,
+      long generation,
       int[] candidates,
       long idHash,
       @Nullable Listing before,
       WriteOp op,
-      boolean bulk) {}
+      List<WriteOp> following) {}
 
-  /**
-   * Returns one of the candidates.
-   *
-   * @param candidates one or more servers, in rising order. The array must not be changed
-   * @param words the hashes of the listing's placement words
-   */
-  int place(int group, long idHash, int[] candidates, long[] words);
+  /** Returns the write's server, or {@link #WAIT}. */
+  int admit(Write write);
 
-  /** Returns the write's server, or {@link #WAIT}. Its router then sends it again. */
-  default int admit(Write write) {
-    Listing before = write.before();
-    return before != null
-        ? before.owner().server()
-        : place(write.group(), write.idHash(), write.candidates(), write.op().words());
+  /** Takes a task to run, from any thread, whenever a write that had to wait may be admitted. */
+  default void onRoom(Runnable task) {}
+
+  static int byHash(long idHash, int[] candidates) {
+    return candidates[Math.floorMod(idHash, candidates.length)];
   }
 }

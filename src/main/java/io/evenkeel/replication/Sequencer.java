@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides the writes of one part, in order, against everything logged before, and logs them. */
 final class Sequencer {
-  /** The placer analyses the listings that are replaced, and must not hold up the heartbeats. */
+  /** Reading the listings that are replaced must not hold up the heartbeats. */
   private static final int MOST_REPLACED_BYTES = 512 << 10;
 
   private final Member member;
@@ -24,12 +24,10 @@ final class Sequencer {
   private final int[] candidates;
   private final Map<String, Listing> written = new HashMap<>();
   private final List<Edit> edits = new ArrayList<>();
-  private final boolean bulk;
   private long replacedBytes;
   private Marks marks;
 
-  private Sequencer(Member member, Leader leader, int[] candidates, boolean bulk) {
-    this.bulk = bulk;
+  private Sequencer(Member member, Leader leader, int[] candidates) {
     this.member = member;
     this.leader = leader;
     this.candidates = candidates;
@@ -44,10 +42,11 @@ final class Sequencer {
    * rest as a new part. If it is the first, nothing is logged and there is no receipt.
    */
   static @Nullable Receipt log(Member member, Leader leader, int[] candidates, Part part) {
-    var sequencer = new Sequencer(member, leader, candidates, part.bulk());
+    var sequencer = new Sequencer(member, leader, candidates);
     var items = new ArrayList<Receipt.Item>();
     for (WriteOp op : part.ops()) {
-      Receipt.Item item = sequencer.decide(op);
+      Receipt.Item item =
+          sequencer.decide(op, part.ops().subList(items.size() + 1, part.ops().size()));
       if (item == null) {
         break;
       }
@@ -64,7 +63,7 @@ final class Sequencer {
     return receipt;
   }
 
-  private Receipt.@Nullable Item decide(WriteOp op) {
+  private Receipt.@Nullable Item decide(WriteOp op, List<WriteOp> following) {
     long hash = Hashes.of(op.id());
     Listing before = written.get(op.id());
     if (before == null) {
@@ -75,7 +74,7 @@ final class Sequencer {
     }
     byte[] replaced = before == null ? null : before.source();
     replacedBytes += replaced == null ? 0 : replaced.length;
-    Owner owner = owner(op, hash, before);
+    Owner owner = owner(op, hash, before, following);
     if (owner == null) {
       return null;
     }
@@ -99,12 +98,23 @@ final class Sequencer {
   }
 
   /** Returns null if the write has to wait. */
-  private @Nullable Owner owner(WriteOp op, long hash, @Nullable Listing before) {
+  private @Nullable Owner owner(
+      WriteOp op, long hash, @Nullable Listing before, List<WriteOp> following) {
     boolean wordless = op.source() == null && (before == null || before.deleted());
     Placer placer = wordless ? Placer.BY_HASH : member.host.parts.placer();
     long position = member.log().last().position() + 1;
     int server =
-        placer.admit(new Placer.Write(member.id, position, candidates, hash, before, op, bulk));
+        placer.admit(
+            new Placer.Write(
+                member.id,
+                position,
+                marks.nextSeqNo(),
+                member.group().generation(),
+                candidates,
+                hash,
+                before,
+                op,
+                following));
     if (server == Placer.WAIT) {
       return null;
     }

@@ -141,12 +141,8 @@ final class Upkeep {
           .move(
               unchanged(some)
                   .filter(each -> leaving.contains(each.owner().server()))
-                  .map(each -> new Move(each.id(), byHash(each.hash(), candidates)))
+                  .map(each -> new Move(each.id(), Placer.byHash(each.hash(), candidates)))
                   .toList());
     }
-  }
-
-  private int byHash(long hash, int[] candidates) {
-    return Placer.BY_HASH.place(member.id, hash, candidates, new long[0]);
   }
 }

@@ -24,6 +24,11 @@ final class WriteErrors {
       case OVERLOADED, EXPIRED ->
           new WriteResult.Failed(
               429, "rejected_execution_exception", "too many writes are waiting" + suffix);
+      case UNEVEN ->
+          new WriteResult.Failed(
+              429,
+              "rejected_execution_exception",
+              "moves could not make room for the write's words within 10 s" + suffix);
       case NO_INDEX -> new WriteResult.Failed(404, NO_INDEX, "the index was deleted");
       case OLD_MAPPING ->
           new WriteResult.Failed(503, OLD_MAPPING, "the mapping has changed" + suffix);

@@ -115,7 +115,7 @@ public final class RouterNode implements AutoCloseable {
             ByQuery.routes(searcher, refresher, tasks),
             new TaskEndpoints(tasks).routes(),
             new Scrolls(searcher).routes(),
-            new ClusterHealth(coordination).routes(),
+            new ClusterHealth(coordination, balance).routes(),
             new Cat(coordination, searcher).routes(),
             new Status(node.name(), coordination, coordinators, balance, searches, writes).routes(),
             new Balances(balance).routes(),

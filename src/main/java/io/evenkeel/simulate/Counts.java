@@ -1,6 +1,6 @@
 package io.evenkeel.simulate;
 
-import io.evenkeel.placement.Tally;
+import io.evenkeel.placement.steering.Tally;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 

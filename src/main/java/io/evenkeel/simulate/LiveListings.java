@@ -17,7 +17,8 @@ record LiveListings(Texts texts, long loaded) {
   static final String DEFINITION =
       """
       {"mappings": {"properties": {"text": {"type": "text"}, "number": {"type": "long"},
-        "kept": {"type": "boolean"}, "lot": {"type": "keyword"}}}}""";
+        "kept": {"type": "boolean"}, "lot": {"type": "keyword"},
+        "city": {"type": "keyword"}, "employer": {"type": "keyword"}}}}""";
 
   boolean isKept(long number) {
     return number < loaded && number % 5 >= 3;
@@ -44,6 +45,15 @@ record LiveListings(Texts texts, long loaded) {
     return "lot" + number % LOTS;
   }
 
+  /** A city has one listing in 35. All of the first city's are changeable. */
+  static String city(long number) {
+    return "city" + number % 35;
+  }
+
+  static String employer(int kind) {
+    return "employer" + kind;
+  }
+
   static String word(int rank) {
     return Vocabulary.word(rank % Vocabulary.SIZE);
   }
@@ -56,6 +66,8 @@ record LiveListings(Texts texts, long loaded) {
     }
     bulk.append(extraWord).append("\",\"number\":").append(number);
     bulk.append(",\"kept\":").append(isKept(number));
+    bulk.append(",\"city\":\"").append(city(number));
+    bulk.append("\",\"employer\":\"").append(employer(kind)).append('"');
     bulk.append(",\"lot\":\"").append(lot(number)).append("\"}\n");
   }
 

@@ -5,7 +5,6 @@ import io.evenkeel.client.CommandException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -16,11 +15,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One scenario on a real cluster: keeps up its writes and searches, and watches the balance. */
 final class LiveRun implements AutoCloseable {
   private static final int BULKS_PER_SECOND = 2;
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
 
   /** Steady writes cause some moves, so up to this many a second count as none. */
   private static final int FEW_MOVES = 100;
@@ -32,10 +33,10 @@ final class LiveRun implements AutoCloseable {
   private final ScheduledExecutorService timers = Executors.newScheduledThreadPool(3);
   private final long startNanos = System.nanoTime();
   private final List<Double> ratios = new ArrayList<>();
-  private final List<Double> ratiosFrom32 = new ArrayList<>();
   private final Set<Integer> filling = new HashSet<>();
   private final long movedBefore;
   private JsonNode balance;
+  private long movedAtSecond;
   private double lastMoveSeconds;
 
   LiveRun(LiveCluster cluster, LiveListings listings, PrintWriter log) {
@@ -47,6 +48,7 @@ final class LiveRun implements AutoCloseable {
     searches = new LiveSearches(cluster.client(), listings, log);
     balance = cluster.balance();
     movedBefore = balance.path("moved").asLong();
+    movedAtSecond = movedBefore;
   }
 
   void log(String line) {
@@ -61,20 +63,6 @@ final class LiveRun implements AutoCloseable {
     return seconds() - lastMoveSeconds;
   }
 
-  /** How the words fared if the floor is held at 32, whatever the growth. */
-  String describeFrom32() {
-    int[] above =
-        IntStream.range(0, ratios.size())
-            .filter(second -> ratiosFrom32.get(second) > Outcome.PROMISE)
-            .toArray();
-    return String.format(
-        Locale.ROOT,
-        "with a floor of 32, peak %.3f, %d s above 1.3x, none from %d s",
-        Collections.max(ratiosFrom32),
-        above.length,
-        above.length == 0 ? 0 : above[above.length - 1] + 1);
-  }
-
   void every(Duration period, Runnable task) {
     timers.scheduleAtFixedRate(task, 0, period.toNanos(), TimeUnit.NANOSECONDS);
   }
@@ -84,46 +72,59 @@ final class LiveRun implements AutoCloseable {
     every(Duration.ofSeconds(each).dividedBy(perSecond), () -> writes.send(each, write));
   }
 
+  void keepWritingSingly(int perSecond) {
+    every(Duration.ofSeconds(1).dividedBy(perSecond), writes::sendSingle);
+  }
+
   void watchFor(double seconds) {
     double end = seconds() + seconds;
     watchUntil(() -> seconds() >= end);
   }
 
-  /** Samples once a second. A sample that comes late stands for every second that it took. */
+  /** Keeps each second's worst look. One that comes late stands for every second that it took. */
   void watchUntil(BooleanSupplier done) {
     while (!done.getAsBoolean()) {
-      sample();
-      do {
-        if (!balance.path("filling").isEmpty()) {
-          filling.add(ratios.size());
-        }
-        ratiosFrom32.add(balance.path("ratio_from_32").asDouble());
-        ratios.add(balance.at("/worst/ratio").asDouble());
-      } while (ratios.size() < seconds());
-      LockSupport.parkNanos((long) ((ratios.size() - seconds()) * 1e9));
+      look();
+      double ratio = balance.at("/worst/ratio").asDouble();
+      while (ratios.size() < seconds()) {
+        ratios.add(ratio);
+        logSecond();
+      }
+      int last = ratios.size() - 1;
+      ratios.set(last, Math.max(ratios.get(last), ratio));
+      if (!balance.path("filling").isEmpty()) {
+        filling.add(last);
+      }
+      LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
     }
   }
 
-  private void sample() {
+  private void logSecond() {
+    long moved = balance.path("moved").asLong();
+    lastMoveSeconds = moved - movedAtSecond > FEW_MOVES ? seconds() : lastMoveSeconds;
+    movedAtSecond = moved;
+    log.printf(
+        Locale.ROOT,
+        "%.0f s: worst %s, tracked %s, moved %d, waited %s, missing %d, filling %d, written %d, slowest %d ms, %s%n",
+        seconds(),
+        balance.path("worst"),
+        balance.path("tracked"),
+        moved,
+        balance.path("waited"),
+        balance.path("missing").size(),
+        balance.path("filling").size(),
+        writes.done(),
+        searches.takeSlowestMillis(),
+        searches.summary());
+  }
+
+  private void look() {
     try {
-      JsonNode next = cluster.balance();
-      if (next.path("moved").asLong() - balance.path("moved").asLong() > FEW_MOVES) {
-        lastMoveSeconds = seconds();
+      balance = cluster.balance();
+      if (balance.at("/worst/ratio").asDouble() > Outcome.PROMISE
+          && balance.path("filling").isEmpty()) {
+        log.println("Above 1.3x: " + balance.path("worst"));
       }
-      balance = next;
-      log.printf(
-          Locale.ROOT,
-          "%.0f s: worst %s, from 32 %.3f, tracked %s, moved %s, missing %d, filling %d, written %d, slowest %d ms, %s%n",
-          seconds(),
-          next.path("worst"),
-          next.path("ratio_from_32").asDouble(),
-          next.path("tracked"),
-          next.path("moved"),
-          next.path("missing").size(),
-          next.path("filling").size(),
-          writes.done(),
-          searches.takeSlowestMillis(),
-          searches.summary());
     } catch (CommandException failure) {
       log.println("No balance: " + failure.getMessage());
     }
@@ -134,14 +135,11 @@ final class LiveRun implements AutoCloseable {
     close();
     double perSecond = writes.done() / seconds();
     writes.awaitReplies();
+    String rate = String.format(Locale.ROOT, "%,.0f writes/s", perSecond);
     String all =
-        String.format(
-            Locale.ROOT,
-            "%s%,.0f writes/s; %s; %s",
-            note.isEmpty() ? "" : note + "; ",
-            perSecond,
-            searches.summary(),
-            cluster.audit());
+        Stream.of(note, rate, writes.describeSingles(), searches.summary(), cluster.audit())
+            .filter(part -> !part.isEmpty())
+            .collect(Collectors.joining("; "));
     long moved = balance.path("moved").asLong() - movedBefore;
     return new Outcome(method, ratios, filling, balance.path("tracked").asInt(), moved, all);
   }

@@ -23,6 +23,12 @@ enum LiveScenario {
   RISING_BY_EDITS,
   HOLLOWING,
   EXPIRY,
+  /** This and the next four are described in {@link Upheavals}. */
+  EMPLOYER,
+  PURGE,
+  LOPSIDED_WORD,
+  LOPSIDED_PURGE,
+  CITY,
 
   /** Times searches for a word of which one server was given twice its share. */
   HOT_WORD,
@@ -35,7 +41,7 @@ enum LiveScenario {
 
   private static final int LOAD_BULK = 500;
   private static final int LOAD_CONNECTIONS = 32;
-  private static final int AFTER_LOAD_SECONDS = 20;
+  private static final int AFTER_LOAD_SECONDS = 5;
 
   /** Bursts draw from this many texts, so that a second run does not find their words common. */
   private static final int TEMPLATES = 1_000_000;
@@ -81,6 +87,21 @@ enum LiveScenario {
       }
       case HOLLOWING -> hollow(run, setting);
       case EXPIRY -> expire(run, setting);
+      case EMPLOYER -> {
+        return new Upheavals(run, setting).employer();
+      }
+      case PURGE -> {
+        return new Upheavals(run, setting).purge();
+      }
+      case LOPSIDED_WORD -> {
+        return new Upheavals(run, setting).lopsidedWord();
+      }
+      case LOPSIDED_PURGE -> {
+        return new Upheavals(run, setting).lopsidedPurge();
+      }
+      case CITY -> {
+        return new Upheavals(run, setting).city();
+      }
       case HOT_WORD -> {
         return HotWord.play(run, setting);
       }
@@ -110,7 +131,7 @@ enum LiveScenario {
     }
     double loaded = run.seconds();
     run.watchFor(AFTER_LOAD_SECONDS);
-    return String.format(Locale.ROOT, "loaded in %.0f s; %s", loaded, run.describeFrom32());
+    return String.format(Locale.ROOT, "loaded in %.1f s", loaded);
   }
 
   private static void expire(LiveRun run, Setting setting) {
@@ -158,6 +179,7 @@ enum LiveScenario {
   /** The searches from before the change are summed up apart, as the usual to compare with. */
   private static String settle(LiveRun run, Setting setting, int toDrain) {
     run.keepWriting(setting.writesPerSecond(), run.writes::mixed);
+    run.keepWritingSingly(Traffic.WRITES_PER_SERVER);
     run.watchFor(WARM_SECONDS);
     run.searches.startAgain();
     run.watchFor(STEADY_SECONDS);

@@ -7,12 +7,16 @@ import io.evenkeel.client.Request;
 import io.evenkeel.client.Response;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
 
 /** Builds a scenario's bulks and sends them. Only the counting of replies is thread-safe. */
 final class LiveWrites {
@@ -26,13 +30,15 @@ final class LiveWrites {
   private final Semaphore inFlight = new Semaphore(MAX_IN_FLIGHT);
   private final LongAdder done = new LongAdder();
 
-  private long nextNumber;
+  private final Histogram singleMillis = new ConcurrentHistogram(3);
+  private final LongAdder singlesRefused = new LongAdder();
+  private final AtomicLong nextNumber = new AtomicLong();
 
   private volatile long nextToExpire;
 
   /** Added listings are numbered from {@code nextNumber}. */
   LiveWrites(ClusterClient client, LiveListings listings, long nextNumber) {
-    this.nextNumber = nextNumber;
+    this.nextNumber.set(nextNumber);
     this.client = client;
     this.listings = listings;
   }
@@ -47,14 +53,14 @@ final class LiveWrites {
   }
 
   void add(StringBuilder bulk, int kind, String extraWord) {
-    listings.index(bulk, nextNumber++, kind, extraWord);
+    listings.index(bulk, nextNumber.getAndIncrement(), kind, extraWord);
   }
 
   void edit(StringBuilder bulk, String extraWord) {
     listings.index(bulk, anyChangeable(), Texts.PLAIN, extraWord);
   }
 
-  void mixed(StringBuilder bulk) {
+  synchronized void mixed(StringBuilder bulk) {
     switch (random.nextInt(3)) {
       case 0 -> add(bulk, Texts.PLAIN, "");
       case 1 -> edit(bulk, "");
@@ -73,7 +79,7 @@ final class LiveWrites {
   }
 
   boolean allExpired() {
-    return nextToExpire >= nextNumber;
+    return nextToExpire >= nextNumber.get();
   }
 
   private long anyChangeable() {
@@ -92,6 +98,38 @@ final class LiveWrites {
           .thenAccept(reply -> done.add(acknowledged(reply)))
           .whenComplete((_, _) -> inFlight.release());
     }
+  }
+
+  /** Sends one write of any kind without waiting, and times it. */
+  void sendSingle() {
+    var bulk = new StringBuilder();
+    mixed(bulk);
+    long start = System.nanoTime();
+    if (inFlight.tryAcquire()) {
+      var _ =
+          client
+              .sendAsync(Request.ndjson(BULK, bulk))
+              .whenComplete(
+                  (reply, failure) -> {
+                    singleMillis.recordValue(
+                        Duration.ofNanos(System.nanoTime() - start).toMillis());
+                    singlesRefused.add(failure == null ? 1 - acknowledged(reply) : 1);
+                    inFlight.release();
+                  });
+    }
+  }
+
+  /** How the single writes fared, or nothing if there were none. */
+  String describeSingles() {
+    return singleMillis.getTotalCount() == 0
+        ? ""
+        : String.format(
+            Locale.ROOT,
+            "%,d single writes, %d refused, p99 %d ms, slowest %d ms",
+            singleMillis.getTotalCount(),
+            singlesRefused.sum(),
+            singleMillis.getValueAtPercentile(99),
+            singleMillis.getMaxValue());
   }
 
   /** Deletes some of the listings that one server serves, kept ones aside. */
@@ -118,15 +156,34 @@ final class LiveWrites {
   void writeAll(List<Long> numbers, String extraWords) {
     var bulk = new StringBuilder();
     numbers.forEach(number -> listings.index(bulk, number, Texts.PLAIN, extraWords));
-    for (int tries = 1;
-        acknowledged(client.send(Request.ndjson(BULK, bulk))) < numbers.size();
-        tries++) {
+    insist(bulk, numbers.size());
+  }
+
+  /** Adds listings of that kind in the same way. Thread-safe. */
+  void addAll(int count, int kind) {
+    var bulk = new StringBuilder();
+    for (int i = 0; i < count; i++) {
+      add(bulk, kind, "");
+    }
+    insist(bulk, count);
+  }
+
+  /** Deletes listings in the same way, and returns how many. Thread-safe. */
+  long deleteAll(List<Long> numbers) {
+    var bulk = new StringBuilder();
+    numbers.forEach(number -> LiveListings.delete(bulk, number));
+    insist(bulk, numbers.size());
+    return numbers.size();
+  }
+
+  private void insist(StringBuilder bulk, int writes) {
+    for (int tries = 1; acknowledged(client.send(Request.ndjson(BULK, bulk))) < writes; tries++) {
       if (tries == LOAD_TRIES) {
         throw new CommandException("The cluster keeps refusing listings; see 'evenkeel status'.");
       }
       LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
     }
-    done.add(numbers.size());
+    done.add(writes);
   }
 
   void awaitReplies() {

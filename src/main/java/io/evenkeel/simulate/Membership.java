@@ -7,13 +7,14 @@ import io.evenkeel.map.Layout;
 import io.evenkeel.map.MemberChooser;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.map.ServerInfo.State;
-import io.evenkeel.placement.Fills;
+import io.evenkeel.placement.census.Fills;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -103,7 +104,8 @@ final class Membership {
     changing = true;
   }
 
-  void step(int tick) {
+  /** Takes the groups that have moves under way, which keep their leaving servers for now. */
+  void step(int tick, IntPredicate moving) {
     if (!changing) {
       return;
     }
@@ -111,7 +113,7 @@ final class Membership {
     boolean[] copying = new boolean[servers.size()];
     var order = new ArrayList<>(IntStream.range(0, rosters.size()).boxed().toList());
     Collections.shuffle(order, random);
-    order.forEach(group -> finishChange(group, copying, tick));
+    order.forEach(group -> finishChange(group, moving.test(group), copying, tick));
     changing = false;
     for (int group : order) {
       Roster roster = rosters.get(group);
@@ -122,9 +124,9 @@ final class Membership {
     }
   }
 
-  private void finishChange(int group, boolean[] copying, int tick) {
+  private void finishChange(int group, boolean moving, boolean[] copying, int tick) {
     Roster roster = rosters.get(group);
-    roster.leaving.removeIf(server -> !shelves.get(group).hasListingOn(server));
+    roster.leaving.removeIf(server -> !moving && !shelves.get(group).hasListingOn(server));
     for (int member : roster.members) {
       if (isUp(member) && !roster.candidates.contains(member)) {
         copying[member] |= tick < roster.copiedAt;
@@ -166,7 +168,12 @@ final class Membership {
     }
   }
 
-  private boolean isUp(int server) {
+  /** False while a member is lost. A group that is being handed over keeps all its copies. */
+  boolean hasAllCopies(Roster roster) {
+    return roster.servers().noneMatch(id -> servers.get(id).state() == State.DOWN);
+  }
+
+  boolean isUp(int server) {
     return servers.get(server).state() == State.UP;
   }
 

@@ -2,6 +2,7 @@ package io.evenkeel.simulate;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Who holds one group. The first of its candidates leads it. */
 final class Roster {
@@ -25,6 +26,11 @@ final class Roster {
 
   boolean isSettled() {
     return leaving.isEmpty() && candidates.size() == members.size();
+  }
+
+  /** Every server that serves listings of the group, or may. */
+  Stream<Integer> servers() {
+    return Stream.concat(members.stream(), leaving.stream());
   }
 
   int[] sortedCandidates() {

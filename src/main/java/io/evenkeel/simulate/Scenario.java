@@ -17,11 +17,16 @@ enum Scenario {
   HOLLOWING("Deletes hollow out a tenth of the servers", Method.NO_MOVES),
   ZONE_LOSS("1% of the servers lost, in one zone", Method.WHOLE_SHARES),
   RANDOM_LOSS("1% of the servers lost, at random", Method.WHOLE_SHARES),
-  GROW_AND_DRAIN("A quarter more servers added, then drained");
+  GROW_AND_DRAIN("A quarter more servers added, then drained"),
+  FIRST_LOAD("A first load at full speed", Method.NO_WAITS),
+  EMPLOYER("One employer's near-copies added at once, then deleted", Method.NO_WAITS),
+  PURGE("30% of listings deleted at once", Method.NO_WAITS),
+  LOPSIDED_PURGE("60% of a tenth of the servers deleted at once", Method.NO_WAITS);
 
   private static final int CALM_TICKS = 5;
   private static final int AFTERMATH_TICKS = 30;
   private static final int LONGEST_CHANGE_TICKS = 7_200;
+  private static final int BULK_PATIENCE_TICKS = 60;
   static final double RISING_SHARE = 0.03;
 
   /** The rising word is followed until it is in this share of listings, well past being tracked. */
@@ -34,6 +39,10 @@ enum Scenario {
   record Size(int servers, int listingsPerServer) {
     int writes() {
       return servers * Traffic.WRITES_PER_SERVER;
+    }
+
+    int listings(double share) {
+      return Math.toIntExact(Math.round(share * servers * listingsPerServer));
     }
 
     /** The ticks that it takes to write this share of the listings. */
@@ -68,7 +77,7 @@ enum Scenario {
 
   Outcome play(Simulation run, Size size, long seed) {
     int writes = size.writes();
-    run.run(CALM_TICKS, Traffic.mixed(writes));
+    run.run(this == FIRST_LOAD ? 0 : CALM_TICKS, Traffic.mixed(writes));
     String note =
         switch (this) {
           case STEADY -> hold(run, 2 * AFTERMATH_TICKS, Traffic.mixed(writes));
@@ -81,6 +90,13 @@ enum Scenario {
           case ZONE_LOSS -> lose(run, size, 3, seed);
           case RANDOM_LOSS -> lose(run, size, 1, seed);
           case GROW_AND_DRAIN -> growAndDrain(run, size);
+          case FIRST_LOAD -> "took " + bulk(run, Traffic.of(size.listings(1), 0, 0));
+          case EMPLOYER -> employer(run, size.listings(1 / 12.0));
+          case PURGE -> "took " + bulk(run, Traffic.of(0, 0, size.listings(0.3)));
+          case LOPSIDED_PURGE -> {
+            int deletes = Math.ceilDiv(size.servers(), 10) * size.listingsPerServer() / 10 * 6;
+            yield "took " + bulk(run, Traffic.of(0, 0, deletes).on(id -> id % 10 == 0));
+          }
         };
     return run.finish(note);
   }
@@ -88,6 +104,18 @@ enum Scenario {
   private static String hold(Simulation run, int ticks, Traffic traffic) {
     run.run(ticks, traffic);
     return "";
+  }
+
+  private static String bulk(Simulation run, Traffic traffic) {
+    return String.format(Locale.ROOT, "%.1f s", run.runBulk(traffic, BULK_PATIENCE_TICKS));
+  }
+
+  /** It sends twice as many deletes, so that every group loses all its copies. */
+  private static String employer(Simulation run, int copies) {
+    String added = bulk(run, Traffic.of(copies, 0, 0).with(Texts.FIRST_TEMPLATE, 1));
+    run.run(2 * CALM_TICKS, Traffic.of(0, 0, 0));
+    String deleted = bulk(run, Traffic.of(0, 0, 2 * copies).with(Texts.FIRST_TEMPLATE, 1));
+    return "added in " + added + ", deleted in " + deleted;
   }
 
   /** In a burst, every new listing in the cluster is a near-copy of one text. */

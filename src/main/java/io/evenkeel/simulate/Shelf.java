@@ -1,6 +1,5 @@
 package io.evenkeel.simulate;
 
-import io.evenkeel.placement.RecentWrites;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -14,8 +13,6 @@ final class Shelf {
   private char[] owners = new char[16];
   private byte[] kinds = new byte[16];
   private int size;
-  private int[] recent = new int[RecentWrites.KEPT];
-  private long writes;
 
   Shelf(int group) {
     this.group = group;
@@ -30,8 +27,6 @@ final class Shelf {
       copy.kinds[at] = (byte) kind(at);
     }
     copy.size = size;
-    copy.recent = recent.clone();
-    copy.writes = writes;
     return copy;
   }
 
@@ -64,7 +59,6 @@ final class Shelf {
 
   void edit(int at, int kind) {
     kinds[at] = (byte) ((kinds[at] & HAS_MOVED) | kind);
-    recent[(int) (writes++ % recent.length)] = at;
   }
 
   void delete(int at) {
@@ -81,11 +75,5 @@ final class Shelf {
 
   boolean hasListingOn(int server) {
     return IntStream.range(0, size).anyMatch(at -> owners[at] == server);
-  }
-
-  /** The places of the latest writes, newest first. */
-  IntStream recent() {
-    return IntStream.rangeClosed(1, (int) Math.min(writes, recent.length))
-        .map(back -> recent[(int) ((writes - back) % recent.length)]);
   }
 }

@@ -1,7 +1,6 @@
 package io.evenkeel.simulate;
 
 import io.evenkeel.client.CommandException;
-import io.evenkeel.placement.Rule;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -43,22 +42,11 @@ public final class SimulateCommand implements Callable<Integer> {
   private long seed = 1;
 
   @Option(
-      names = "--herding-weight",
-      paramLabel = "N",
-      description = "What a leader's own choice weighs.")
-  private int herdingWeight = Rule.DEFAULT.herdingWeight();
-
-  @Option(names = "--no-waits", description = "Never makes a write wait for balance.")
-  private boolean noWaits;
-
-  @Option(
-      names = "--report-every",
-      paramLabel = "SECONDS",
-      description = "The time between reports and censuses, which overload lengthens.")
-  private int reportEvery = 1;
-
-  @Option(names = "--alone", description = "Leaves out hashing and the naive methods.")
-  private boolean alone;
+      names = "--method",
+      paramLabel = "METHOD",
+      showDefaultValue = Visibility.NEVER,
+      description = "Any of ${COMPLETION-CANDIDATES}. By default, each scenario has its own three.")
+  private List<Method> methods = new ArrayList<>();
 
   @Option(names = "--charts", paramLabel = "FOLDER", description = "Where to write SVG charts.")
   private @Nullable Path charts;
@@ -67,12 +55,8 @@ public final class SimulateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (servers < 6 || servers > MAX_SERVERS || listings < 1 || herdingWeight < 0) {
-      throw new CommandException(
-          "A simulation needs 6 to 50,000 servers, some listings, and a weight of 0 or more.");
-    }
-    if (reportEvery < 1) {
-      throw new CommandException("--report-every must be 1 or more.");
+    if (servers < 6 || servers > MAX_SERVERS || listings < 1) {
+      throw new CommandException("A simulation needs 6 to 50,000 servers and some listings.");
     }
     if (charts != null) {
       Files.createDirectories(charts);
@@ -82,7 +66,7 @@ public final class SimulateCommand implements Callable<Integer> {
     out.printf("%s, seed %d%n%n%s%n", size, seed, Outcome.TABLE_HEAD);
     for (Scenario scenario : scenarios.isEmpty() ? List.of(Scenario.values()) : scenarios) {
       var outcomes = new ArrayList<Outcome>();
-      for (Method method : alone ? List.of(Method.EVENKEEL) : scenario.methods()) {
+      for (Method method : methods.isEmpty() ? scenario.methods() : methods) {
         outcomes.add(play(scenario, method));
         out.println(outcomes.getLast().tableRow(scenario.toString()));
       }
@@ -97,18 +81,17 @@ public final class SimulateCommand implements Callable<Integer> {
 
   /** The cluster is loaded by hashing or by two choices, with no moves, once for all scenarios. */
   private Outcome play(Scenario scenario, Method method) {
-    Rule rule = new Rule(herdingWeight, true, !noWaits);
     World start =
-        loaded.computeIfAbsent(
-            method == Method.HASHING ? method : Method.EVENKEEL,
-            loader -> {
-              World world = World.empty(servers, seed);
-              new Simulation(world, loader, rule.withoutLevelling())
-                  .load((long) servers * listings);
-              return world;
-            });
-    var run = new Simulation(start.copy(), method, rule);
-    run.reportEvery(reportEvery);
-    return scenario.play(run, new Scenario.Size(servers, listings), seed);
+        scenario == Scenario.FIRST_LOAD
+            ? World.empty(servers, seed)
+            : loaded.computeIfAbsent(
+                method == Method.HASHING ? method : Method.NO_MOVES,
+                loader -> {
+                  World world = World.empty(servers, seed);
+                  new Simulation(world, loader).load((long) servers * listings);
+                  return world;
+                });
+    return scenario.play(
+        new Simulation(start.copy(), method), new Scenario.Size(servers, listings), seed);
   }
 }

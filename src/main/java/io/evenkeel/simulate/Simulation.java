@@ -2,17 +2,15 @@ package io.evenkeel.simulate;
 
 import static java.util.stream.Collectors.joining;
 
-import io.evenkeel.placement.Floor;
-import io.evenkeel.placement.Means;
-import io.evenkeel.placement.News;
-import io.evenkeel.placement.Rule;
-import io.evenkeel.placement.Sketch;
-import io.evenkeel.placement.SteeredWords;
-import io.evenkeel.placement.Tally;
-import io.evenkeel.placement.WordList;
+import io.evenkeel.map.Publications;
+import io.evenkeel.placement.rule.Report;
+import io.evenkeel.placement.rule.Watch;
+import io.evenkeel.placement.steering.News;
+import io.evenkeel.placement.steering.Tally;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -23,7 +21,13 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Runs one method on one world, tick by tick, and records the worst tracked word. */
+/**
+ * Runs one method on one world, and records the worst tracked word.
+ *
+ * <p>Writes arrive once a second, at the start of a <b>tick</b>. A tick has one <b>round</b> of
+ * reports and decisions, and more while writes are waiting. A group's writes reach the counts at
+ * the end of their round or, as often, a round later. The ratio is read after every round.
+ */
 final class Simulation {
   /** Loading adds this part of the corpus per tick, once that is more than the usual rate. */
   private static final int LOAD_ONE_IN = 100;
@@ -31,45 +35,47 @@ final class Simulation {
   /** Leaders work in this many runs, in parallel. Each run fills one sketch. */
   private static final int SUBTREES = 24;
 
-  /** Enough to learn the list of a cluster that is already loaded. */
-  private static final int FIRST_CENSUSES = 8;
+  /** A census comes at most this often, and so do rounds in a large cluster, to save time here. */
+  private static final long CENSUS_NANOS = Duration.ofMillis(200).toNanos();
 
-  /** Every counted word's hash, in the order that the steered list requires. */
-  private static final long[] ALL_WORDS =
-      IntStream.range(0, Texts.COUNTED).mapToLong(Texts::hashOf).sorted().toArray();
+  private static final long SMALL_ROUND_NANOS = Duration.ofMillis(25).toNanos();
+  private static final long TICK_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** What a server can write in a second, whatever the method. */
+  private static final int FASTEST_WRITES = 4_000;
 
   final Membership membership;
+
   private final World world;
   private final Method method;
-  private final Rule rule;
   private final SplittableRandom random;
+  private final CensusModel census;
+  private final List<GroupRun> groups;
   private final List<Leader> leaders = new ArrayList<>();
-  private final WordList list = new WordList(SteeredWords.NONE);
   private final List<Double> ratios = new ArrayList<>();
   private final Set<Integer> fillingTicks = new HashSet<>();
-  private final Floor floor = new Floor();
-  private Means means = Means.NONE;
+  private final long roundNanos;
+  private List<List<Integer>> leadersOf = List.of();
+  private Tally truth;
   private News news = News.NONE;
   private int tick;
-  private int reportEvery = 1;
+  private long busyUntilNanos;
   private int tracked;
   private int risingSteeredAt = -1;
 
-  Simulation(World world, Method method, Rule rule) {
+  Simulation(World world, Method method) {
     this.world = world;
     this.method = method;
-    this.rule = method.applyTo(rule);
     random = new SplittableRandom(world.seed());
     membership = new Membership(world.map(), world.shelves(), random.split());
-    Tally truth = world.counts().tally(membership.up());
-    for (int i = 0; i < FIRST_CENSUSES; i++) {
-      census(truth);
-    }
-  }
-
-  /** Lets so many ticks pass from each census and round of reports to the next. */
-  void reportEvery(int ticks) {
-    reportEvery = ticks;
+    groups =
+        IntStream.range(0, world.shelves().size()).mapToObj(id -> new GroupRun(world, id)).toList();
+    roundNanos = Watch.coversAll(membership.servers()) ? SMALL_ROUND_NANOS : CENSUS_NANOS;
+    census = new CensusModel(world.counts());
+    truth = world.counts().tally(membership.up());
+    census.take(truth, News.NONE, false, 0);
+    ratios.add(0.0);
+    observe();
   }
 
   /** The number of ticks run, which is the time in seconds. */
@@ -93,98 +99,108 @@ final class Simulation {
     }
   }
 
+  /** Sends all these writes at once, and returns the seconds until the last was taken. */
+  double runBulk(Traffic traffic, int patienceTicks) {
+    int start = tick;
+    run(1, traffic);
+    while (anyWaiting() && tick - start < patienceTicks) {
+      run(1, Traffic.of(0, 0, 0));
+    }
+    return busyUntilNanos / 1e9 - start;
+  }
+
   private void run(Traffic traffic, boolean sketches) {
-    membership.step(tick);
+    membership.step(tick, group -> groups.get(group).isMoving());
     world.counts().growTo(membership.servers());
     while (leaders.size() < membership.servers()) {
-      leaders.add(new Leader(world, method, rule, random.split()));
+      leaders.add(new Leader(leaders.size(), world, method, random.split()));
     }
-    Tally truth = world.counts().tally(membership.up());
-    observe(truth);
-    boolean reports = tick % reportEvery == 0;
-    if (reports) {
-      census(truth);
-    }
+    truth = world.counts().tally(membership.up());
     membership.endFillings(
-        world.counts()::listingsOn, truth.mean(Texts.EVERY), ratios.getLast(), nowNanos());
-    assignDuties(traffic);
-    Leader.Briefing briefing = brief(traffic, sketches, reports);
-    news = reports ? work(briefing) : news.merge(work(briefing));
-    tick++;
+        world.counts()::listingsOn, truth.mean(Texts.EVERY), ratios.getLast(), tick * TICK_NANOS);
+    ratios.add(0.0);
+    assignDuties();
+    enqueue(traffic);
+    long now = tick * TICK_NANOS;
+    long end = ++tick * TICK_NANOS;
+    for (boolean pressed = false; now < end; pressed = true) {
+      work(brief(now, pressed, sketches));
+      now += roundNanos;
+      busyUntilNanos = now;
+      now = anyWaiting() ? now : end;
+      for (GroupRun group : groups) {
+        if (now == end && !anyLeft(group) || random.nextBoolean()) {
+          group.landWrites();
+        }
+      }
+      long landedAt = now;
+      groups.parallelStream().forEach(group -> group.advanceTo(landedAt));
+      truth = world.counts().tally(membership.up());
+      observe();
+    }
   }
 
-  /** Measures from the true counts of all words, whether or not the method steers them. */
-  private void observe(Tally truth) {
-    Tally all = select(truth, ALL_WORDS);
-    double listings = truth.mean(Texts.EVERY);
-    floor.note(listings, nowNanos());
-    int[] positions =
-        all.tracked(ALL_WORDS, Set.of(), Floor.of(listings, floor.settled(nowNanos())));
+  private static boolean anyLeft(GroupRun group) {
+    return !group.waiting.isEmpty();
+  }
+
+  private boolean anyWaiting() {
+    return leaders.stream()
+        .flatMap(leader -> leader.duties.stream())
+        .anyMatch(duty -> anyLeft(duty.group()));
+  }
+
+  /** Keeps the tick's worst ratio. */
+  private void observe() {
+    Tally all = CensusModel.ofAllWords(truth);
+    int[] positions = CensusModel.trackedIn(all);
     tracked = positions.length;
+    int last = ratios.size() - 1;
     if (membership.anyFilling()) {
-      fillingTicks.add(ratios.size());
+      fillingTicks.add(last);
     }
-    ratios.add(all.worstRatio(positions));
+    ratios.set(last, Math.max(ratios.get(last), all.worstRatio(positions)));
   }
 
-  private void census(Tally truth) {
-    WordList.Question asked = list.question(Set.of());
-    boolean frozen = method == Method.FIXED_LIST && !leaders.isEmpty();
-    Sketch nominees = frozen ? Sketch.EMPTY : nominees(truth, asked);
-    var heard =
-        new News(news.changes(), news.writes(), frozen ? Sketch.EMPTY : news.written(), nominees);
-    means = list.update(asked, select(truth, asked.words()), heard, Set.of(), nowNanos());
-    if (risingSteeredAt < 0
-        && method != Method.HASHING
-        && means.words().slotOf(Texts.hashOf(Texts.RISING_WORD)) >= 0) {
-      risingSteeredAt = tick;
-    }
-  }
-
-  private static Sketch nominees(Tally truth, WordList.Question asked) {
-    var sketch = Sketch.open();
-    for (int rank = 0; asked.nominateFrom() > 0 && rank < Texts.COUNTED; rank++) {
-      long word = Texts.hashOf(rank);
-      if (truth.max()[rank] >= asked.nominateFrom()
-          && Arrays.binarySearch(asked.words(), word) < 0) {
-        sketch.update(word, truth.sums()[rank]);
-      }
-    }
-    return Sketch.of(sketch);
-  }
-
-  /** Picks words out of a tally by rank. One too rare to be counted has a count of 0. */
-  private static Tally select(Tally byRank, long[] words) {
-    int size = words.length;
-    var picked = new Tally(byRank.servers(), new long[size], new int[size], new int[size]);
-    for (int i = 0; i < size; i++) {
-      int rank = Texts.rankOf(words[i]);
-      if (rank < Texts.COUNTED) {
-        picked.sums()[i] = byRank.sums()[rank];
-        picked.max()[i] = byRank.max()[rank];
-      }
-    }
-    return picked;
-  }
-
-  private void assignDuties(Traffic traffic) {
-    int[] adds = scatter(traffic.adds(), _ -> true);
-    int[] edits = scatter(traffic.edits(), _ -> true);
-    int[] deletes = scatter(traffic.deletes(), traffic.deletesOn());
-    for (int group = 0; group < adds.length; group++) {
-      Roster roster = membership.rosters.get(group);
+  private void assignDuties() {
+    leaders.forEach(leader -> leader.duties.clear());
+    var watchers = Stream.generate(HashSet<Integer>::new).limit(leaders.size()).toList();
+    for (GroupRun group : groups) {
+      Roster roster = membership.rosters.get(group.id);
       if (!roster.candidates.isEmpty()) {
-        var duty = new Leader.Duty(group, roster, adds[group], edits[group], deletes[group]);
-        leaders.get(roster.candidates.getFirst()).duties.add(duty);
+        int leader = roster.candidates.getFirst();
+        leaders.get(leader).duties.add(new Leader.Duty(group, roster));
+        roster.servers().forEach(server -> watchers.get(server).add(leader));
       }
     }
+    leadersOf = watchers.stream().map(each -> each.stream().sorted().toList()).toList();
+    List<Integer> up = Arrays.stream(membership.up()).boxed().toList();
+    boolean filling = membership.anyFilling();
+    for (Leader leader : leaders) {
+      List<Roster> led = leader.duties.stream().map(Leader.Duty::roster).toList();
+      List<Integer> partners =
+          led.stream()
+              .flatMap(Roster::servers)
+              .filter(membership::isUp)
+              .distinct()
+              .sorted()
+              .toList();
+      boolean whole = led.stream().allMatch(membership::hasAllCopies);
+      leader.watch(Watch.coversAll(up.size()) ? up : partners, up.size(), whole && !filling);
+    }
+  }
+
+  private void enqueue(Traffic traffic) {
+    enqueue(Write.Verb.ADD, traffic, traffic.adds(), _ -> true);
+    enqueue(Write.Verb.EDIT, traffic, traffic.edits(), traffic.on());
+    enqueue(Write.Verb.DELETE, traffic, traffic.deletes(), traffic.on());
   }
 
   /** Deals writes out to groups at random, by how many of their members are affected. */
-  private int[] scatter(int writes, IntPredicate affected) {
-    int[] perGroup = new int[membership.rosters.size()];
+  private void enqueue(Write.Verb verb, Traffic traffic, int writes, IntPredicate affected) {
     int[] seats =
-        IntStream.range(0, writes == 0 ? 0 : perGroup.length)
+        IntStream.range(0, writes == 0 ? 0 : groups.size())
+            .filter(group -> !membership.rosters.get(group).candidates.isEmpty())
             .flatMap(
                 group ->
                     membership.rosters.get(group).members.stream()
@@ -192,32 +208,40 @@ final class Simulation {
                         .mapToInt(_ -> group))
             .toArray();
     for (int i = 0; i < writes; i++) {
-      perGroup[seats[random.nextInt(seats.length)]]++;
+      var write = new Write(verb, traffic, random.nextDouble() < traffic.share());
+      groups.get(seats[random.nextInt(seats.length)]).waiting.add(write);
     }
-    return perGroup;
   }
 
-  private Leader.Briefing brief(Traffic traffic, boolean sketches, boolean due) {
-    int[] ranks = Arrays.stream(means.words().hashes()).mapToInt(Texts::rankOf).toArray();
-    int[] slotOfRank = new int[Texts.COUNTED];
-    Arrays.setAll(slotOfRank, rank -> means.words().slotOf(Texts.hashOf(rank)));
-    int[][] reports = new int[method == Method.HASHING || !due ? 0 : membership.servers()][];
-    Arrays.parallelSetAll(reports, server -> world.counts().of(server, ranks));
+  private Leader.Briefing brief(long nowNanos, boolean pressed, boolean sketches) {
+    boolean steers = method != Method.HASHING;
+    boolean counts = steers && nowNanos % CENSUS_NANOS == 0;
+    if (counts) {
+      census.take(truth, news, method == Method.FIXED_LIST, nowNanos);
+      news = News.NONE;
+      if (risingSteeredAt < 0
+          && census.means().words().slotOf(Texts.hashOf(Texts.RISING_WORD)) >= 0) {
+        risingSteeredAt = (int) Math.ceilDiv(nowNanos, TICK_NANOS);
+      }
+    }
+    var included = new HashMap<Integer, Report.Progress>();
+    groups.forEach(group -> included.put(group.id, group.included()));
+    long perGroup = FASTEST_WRITES * roundNanos / TICK_NANOS * leaders.size() / groups.size();
     return new Leader.Briefing(
-        nowNanos(),
-        means,
-        slotOfRank,
-        reports,
-        floor.settled(nowNanos()),
-        membership.anyFilling(),
-        traffic,
+        nowNanos,
+        roundNanos + Publications.gap(membership.servers()).toNanos(),
+        census.means(),
+        counts,
+        steers ? census.reports(leadersOf, included) : new Report[0],
+        (int) perGroup,
+        pressed,
         sketches);
   }
 
-  private News work(Leader.Briefing briefing) {
+  private void work(Leader.Briefing briefing) {
     List<News> parts =
         IntStream.range(0, SUBTREES).parallel().mapToObj(first -> work(briefing, first)).toList();
-    return parts.stream().reduce(News.NONE, News::merge);
+    news = parts.stream().reduce(news, News::merge);
   }
 
   private News work(Leader.Briefing briefing, int first) {
@@ -228,28 +252,24 @@ final class Simulation {
     return notes.news();
   }
 
-  private long nowNanos() {
-    return Duration.ofSeconds(tick).toNanos();
-  }
-
-  /** Measures once more, and sums the run up. */
+  /** Sums the run up. */
   Outcome finish(String note) {
-    observe(world.counts().tally(membership.up()));
-    long moved = total(leader -> leader.moves.moved);
+    long moved = overGroups(group -> group.moved);
     String effort =
         String.format(
             Locale.ROOT,
-            "%,d moved again, %,d analysed",
-            total(leader -> leader.moves.movedAgain),
-            total(leader -> leader.moves.analysed));
-    long waited = total(leader -> leader.waited);
+            "%,d moved again, %,d looked at",
+            overGroups(group -> group.movedAgain),
+            overGroups(group -> group.analysed));
+    long waited = leaders.stream().mapToLong(leader -> leader.waited).sum();
     String waits =
         String.format(
             Locale.ROOT,
-            "%,d of %,d writes waited, for up to %d s",
+            "%,d of %,d writes waited, for up to %.1f s",
             waited,
-            total(leader -> leader.written),
-            leaders.stream().mapToLong(leader -> leader.longestWaitSeconds).max().orElse(0));
+            leaders.stream().mapToLong(leader -> leader.written).sum(),
+            (leaders.stream().mapToLong(each -> each.longestWaitNanos).max().orElse(0) + roundNanos)
+                / 1e9);
     String notes =
         Stream.of(note, moved == 0 ? "" : effort, waited == 0 ? "" : waits)
             .filter(part -> !part.isEmpty())
@@ -263,7 +283,7 @@ final class Simulation {
     return risingSteeredAt;
   }
 
-  private long total(ToLongFunction<Leader> figure) {
-    return leaders.stream().mapToLong(figure).sum();
+  private long overGroups(ToLongFunction<GroupRun> figure) {
+    return groups.stream().mapToLong(figure).sum();
   }
 }

@@ -63,10 +63,12 @@ final class Texts {
     return rank == EVERY ? Long.MIN_VALUE : rank + 1;
   }
 
+  /** The hashes of the real words among the ranks. */
   static long[] hashesOf(int[] ranks) {
-    long[] words = new long[ranks.length];
-    for (int i = 0; i < ranks.length; i++) {
-      words[i] = hashOf(ranks[i]);
+    int first = ranks[0] == EVERY ? 1 : 0;
+    long[] words = new long[ranks.length - first];
+    for (int i = 0; i < words.length; i++) {
+      words[i] = hashOf(ranks[first + i]);
     }
     return words;
   }

@@ -5,10 +5,11 @@ import java.util.function.IntPredicate;
 /**
  * One tick's writes, over the whole cluster.
  *
- * @param kind what a {@code share} of the added and edited listings become; the rest are plain
- * @param deletesOn the servers whose listings the deletes hit
+ * @param kind what a {@code share} of the added and edited listings become, and of the deleted ones
+ *     were
+ * @param on the servers whose listings the edits and deletes hit
  */
-record Traffic(int adds, int edits, int deletes, int kind, double share, IntPredicate deletesOn) {
+record Traffic(int adds, int edits, int deletes, int kind, double share, IntPredicate on) {
   /** Quarrydesk's 40,000 writes a second on 2,000 servers. */
   static final int WRITES_PER_SERVER = 20;
 
@@ -22,7 +23,7 @@ record Traffic(int adds, int edits, int deletes, int kind, double share, IntPred
   }
 
   Traffic with(int newKind, double newShare) {
-    return new Traffic(adds, edits, deletes, newKind, newShare, deletesOn);
+    return new Traffic(adds, edits, deletes, newKind, newShare, on);
   }
 
   Traffic on(IntPredicate servers) {

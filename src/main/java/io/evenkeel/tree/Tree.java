@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,10 +79,20 @@ public final class Tree {
   }
 
   /** Puts the question to every server. It never fails: whoever is late is named as missing. */
-  @SuppressWarnings("unchecked") // The question's declaration names its answer type.
   public <A> CompletableFuture<Gathered<A>> gather(Question<A> question, Duration timeout) {
+    return gather(question, serversBetween(0, Integer.MAX_VALUE), timeout);
+  }
+
+  /** Puts the question to the {@link #root} alone, in the same way. */
+  public <A> CompletableFuture<Gathered<A>> askRoot(Question<A> question, Duration timeout) {
+    return gather(question, Stream.ofNullable(root()).toList(), timeout);
+  }
+
+  @SuppressWarnings("unchecked") // The question's declaration names its answer type.
+  private <A> CompletableFuture<Gathered<A>> gather(
+      Question<A> question, List<ServerInfo> servers, Duration timeout) {
     Calls.expectRepliesTo(question.getClass());
-    return ask(question, serversBetween(0, Integer.MAX_VALUE), timeout.toMillis())
+    return ask(question, servers, timeout.toMillis())
         .thenApply(reply -> new Gathered<A>((A) reply.answer, reply.missing));
   }
 

@@ -8,14 +8,9 @@ final class ReluctantPlacer implements Placer {
   private int attempts;
 
   @Override
-  public int place(int group, long idHash, int[] candidates, long[] words) {
-    return BY_HASH.place(group, idHash, candidates, words);
-  }
-
-  @Override
   public int admit(Write write) {
     String id = write.op().id();
     boolean waits = id.startsWith("held") || (id.startsWith("reluctant") && attempts++ % 3 == 0);
-    return waits ? WAIT : Placer.super.admit(write);
+    return waits ? WAIT : BY_HASH.admit(write);
   }
 }

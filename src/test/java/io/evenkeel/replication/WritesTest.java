@@ -11,6 +11,7 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
+import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,6 +90,22 @@ class WritesTest {
 
     assertThat(rig.time(() -> rig.put("a", "one"))).isLessThan(Duration.ofSeconds(1));
     assertThat(bulks).noneMatch(bulk -> bulk.isDone());
+  }
+
+  @Test
+  void aWriteThatFindsNoRoomForTenSecondsIsRefusedAndNeverApplied() {
+    var results = new ArrayList<WriteResult>();
+
+    Duration took =
+        rig.time(() -> results.addAll(rig.await(rig.router.write(List.of(rig.op("held", "x"))))));
+
+    assertThat(took).isBetween(Duration.ofSeconds(10), Duration.ofSeconds(11));
+    assertThat(results)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            WriteResult.Failed.class, failed -> assertThat(failed.status()).isEqualTo(429));
+    assertThat(rig.server(rig.leader()).store().get(0, rig.indexId(), Hashes.of("held"), "held"))
+        .isNull();
   }
 
   @Test

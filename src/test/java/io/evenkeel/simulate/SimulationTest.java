@@ -2,13 +2,14 @@ package io.evenkeel.simulate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.placement.Rule;
 import java.io.StringReader;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.xml.sax.InputSource;
 
 /** Each failure appears with the naive method and not with the product's, on a small cluster. */
@@ -19,13 +20,12 @@ class SimulationTest {
 
   private static World loaded() {
     World world = World.empty(SIZE.servers(), SEED);
-    new Simulation(world, Method.EVENKEEL, Rule.DEFAULT)
-        .load((long) SIZE.servers() * SIZE.listingsPerServer());
+    new Simulation(world, Method.NO_MOVES).load((long) SIZE.servers() * SIZE.listingsPerServer());
     return world;
   }
 
   private static Outcome play(Scenario scenario, Method method, World world) {
-    return scenario.play(new Simulation(world, method, Rule.DEFAULT), SIZE, SEED);
+    return scenario.play(new Simulation(world, method), SIZE, SEED);
   }
 
   @Test
@@ -63,8 +63,8 @@ class SimulationTest {
   @Test
   void expiryStaysLevelOnlyWithMoves() {
     Traffic expiry = Traffic.of(0, 0, SIZE.writes() * 3);
-    var with = new Simulation(LOADED.copy(), Method.EVENKEEL, Rule.DEFAULT);
-    var without = new Simulation(LOADED.copy(), Method.NO_MOVES, Rule.DEFAULT);
+    var with = new Simulation(LOADED.copy(), Method.EVENKEEL);
+    var without = new Simulation(LOADED.copy(), Method.NO_MOVES);
 
     with.run(80, expiry);
     without.run(80, expiry);
@@ -73,9 +73,25 @@ class SimulationTest {
     assertThat(without.finish("").peak()).isGreaterThan(Outcome.PROMISE);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"FIRST_LOAD", "EMPLOYER", "PURGE"})
+  void bulksKeepThePromiseOnlyIfWritesCanWait(Scenario scenario) {
+    var small = new Scenario.Size(6, 6_000);
+    World world = World.empty(small.servers(), SEED);
+    new Simulation(world, Method.NO_MOVES)
+        .load(scenario == Scenario.FIRST_LOAD ? 0 : small.listings(1));
+
+    Outcome with = scenario.play(new Simulation(world.copy(), Method.EVENKEEL), small, SEED);
+    Outcome without = scenario.play(new Simulation(world, Method.NO_WAITS), small, SEED);
+
+    assertThat(with.peak()).isLessThanOrEqualTo(Outcome.PROMISE);
+    assertThat(with.ratios()).as("seconds taken").hasSizeLessThan(30);
+    assertThat(without.peak()).isGreaterThan(Outcome.PROMISE);
+  }
+
   @Test
   void aRisingWordIsSteeredWithinFiveSeconds() {
-    var run = new Simulation(LOADED.copy(), Method.EVENKEEL, Rule.DEFAULT);
+    var run = new Simulation(LOADED.copy(), Method.EVENKEEL);
 
     run.run(5, Traffic.of(0, SIZE.writes(), 0).with(Texts.RISING, Scenario.RISING_SHARE));
 

@@ -10,6 +10,8 @@ import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
 import io.evenkeel.placement.Balance;
 import io.evenkeel.placement.BalanceClient;
+import io.evenkeel.placement.census.History;
+import io.evenkeel.placement.steering.Means;
 import java.util.List;
 
 /** The endpoints that show how level the words are. */
@@ -33,6 +35,20 @@ public final class Balances {
             .params("words", "rows"));
   }
 
+  /** Adds what is wrong with the cluster to a reply, with the words that no move can level. */
+  static void putProblems(ObjectNode body, List<String> problems, List<String> unlevelable) {
+    ArrayNode all = body.putArray("problems");
+    problems.forEach(all::add);
+    if (!unlevelable.isEmpty()) {
+      all.add(
+          "No move can keep these words within 1.3x, because their listings are in too few groups: "
+              + String.join(", ", unlevelable)
+              + ". Writes do not wait for them.");
+    }
+    ArrayNode words = body.putArray("unlevelable_words");
+    unlevelable.forEach(words::add);
+  }
+
   private RestResponse balance(RestRequest request) {
     Params params = request.params();
     if (params.has("word")) {
@@ -46,17 +62,19 @@ public final class Balances {
     ObjectNode body =
         Json.object()
             .put("tracked", balance.tracked())
-            .put("floor", balance.floor())
-            .put("ratio_from_32", balance.ratioFrom32())
+            .put("floor", Means.FLOOR)
+            .put(
+                "ratio_from_32", balance.words().isEmpty() ? 0 : balance.words().getFirst().ratio())
             .put("steered", balance.steered())
-            .put("moved", balance.moved());
+            .put("moved", balance.moved())
+            .put("waited", balance.waited());
     body.set(
         "worst",
         balance.words().isEmpty() ? body.nullNode() : describe(balance.words().getFirst()));
     body.putArray("words")
         .addAll(balance.words().stream().limit(size).map(Balances::describe).toList());
     ArrayNode history = body.putArray("history");
-    for (Balance.Sample sample : balance.history()) {
+    for (History.Sample sample : balance.history()) {
       history
           .addObject()
           .put("seconds_ago", sample.secondsAgo())

@@ -10,6 +10,7 @@ import io.evenkeel.http.Route;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Health;
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.placement.BalanceClient;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
@@ -28,8 +29,10 @@ public final class ClusterHealth {
   private static final Pattern NODES = Pattern.compile("(>=|<=|>|<|)(\\d{1,9})");
 
   private final Coordination coordination;
+  private final BalanceClient balance;
 
-  public ClusterHealth(Coordination coordination) {
+  public ClusterHealth(Coordination coordination, BalanceClient balance) {
+    this.balance = balance;
     this.coordination = coordination;
   }
 
@@ -128,7 +131,7 @@ public final class ClusterHealth {
             .put("number_of_in_flight_fetch", 0)
             .put("task_max_waiting_in_queue_millis", 0)
             .put("active_shards_percent_as_number", copies.activePercent());
-    health.problems().forEach(body.putArray("problems")::add);
+    Balances.putProblems(body, health.problems(), balance.unlevelable().join());
     return body;
   }
 }

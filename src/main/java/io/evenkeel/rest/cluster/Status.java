@@ -34,6 +34,7 @@ public record Status(
 
   private ObjectNode status() {
     var standings = coordinators.standings();
+    var unlevelable = balance.unlevelable();
     Map<String, Integer> listings = balance.listings().join();
     ClusterMap map = coordination.map();
     Health health = coordination.health(map);
@@ -44,7 +45,6 @@ public record Status(
             .put("router", routerName)
             .put("map_version", map.version())
             .put("health", health.status().toString())
-            .putPOJO("problems", health.problems())
             .put(
                 "placement",
                 coordination
@@ -54,6 +54,7 @@ public record Status(
                     .toLowerCase(Locale.ROOT)
                     .replace('_', '-'))
             .put("index", index == null ? null : index.name());
+    Balances.putProblems(status, health.problems(), unlevelable.join());
     status
         .putObject("groups")
         .put("total", health.groups())

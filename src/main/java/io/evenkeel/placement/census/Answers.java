@@ -1,0 +1,184 @@
+package io.evenkeel.placement.census;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.placement.census.Questions.Count;
+import io.evenkeel.placement.census.Questions.CountEach;
+import io.evenkeel.placement.census.Questions.CountGroups;
+import io.evenkeel.placement.census.Questions.Counted;
+import io.evenkeel.placement.census.Questions.CountsBy;
+import io.evenkeel.placement.census.Questions.Describe;
+import io.evenkeel.placement.census.Questions.Description;
+import io.evenkeel.placement.census.Questions.Name;
+import io.evenkeel.placement.census.Questions.NameUnlevelable;
+import io.evenkeel.placement.census.Questions.Names;
+import io.evenkeel.placement.census.Questions.Poll;
+import io.evenkeel.placement.census.Questions.Polled;
+import io.evenkeel.placement.census.Questions.Steer;
+import io.evenkeel.placement.counts.ShareCounter;
+import io.evenkeel.placement.counts.WordCounts;
+import io.evenkeel.placement.rule.Loads;
+import io.evenkeel.placement.steering.Means;
+import io.evenkeel.placement.steering.SteeredWords;
+import io.evenkeel.placement.steering.Tally;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.tree.Tree;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** One server's answers to the questions that come down the tree. */
+public final class Answers {
+  /** A server that is still counting after this long is named as missing, and holds nobody up. */
+  private static final Duration RECOUNT_PATIENCE = Duration.ofMillis(200);
+
+  /**
+   * What this server has done as a leader.
+   *
+   * @param moved the listings moved so far in its groups
+   * @param waited the writes that have waited for balance
+   * @param stuck takes the words that have held up a write for long
+   */
+  public record Leading(LongSupplier moved, LongSupplier waited, Supplier<List<Long>> stuck) {}
+
+  /** Hears that new means have come. */
+  @FunctionalInterface
+  public interface Listener {
+    void steered(boolean newList);
+  }
+
+  private final int self;
+  private final Loop loop;
+  private final MapSource maps;
+  private final Loads loads;
+  private final ShareCounter counter;
+  private final Leading leading;
+  private final Listener listener;
+  private final History history = new History();
+  private Names unlevelable = Names.NONE;
+  private long steeredAtNanos;
+
+  public Answers(
+      int self,
+      Loop loop,
+      MapSource maps,
+      Loads loads,
+      ShareCounter counter,
+      Leading leading,
+      Listener listener) {
+    this.self = self;
+    this.loop = loop;
+    this.maps = maps;
+    this.loads = loads;
+    this.counter = counter;
+    this.leading = leading;
+    this.listener = listener;
+    steeredAtNanos = loop.nowNanos() - Duration.ofDays(365).toNanos();
+  }
+
+  public void registerWith(Tree tree) {
+    tree.register(Poll.class, loop, poll -> completedFuture(poll(poll)), Polled::merge);
+    tree.register(Steer.class, loop, steer -> completedFuture(steer(steer)), Boolean::logicalAnd);
+    tree.register(Describe.class, loop, _ -> completedFuture(describe()), Description::merge);
+    tree.register(Count.class, loop, count -> whenExact(_ -> count(count)), Counted::merge);
+    tree.register(
+        CountEach.class,
+        loop,
+        each -> whenExact(counts -> countHere(counts, each.words())),
+        CountsBy::merge);
+    tree.register(
+        CountGroups.class,
+        loop,
+        each -> whenExact(counts -> new CountsBy(counts.byGroup(each.words()))),
+        CountsBy::merge);
+    tree.register(Name.class, loop, name -> completedFuture(names(name.words())), Names::merge);
+    tree.register(NameUnlevelable.class, loop, _ -> completedFuture(unlevelable), Names::merge);
+  }
+
+  private <A> CompletableFuture<A> whenExact(Function<WordCounts, A> answer) {
+    CompletableFuture<Void> exact = counter.exact();
+    return (exact.isDone() ? exact : exact.applyToEither(loop.after(RECOUNT_PATIENCE), _ -> null))
+        .thenApply(
+            _ -> {
+              if (!counter.exact().isDone()) {
+                throw new IllegalStateException("the words are being counted again");
+              }
+              return answer.apply(counter.counts());
+            });
+  }
+
+  private Polled poll(Poll poll) {
+    Means means = loads.means();
+    boolean otherList = poll.listId() != means.words().id();
+    // A server that has just started has no list, and would name every common word.
+    int commonFrom = otherList ? Integer.MAX_VALUE : means.steeredFrom();
+    return new Polled(counter.takeNews(commonFrom), otherList, leading.stuck().get());
+  }
+
+  private boolean steer(Steer steer) {
+    SteeredWords before = loads.means().words();
+    SteeredWords words = steer.words().applyTo(before);
+    if (words == null) {
+      return false;
+    }
+    unlevelable = new Names(steer.unlevelable());
+    loads.steer(
+        Means.of(words, steer.means(), CensusTaker.pinnedIn(maps.current()))
+            .withUnlevelable(steer.unlevelable().keySet()));
+    listener.steered(words.id() != before.id());
+    steeredAtNanos = loop.nowNanos();
+    history.add(steer.worstRatio(), steer.moved(), steeredAtNanos);
+    return true;
+  }
+
+  private Description describe() {
+    long now = loop.nowNanos();
+    return new Description(
+        loads.means().words().hashes(),
+        history.samples(now),
+        Duration.ofNanos(now - steeredAtNanos).toMillis());
+  }
+
+  /** A draining server is left out: it would pull the mean down and make the rest look full. */
+  private Counted count(Count count) {
+    SteeredWords words = count.words().applyTo(loads.means().words());
+    if (words == null) {
+      throw new IllegalStateException("this server has another list");
+    }
+    if (count.census()) {
+      loads.censusTaken();
+    }
+    ClusterMap map = maps.current();
+    boolean up = self < map.servers().size() && map.server(self).state() == ServerInfo.State.UP;
+    int[] counts = counter.counts().counts(words);
+    return new Counted(
+        up ? Tally.of(self, counts) : Tally.NONE,
+        leading.moved().getAsLong(),
+        leading.waited().getAsLong(),
+        up && map.server(self).filling() ? Map.of(self, counts[SteeredWords.TOTAL]) : Map.of());
+  }
+
+  private CountsBy countHere(WordCounts counts, long[] words) {
+    return new CountsBy(Map.of(self, Arrays.stream(words).mapToInt(counts::count).toArray()));
+  }
+
+  private Names names(long[] words) {
+    var names = new HashMap<Long, String>();
+    for (long word : words) {
+      String name = counter.counts().name(word);
+      if (name != null) {
+        names.put(word, name);
+      }
+    }
+    return new Names(names);
+  }
+}

@@ -1,0 +1,215 @@
+package io.evenkeel.placement.census;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.CoordinatorClient;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.map.Publications;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.placement.census.Questions.Count;
+import io.evenkeel.placement.census.Questions.Counted;
+import io.evenkeel.placement.census.Questions.Describe;
+import io.evenkeel.placement.census.Questions.Description;
+import io.evenkeel.placement.census.Questions.HurryCensus;
+import io.evenkeel.placement.census.Questions.Poll;
+import io.evenkeel.placement.census.Questions.Polled;
+import io.evenkeel.placement.census.Questions.Revision;
+import io.evenkeel.placement.census.Questions.Steer;
+import io.evenkeel.placement.steering.Means;
+import io.evenkeel.placement.steering.SteeredWords;
+import io.evenkeel.placement.steering.Tally;
+import io.evenkeel.placement.steering.WordList;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Network;
+import io.evenkeel.tree.Question;
+import io.evenkeel.tree.Tree;
+import io.evenkeel.wire.Hashes;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The root's duty. Every second it polls the servers for news, which costs them little. When enough
+ * has changed it counts the words, spreads the revised list and its means, and ends fillings.
+ */
+public final class CensusTaker {
+  private static final Logger LOG = LoggerFactory.getLogger(CensusTaker.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final Duration HURRIED = Duration.ofMillis(100);
+
+  /** The words are counted once one listing in this many has changed, and this often anyway. */
+  private static final int CHANGED_ONE_IN = 200;
+
+  private static final long COUNT_EVERY_NANOS = Duration.ofSeconds(10).toNanos();
+
+  private final Loop loop;
+  private final Tree tree;
+  private final MapSource maps;
+  private final CoordinatorClient coordinators;
+  private final Network network;
+  private final Fills fills = new Fills();
+  private final StuckWords stuck;
+  private final AtomicLong askedAtNanos;
+  private @Nullable WordList list;
+
+  /** The next poll, or null while one is under way. */
+  private Loop.@Nullable Timer next;
+
+  private boolean hurried;
+  private long changes;
+  private long listings;
+  private long countedAtNanos;
+
+  public CensusTaker(
+      Loop loop, Tree tree, MapSource maps, CoordinatorClient coordinators, Network network) {
+    this.loop = loop;
+    this.tree = tree;
+    this.maps = maps;
+    this.coordinators = coordinators;
+    this.network = network;
+    stuck = new StuckWords(tree, loop, TIMEOUT);
+    askedAtNanos = new AtomicLong(loop.nowNanos() - PERIOD.toNanos());
+  }
+
+  /** The hashes of the pinned words. */
+  public static Set<Long> pinnedIn(ClusterMap map) {
+    return map.pinnedWords().stream().map(Hashes::of).collect(Collectors.toSet());
+  }
+
+  public void start() {
+    network.listen(HurryCensus.class, loop, (_, _) -> hurried());
+    loop.execute(this::take);
+  }
+
+  /** Asks the root for a census soon, because writes are waiting. Any thread may call it. */
+  public void hurry() {
+    long now = loop.nowNanos();
+    long last = askedAtNanos.get();
+    if (now - last >= leastGap().toNanos() && askedAtNanos.compareAndSet(last, now)) {
+      ServerInfo root = tree.root();
+      if (root != null) {
+        network.send(root.address(), new HurryCensus());
+      }
+    }
+  }
+
+  private Duration leastGap() {
+    return HURRIED.plus(Publications.gap(maps.current().servers().size()));
+  }
+
+  private void hurried() {
+    if (!hurried && next != null) {
+      next.cancel();
+      Duration sinceCount = Duration.ofNanos(loop.nowNanos() - countedAtNanos);
+      Duration left = leastGap().minus(sinceCount);
+      next = loop.schedule(left.isNegative() ? Duration.ZERO : left, this::take);
+    }
+    hurried = true;
+  }
+
+  private void take() {
+    next = null;
+    hurried = false;
+    list = tree.isRoot() ? list : null;
+    WordList current = list;
+    CompletableFuture<?> done;
+    if (current != null) {
+      done = ask(new Poll(current.words().id()), polled -> countIfDue(current, polled));
+    } else {
+      done = tree.isRoot() ? ask(new Describe(), this::inherit) : completedFuture(null);
+    }
+    var _ =
+        done.whenCompleteAsync(
+            (_, failure) -> {
+              if (failure != null) {
+                LOG.warn("A census failed", failure);
+              }
+              next = loop.schedule(hurried ? leastGap() : PERIOD, this::take);
+            },
+            loop);
+  }
+
+  /** A root that has just started knows no list, and must not spread that to those who do. */
+  private CompletableFuture<Void> inherit(Description newest) {
+    list = new WordList(new SteeredWords(newest.words()));
+    countedAtNanos = loop.nowNanos() - COUNT_EVERY_NANOS;
+    hurried = true;
+    return completedFuture(null);
+  }
+
+  private CompletableFuture<Void> countIfDue(WordList current, Polled polled) {
+    ClusterMap map = maps.current();
+    Set<Long> pinned = pinnedIn(map);
+    long[] newcomers = current.newcomers(polled.news(), pinned, loop.nowNanos());
+    changes += polled.news().changes();
+    if (newcomers.length == 0
+        && changes * CHANGED_ONE_IN <= listings
+        && loop.nowNanos() - countedAtNanos < COUNT_EVERY_NANOS
+        && !polled.otherList()
+        && polled.stuck().isEmpty()
+        && map.servers().stream().noneMatch(ServerInfo::fillsNow)) {
+      return completedFuture(null);
+    }
+    changes = 0;
+    countedAtNanos = loop.nowNanos();
+    SteeredWords shared = polled.otherList() ? SteeredWords.NONE : current.words();
+    SteeredWords counted = current.words().revised(newcomers, new long[0]);
+    return ask(
+        new Count(Revision.between(shared, counted), true),
+        answer -> {
+          Tally tally = answer.tally();
+          if (tally.servers() == 0) {
+            return completedFuture(null);
+          }
+          listings = tally.sums()[SteeredWords.TOTAL];
+          float worst = (float) tally.worstRatio(tally.tracked(counted.hashes(), pinned));
+          endFillings(answer, worst);
+          Means means = current.update(counted, tally, pinned);
+          Revision revision = Revision.between(shared, means.words());
+          return stuck
+              .review(polled.stuck(), counted, tally, means.trackedFrom(), map)
+              .thenCompose(
+                  _ ->
+                      ask(
+                          new Steer(
+                              revision, means.bySlot(), stuck.unlevelable(), worst, answer.moved()),
+                          _ -> completedFuture(null)));
+        });
+  }
+
+  /** Asks all servers and, if any answers, goes on with the answer on the loop. */
+  private <A> CompletableFuture<Void> ask(
+      Question<A> question, Function<A, CompletableFuture<Void>> then) {
+    return tree.gather(question, TIMEOUT)
+        .thenComposeAsync(
+            gathered -> {
+              A answer = gathered.answer();
+              return answer == null ? completedFuture(null) : then.apply(answer);
+            },
+            loop);
+  }
+
+  private void endFillings(Counted counted, double worstRatio) {
+    ClusterMap map = maps.current();
+    boolean changing =
+        !counted.filling().isEmpty()
+            && map.groups().stream()
+                .anyMatch(g -> !g.leavingOwners().isEmpty() || !map.catchingUp(g).isEmpty());
+    double mean = counted.tally().mean(SteeredWords.TOTAL);
+    for (int server :
+        fills.finished(counted.filling(), mean, worstRatio, changing, loop.nowNanos())) {
+      if (server < map.servers().size()) {
+        var _ = coordinators.submit(new Command.Filled(map.server(server).replica()));
+      }
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package io.evenkeel.placement.census;
+
+import io.evenkeel.placement.steering.News;
+import io.evenkeel.placement.steering.SteeredWords;
+import io.evenkeel.placement.steering.Tally;
+import io.evenkeel.runtime.Message;
+import io.evenkeel.tree.Question;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the census and the balance report ask every server. */
+public final class Questions {
+  private Questions() {}
+
+  /** A list of words, as its difference from a list that the servers have, or from none. */
+  public record Revision(long fromListId, long[] joining, long[] leaving) {
+    public static Revision between(SteeredWords from, SteeredWords to) {
+      return new Revision(from.id(), to.notIn(from), from.notIn(to));
+    }
+
+    /** The list, or null if this is a revision of another than the one given. */
+    @Nullable SteeredWords applyTo(SteeredWords own) {
+      SteeredWords from = fromListId == own.id() ? own : SteeredWords.NONE;
+      return fromListId == from.id() ? from.revised(joining, leaving) : null;
+    }
+  }
+
+  /** Asks the root for a census soon, because writes are waiting. */
+  record HurryCensus() implements Message {}
+
+  /** Takes the servers' news away with it. */
+  record Poll(long listId) implements Question<Polled> {}
+
+  /**
+   * The answer to a {@link Poll}.
+   *
+   * @param otherList whether some server has another list than the root
+   * @param stuck the words that have held up a write for long
+   */
+  record Polled(News news, boolean otherList, List<Long> stuck) {
+    Polled merge(Polled other) {
+      return new Polled(
+          news.merge(other.news),
+          otherList || other.otherList,
+          Stream.concat(stuck.stream(), other.stuck.stream()).distinct().toList());
+    }
+  }
+
+  /**
+   * Counts words.
+   *
+   * @param census whether new means will follow from it
+   */
+  public record Count(Revision words, boolean census) implements Question<Counted> {
+    @Override
+    public boolean bulky() {
+      return true;
+    }
+  }
+
+  /**
+   * The counts of the servers that are up.
+   *
+   * @param waited how many writes have waited for balance
+   * @param filling how many listings each filling server serves
+   */
+  public record Counted(Tally tally, long moved, long waited, Map<Integer, Integer> filling) {
+    Counted merge(Counted other) {
+      return new Counted(
+          tally.merge(other.tally),
+          moved + other.moved,
+          waited + other.waited,
+          union(filling, other.filling));
+    }
+  }
+
+  /**
+   * Spreads the list and its means.
+   *
+   * @param unlevelable the text of each word that no move can level, by its hash
+   */
+  record Steer(
+      Revision words, float[] means, Map<Long, String> unlevelable, float worstRatio, long moved)
+      implements Question<Boolean> {
+    @Override
+    public boolean bulky() {
+      return true;
+    }
+  }
+
+  /** Asks for a few words' counts, server by server. */
+  public record CountEach(long[] words) implements Question<CountsBy> {}
+
+  /** Asks for a few words' counts, group by group. */
+  record CountGroups(long[] words) implements Question<CountsBy> {}
+
+  /** Some words' counts, by server or by group. */
+  public record CountsBy(Map<Integer, int[]> byId) {
+    CountsBy merge(CountsBy other) {
+      var both = new HashMap<>(byId);
+      other.byId.forEach((id, counts) -> both.merge(id, counts, CountsBy::sum));
+      return new CountsBy(both);
+    }
+
+    private static int[] sum(int[] first, int[] second) {
+      return IntStream.range(0, first.length).map(i -> first[i] + second[i]).toArray();
+    }
+  }
+
+  /** Asks for the steered list and the history of the worst ratio. */
+  public record Describe() implements Question<Description> {}
+
+  /**
+   * What one server was last told.
+   *
+   * @param ageMillis how long ago that was
+   */
+  public record Description(long[] words, List<History.Sample> history, long ageMillis) {
+    private static final long SAME_ROUND_MILLIS = 500;
+
+    /** The newer list and, of two that are as new, the longer history. */
+    Description merge(Description other) {
+      if (Math.abs(ageMillis - other.ageMillis) > SAME_ROUND_MILLIS) {
+        return ageMillis < other.ageMillis ? this : other;
+      }
+      return history.size() >= other.history.size() ? this : other;
+    }
+  }
+
+  /** Asks for the text of tracked words. */
+  public record Name(long[] words) implements Question<Names> {}
+
+  /** Asks for the words that no move can level. */
+  public record NameUnlevelable() implements Question<Names> {}
+
+  /** Words' text, by their hashes. */
+  public record Names(Map<Long, String> byHash) {
+    public static final Names NONE = new Names(Map.of());
+
+    Names merge(Names other) {
+      return new Names(union(byHash, other.byHash));
+    }
+
+    /** A word that is too rare for any server to know its text is in hex. */
+    public String of(long word) {
+      return byHash.getOrDefault(word, "#" + Long.toHexString(word));
+    }
+  }
+
+  private static <K, V> Map<K, V> union(Map<K, V> first, Map<K, V> second) {
+    var both = new HashMap<>(first);
+    both.putAll(second);
+    return both;
+  }
+}

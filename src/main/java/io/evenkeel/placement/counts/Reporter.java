@@ -1,0 +1,157 @@
+package io.evenkeel.placement.counts;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.placement.rule.Report;
+import io.evenkeel.placement.rule.Watch;
+import io.evenkeel.placement.steering.Means;
+import io.evenkeel.placement.steering.SteeredWords;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Message;
+import io.evenkeel.runtime.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reports this server's counts to the leaders that watch it, as often as they change enough to
+ * matter. While writes are waiting for reports, that is after every change.
+ */
+public final class Reporter {
+  /** A report goes out once one listing in this many has changed. */
+  private static final int CHANGED_ONE_IN = 500;
+
+  private static final long LEAST_GAP_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long USUAL_GAP_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long PRESSED_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A report goes out this often anyway, for smaller changes and in case one was lost. */
+  private static final Duration PERIOD = Duration.ofSeconds(5);
+
+  /** Asks for a report now and after each change, because writes are waiting. */
+  public record Hurry() implements Message {}
+
+  /**
+   * A report on its way.
+   *
+   * @param report null if the server cannot help to keep the promise now, because it is counting
+   *     its words again or its moves are not being published
+   * @param pressed whether some leader's writes are waiting
+   */
+  public record Update(int server, long indexId, @Nullable Report report, boolean pressed)
+      implements Message {
+    @Override
+    public boolean bulky() {
+      return true;
+    }
+  }
+
+  private final int self;
+  private final Loop loop;
+  private final Network network;
+  private final ShareCounter counter;
+  private final Supplier<Means> means;
+  private final List<Integer> leaders = new ArrayList<>();
+  private List<Address> watchers = List.of();
+  private long sentAtNanos;
+  private long pressedAtNanos;
+  private long changesSent;
+  private boolean sentCounts;
+  private int sent;
+  private Loop.@Nullable Timer timer;
+  private long dueNanos;
+
+  public Reporter(
+      int self, Loop loop, Network network, ShareCounter counter, Supplier<Means> means) {
+    this.self = self;
+    this.loop = loop;
+    this.network = network;
+    this.counter = counter;
+    this.means = means;
+    sentAtNanos = loop.nowNanos() - PRESSED_NANOS;
+    pressedAtNanos = sentAtNanos;
+  }
+
+  public void start() {
+    network.listen(
+        Hurry.class,
+        loop,
+        (_, _) -> {
+          pressedAtNanos = loop.nowNanos();
+          sendSoon();
+        });
+    counter.onChange(this::countsChanged);
+  }
+
+  public void mapChanged(ClusterMap map, Watch watch) {
+    List<Address> next = watch.watchers().stream().map(id -> map.server(id).address()).toList();
+    if (!next.equals(watchers) || !watch.leaders().equals(leaders)) {
+      watchers = next;
+      leaders.clear();
+      leaders.addAll(watch.leaders());
+      sendSoon();
+    }
+  }
+
+  /** Sends a report as soon as it may. */
+  public void sendSoon() {
+    sendAfter(LEAST_GAP_NANOS);
+  }
+
+  private void countsChanged() {
+    long enough = counter.counts().count(SteeredWords.EVERY_LISTING) / CHANGED_ONE_IN;
+    if (!counter.exact().isDone()) {
+      return;
+    }
+    if (isPressed() || !sentCounts) {
+      sendSoon();
+    } else if (counter.changes() - changesSent > enough) {
+      sendAfter(USUAL_GAP_NANOS);
+    }
+  }
+
+  private boolean isPressed() {
+    return loop.nowNanos() - pressedAtNanos < PRESSED_NANOS;
+  }
+
+  /** Has the next report follow the last by that gap, unless it is due sooner. */
+  private void sendAfter(long gapNanos) {
+    long due = sentAtNanos + gapNanos;
+    if (timer == null || due - dueNanos < 0) {
+      if (timer != null) {
+        timer.cancel();
+      }
+      dueNanos = due;
+      timer = loop.schedule(Duration.ofNanos(Math.max(0, due - loop.nowNanos())), this::send);
+    }
+  }
+
+  private void send() {
+    timer = null;
+    sentCounts = counter.exact().isDone() && !counter.movesAreStalled();
+    var update = new Update(self, counter.indexId(), sentCounts ? report() : null, isPressed());
+    watchers.forEach(watcher -> network.send(watcher, update));
+    sentAtNanos = loop.nowNanos();
+    changesSent = counter.changes();
+    sendAfter(PERIOD.toNanos());
+  }
+
+  private Report report() {
+    Means now = means.get();
+    var turns = new ArrayList<>(leaders);
+    Collections.rotate(turns, self + sent++);
+    WordCounts counts = counter.counts();
+    return new Report(
+        self,
+        now.words().id(),
+        counts.counts(now.words()),
+        counts.unsteered(now.words(), now.steeredFrom()),
+        now.steeredFrom(),
+        counter.progress(),
+        turns,
+        0);
+  }
+}

@@ -1,0 +1,100 @@
+package io.evenkeel.placement.moves;
+
+import io.evenkeel.store.Change;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.Owner;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The words of a led group's listings, for as many as fit in memory: the latest that were written
+ * or read. They spare the leader from analysing a listing again to delete it or to judge its move.
+ * Thread-safe.
+ */
+public final class KnownListings {
+  /** What an entry takes besides its words, in longs. */
+  private static final int OVERHEAD = 24;
+
+  /** One version of a listing. */
+  public record Known(String id, long seqNo, Owner placed, long[] words) implements Movable {
+    @Override
+    public int owner() {
+      return placed.server();
+    }
+  }
+
+  // Oldest first.
+  private final LinkedHashMap<String, Known> byId = new LinkedHashMap<>();
+  private long longs;
+  private long mostLongs;
+  private long evictions;
+
+  KnownListings(long mostBytes) {
+    limitTo(mostBytes);
+  }
+
+  synchronized void limitTo(long mostBytes) {
+    mostLongs = mostBytes / Long.BYTES;
+  }
+
+  /** How many words may be added in a row before the first of them could be forgotten. */
+  synchronized long room() {
+    return mostLongs / 2;
+  }
+
+  /** How many listings have been forgotten for lack of room. */
+  synchronized long evictions() {
+    return evictions;
+  }
+
+  /** The words of exactly this version, or null. */
+  public synchronized long @Nullable [] wordsOf(Listing listing) {
+    Known known = byId.get(listing.id());
+    return known != null && known.seqNo() == listing.seqNo() ? known.words() : null;
+  }
+
+  /** Adds a listing, unless a later version of it is known. */
+  public synchronized void add(Known listing) {
+    Known before = byId.get(listing.id());
+    if (before == null || before.seqNo() < listing.seqNo()) {
+      remove(listing.id());
+      byId.put(listing.id(), listing);
+      longs += OVERHEAD + listing.words().length;
+      while (longs > mostLongs && byId.size() > 1) {
+        remove(byId.firstEntry().getKey());
+        evictions++;
+      }
+    }
+  }
+
+  public synchronized void remove(String id) {
+    Known removed = byId.remove(id);
+    longs -= removed == null ? 0 : OVERHEAD + removed.words().length;
+  }
+
+  /** Follows committed moves and deletes. */
+  synchronized void follow(List<Change> changes) {
+    for (Change change : changes) {
+      Listing now = change.latest();
+      Known known = byId.get(now.id());
+      if (known == null) {
+        continue;
+      }
+      if (now.deleted() && known.seqNo() <= now.seqNo()) {
+        remove(now.id());
+      } else if (now.owner().generation() > known.placed().generation()) {
+        byId.put(now.id(), new Known(now.id(), known.seqNo(), now.owner(), known.words()));
+      }
+    }
+  }
+
+  /** Those on these servers that have not moved since that generation, newest first. */
+  synchronized List<Known> movable(IntPredicate servers, long settledGeneration) {
+    return byId.sequencedValues().reversed().stream()
+        .filter(each -> servers.test(each.owner()))
+        .filter(each -> each.placed().generation() <= settledGeneration)
+        .toList();
+  }
+}

@@ -1,0 +1,171 @@
+package io.evenkeel.placement.moves;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
+import io.evenkeel.placement.moves.KnownListings.Known;
+import io.evenkeel.placement.moves.Planner.Planned;
+import io.evenkeel.replication.Move;
+import io.evenkeel.replication.Placer;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.RecordReader;
+import io.evenkeel.wire.Hashes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+
+/** One group of one index that this server leads: it gives the planner the group's listings. */
+final class LedGroup {
+  /** How many stored listings one batch may analyse in its search, and how many it may read. */
+  private static final int MOST_ANALYSED = 600;
+
+  private static final int MOST_READ = 4_000;
+
+  final long indexId;
+  final KnownListings known;
+  final Planner<Known> planner;
+
+  private final int id;
+  private final MoveDriver.Tools tools;
+  private final Cursor levelling = new Cursor();
+  private final Cursor evacuation = new Cursor();
+
+  /** The evictions when the search last began to read the group, and when it had read all. */
+  private long evictionsAtStart;
+
+  private long evictionsWhenAllKnown = -1;
+
+  LedGroup(int id, long indexId, MoveDriver.Tools tools, long knownBytes) {
+    this.id = id;
+    this.indexId = indexId;
+    this.tools = tools;
+    known = new KnownListings(knownBytes);
+    planner = new Planner<>(tools.loads(), tools.gate(), id, tools.loop().nowNanos());
+  }
+
+  /** Plans the next batch. The map must have this index. */
+  List<Move> plan(ClusterMap map, int[] candidates, long settled, float headroom) {
+    Group group = map.group(id);
+    Schema schema = Schema.parse(Objects.requireNonNull(map.index()).definition());
+    List<Integer> leaving = group.leavingOwners();
+    boolean lost = leaving.stream().anyMatch(server -> !map.serves(server, group));
+    boolean evacuates = Planner.evacuates(lost, candidates.length, group.members().size());
+    var situation =
+        new Planner.Situation(
+            group.generation() + 1, candidates, evacuates ? leaving : List.of(), lost, headroom);
+    long now = tools.loop().nowNanos();
+    var batch = new ArrayList<Planned<Known>>();
+    if (tools.steers()) {
+      batch.addAll(planner.level(situation, new Search(schema, settled), now));
+    }
+    if (!situation.leaving().isEmpty()) {
+      Planner.Replacer<Known> replacer =
+          tools.steers()
+              ? planner.byRule(situation)
+              : listing -> Placer.byHash(Hashes.of(listing.id()), candidates);
+      batch.addAll(planner.evacuate(situation, new Sweep(schema, settled), replacer, now));
+    }
+    return batch.stream().map(move -> new Move(move.listing().id(), move.target())).toList();
+  }
+
+  /** Reads and analyses these stored listings, as far as there is room to remember them. */
+  void learn(List<String> ids, Schema schema) {
+    long room = known.room();
+    for (int i = 0; i < ids.size() && room > 0; i++) {
+      Listing listing = tools.records().get(id, indexId, Hashes.of(ids.get(i)), ids.get(i));
+      room -= listing == null || listing.deleted() ? 0 : learn(listing, schema).words().length;
+    }
+  }
+
+  Known learn(Listing listing, Schema schema) {
+    long[] words = known.wordsOf(listing);
+    if (words == null) {
+      words = schema.wordHashes(Objects.requireNonNull(listing.source()), listing.mappingVersion());
+    }
+    var learnt = new Known(listing.id(), listing.seqNo(), listing.owner(), words);
+    known.add(learnt);
+    return learnt;
+  }
+
+  /** The listings in memory, which are the likeliest cause of a new excess, and then the rest. */
+  private final class Search implements Planner.Stock<Known> {
+    private final Schema schema;
+    private final long settled;
+    private int analysed;
+
+    Search(Schema schema, long settled) {
+      this.schema = schema;
+      this.settled = settled;
+    }
+
+    @Override
+    public void offer(IntPredicate wantedFrom, Predicate<Known> visitor) {
+      if (!known.movable(wantedFrom, settled).stream().allMatch(visitor)
+          || evictionsWhenAllKnown == known.evictions()) {
+        return;
+      }
+      boolean passEnded =
+          levelling.read(
+              listing -> {
+                if (known.wordsOf(listing) != null) {
+                  return true;
+                }
+                Known learnt = learn(listing, schema);
+                boolean offered = isFree(listing, settled) && wantedFrom.test(learnt.owner());
+                return (!offered || visitor.test(learnt)) && ++analysed < MOST_ANALYSED;
+              });
+      if (passEnded) {
+        evictionsWhenAllKnown = evictionsAtStart;
+        evictionsAtStart = known.evictions();
+      }
+    }
+  }
+
+  /** Every stored listing of the servers that are leaving. */
+  private final class Sweep implements Planner.Stock<Known> {
+    private final Schema schema;
+    private final long settled;
+
+    Sweep(Schema schema, long settled) {
+      this.schema = schema;
+      this.settled = settled;
+    }
+
+    @Override
+    public void offer(IntPredicate wantedFrom, Predicate<Known> visitor) {
+      evacuation.read(
+          listing ->
+              !(isFree(listing, settled) && wantedFrom.test(listing.owner().server()))
+                  || visitor.test(learn(listing, schema)));
+    }
+  }
+
+  private static boolean isFree(Listing listing, long settled) {
+    return listing.owner().generation() <= settled;
+  }
+
+  /** A place in the group's stored listings. */
+  private final class Cursor {
+    private long nextHash;
+
+    /** Goes on until the reader returns false, and says whether it came to the group's end. */
+    boolean read(Predicate<Listing> reader) {
+      try (RecordReader.Scan scan = tools.records().scanFrom(id, indexId, nextHash)) {
+        for (int read = 0; read < MOST_READ; read++) {
+          Listing listing = scan.next();
+          if (listing == null) {
+            nextHash = 0;
+            return true;
+          }
+          nextHash = listing.hash() + 1;
+          if (!listing.deleted() && !reader.test(listing)) {
+            break;
+          }
+        }
+        return false;
+      }
+    }
+  }
+}

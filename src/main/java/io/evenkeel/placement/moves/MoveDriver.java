@@ -1,0 +1,205 @@
+package io.evenkeel.placement.moves;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.placement.rule.Gate;
+import io.evenkeel.placement.rule.Loads;
+import io.evenkeel.replication.Move;
+import io.evenkeel.replication.Mover;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.store.Change;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.RecordReader;
+import io.evenkeel.store.StoreException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has each group that this server leads plan its moves, whenever a report or a map may have given
+ * it cause. It does all of placement's reading and analysing of stored listings, on its own loop.
+ * Methods are for that loop unless they say otherwise.
+ */
+public final class MoveDriver {
+  private static final Logger LOG = LoggerFactory.getLogger(MoveDriver.class);
+
+  /** How often groups look again while they have anything left to do. */
+  private static final Duration PERIOD = Duration.ofMillis(250);
+
+  private static final long KNOWN_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 12, 48 << 20);
+
+  /**
+   * What all the groups of one server share.
+   *
+   * @param steers false under hash placement, where only a leaving server's listings move
+   */
+  public record Tools(Loop loop, RecordReader records, Loads loads, Gate gate, boolean steers) {}
+
+  private final MapSource maps;
+  private final Tools tools;
+  private final Map<Integer, LedGroup> led = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> epochs = new HashMap<>();
+  private final Set<Integer> moving = new HashSet<>();
+  private volatile @Nullable Mover mover;
+  private boolean queued;
+  private boolean timed;
+
+  public MoveDriver(MapSource maps, Tools tools) {
+    this.maps = maps;
+    this.tools = tools;
+  }
+
+  /** Starts to move listings. Any thread may call it. */
+  public void moveWith(Mover started) {
+    mover = started;
+    tools.loop().execute(this::planSoon);
+  }
+
+  /** Takes the groups that this server leads. */
+  public void lead(List<Group> groups) {
+    Map<Integer, Long> before = Map.copyOf(epochs);
+    epochs.clear();
+    groups.forEach(group -> epochs.put(group.id(), group.epoch()));
+    // A new epoch may have dropped logged writes, or the member that was to report them.
+    before.forEach(
+        (group, epoch) -> {
+          if (!epoch.equals(epochs.get(group))) {
+            tools.loads().abandon(group, /* onlyMoves= */ false);
+          }
+        });
+    IndexInfo index = maps.current().index();
+    led.keySet().retainAll(index == null ? Set.of() : epochs.keySet());
+    led.values().forEach(group -> group.known.limitTo(KNOWN_BYTES / led.size()));
+    planSoon();
+  }
+
+  /** The known listings of a group that this server leads. Any thread may ask. */
+  public KnownListings known(int group, IndexInfo index) {
+    return groupOf(group, index).known;
+  }
+
+  /**
+   * Learns the words of a listing, and of the stored ones with the ids that follow it in a request.
+   * Any thread may ask.
+   */
+  public CompletableFuture<Void> learn(
+      int group, IndexInfo index, Listing first, List<String> following) {
+    return CompletableFuture.runAsync(
+        () -> {
+          Schema schema = Schema.parse(index.definition());
+          LedGroup ledGroup = groupOf(group, index);
+          ledGroup.learn(first, schema);
+          if (first.source() != null && first.source().length < ledGroup.known.room()) {
+            ledGroup.learn(following, schema);
+          }
+        },
+        tools.loop());
+  }
+
+  /** Any thread may call it. */
+  public void applied(int group, List<Change> changes) {
+    LedGroup ledGroup = led.get(group);
+    if (ledGroup != null) {
+      ledGroup.known.follow(changes);
+    }
+  }
+
+  /** Forgets what is known of a group whose stored listings were replaced. Any thread may call. */
+  public void reset(int group) {
+    led.remove(group);
+  }
+
+  /** How many listings the groups led here have moved. Any thread may ask. */
+  public long moved() {
+    Mover started = mover;
+    return started == null ? 0 : led.keySet().stream().mapToLong(started::moved).sum();
+  }
+
+  /** Ends the groups' rests, because writes are waiting. */
+  public void hurry() {
+    led.values().forEach(group -> group.planner.hurry());
+  }
+
+  /** Plans after the tasks that are already waiting, so that their reports are seen together. */
+  public void planSoon() {
+    if (!queued) {
+      queued = true;
+      tools.loop().execute(this::plan);
+    }
+  }
+
+  private LedGroup groupOf(int group, IndexInfo index) {
+    return led.compute(
+        group,
+        (_, old) ->
+            old != null && old.indexId == index.id()
+                ? old
+                : new LedGroup(group, index.id(), tools, KNOWN_BYTES / (led.size() + 1)));
+  }
+
+  private void plan() {
+    queued = false;
+    ClusterMap map = maps.current();
+    IndexInfo index = map.index();
+    Mover started = mover;
+    if (index == null || started == null) {
+      return;
+    }
+    boolean unfinished = false;
+    for (int id : epochs.keySet()) {
+      LedGroup group = groupOf(id, index);
+      if (!moving.contains(id)) {
+        try {
+          plan(map, id, group, started);
+        } catch (StoreException failure) {
+          LOG.warn("Could not read listings to move; trying again", failure);
+          tools.loads().abandon(id, /* onlyMoves= */ true);
+        }
+      }
+      unfinished |= !group.planner.isContent() || !map.group(id).leavingOwners().isEmpty();
+    }
+    if (unfinished && !timed) {
+      timed = true;
+      tools
+          .loop()
+          .schedule(
+              PERIOD,
+              () -> {
+                timed = false;
+                planSoon();
+              });
+    }
+  }
+
+  private void plan(ClusterMap map, int id, LedGroup group, Mover started) {
+    int[] candidates = started.candidates(id);
+    List<Move> moves =
+        candidates.length == 0
+            ? List.of()
+            : group.plan(map, candidates, started.settledGeneration(id), started.headroom(id));
+    if (!moves.isEmpty()) {
+      moving.add(id);
+      var _ = started.move(id, moves).thenAcceptAsync(count -> moved(id, count), tools.loop());
+    }
+  }
+
+  private void moved(int group, int count) {
+    moving.remove(group);
+    if (count == 0) {
+      tools.loads().abandon(group, /* onlyMoves= */ true);
+    } else {
+      planSoon();
+    }
+  }
+}

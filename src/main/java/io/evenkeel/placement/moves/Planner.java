@@ -1,0 +1,158 @@
+package io.evenkeel.placement.moves;
+
+import io.evenkeel.placement.rule.Gate;
+import io.evenkeel.placement.rule.Loads;
+import io.evenkeel.placement.rule.Relief;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+
+/**
+ * Plans one group's batches of moves, at its leader. Hot words are relieved at once. Emptying a
+ * leaving server and levelling the totals can wait, so they go at a pace that yields to searches.
+ *
+ * @param <M> how listings are named
+ */
+public final class Planner<M extends Movable> {
+  /** The moves a second that can wait, with full headroom. */
+  private static final int PACE = 600;
+
+  /** Until a lost server's listings have moved, every search needs a cover for them. */
+  private static final float LEAST_HEADROOM_IF_LOST = 1 / 3f;
+
+  /** A batch of any size costs a sync and a map version, so paced moves are saved up this long. */
+  private static final long PACED_EVERY_NANOS = Duration.ofMillis(500).toNanos();
+
+  private static final long FIRST_REST_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long LONGEST_REST_NANOS = Duration.ofSeconds(8).toNanos();
+
+  /** The group's listings. */
+  public interface Stock<M> {
+    /**
+     * Shows the visitor those that are free to move and whose servers are wanted, until it returns
+     * false. It may stop sooner, and goes on from there the next time.
+     */
+    void offer(IntPredicate wantedFrom, Predicate<M> visitor);
+  }
+
+  /**
+   * The group as it stands.
+   *
+   * @param generation the one that the next batch will have
+   * @param leaving the servers to empty now
+   * @param lost whether one of those no longer answers
+   * @param headroom the part of its full pace at which work that can wait should run
+   */
+  public record Situation(
+      long generation, int[] candidates, List<Integer> leaving, boolean lost, float headroom) {}
+
+  /** A listing and where it should go. */
+  public record Planned<M>(M listing, int target) {}
+
+  private final Loads loads;
+  private final Gate gate;
+  private final int group;
+  private long pacedAtNanos;
+  private boolean content;
+  private long restNanos;
+  private long restingSinceNanos;
+
+  public Planner(Loads loads, Gate gate, int group, long nowNanos) {
+    this.loads = loads;
+    this.gate = gate;
+    this.group = group;
+    pacedAtNanos = nowNanos - PACED_EVERY_NANOS;
+  }
+
+  /**
+   * Whether it is time to empty the servers that are leaving. A running server's listings wait
+   * until every member is a candidate, its successor included, or they would have to move twice.
+   */
+  public static boolean evacuates(boolean lost, int candidates, int members) {
+    return lost || candidates >= members;
+  }
+
+  /** Whether the last look found nothing that needs relief, now or once paced moves are due. */
+  public boolean isContent() {
+    return content;
+  }
+
+  /** Cuts a rest short, because writes are waiting. */
+  public void hurry() {
+    restNanos = Math.min(restNanos, FIRST_REST_NANOS);
+  }
+
+  /** Plans moves for balance. It reads nothing if all is level. */
+  public List<Planned<M>> level(Situation now, Stock<M> stock, long nowNanos) {
+    var batch = new ArrayList<Planned<M>>();
+    if (nowNanos - restingSinceNanos < restNanos) {
+      return batch;
+    }
+    int mostLevelling = now.leaving().isEmpty() ? allowance(now, nowNanos) : 0;
+    var wanted = new Relief.Batch(group, now.generation(), now.candidates(), mostLevelling);
+    var relief = new Relief(loads, gate, wanted, nowNanos);
+    content = relief.isAllLevel();
+    if (!relief.isWanted()) {
+      restNanos = 0;
+      return batch;
+    }
+    stock.offer(
+        relief::isWantedFrom,
+        listing -> {
+          add(batch, listing, relief.relieve(listing.owner(), listing.words()));
+          return relief.isWanted();
+        });
+    // An excess that no move can cure must not be searched for without end.
+    restNanos =
+        batch.isEmpty() ? Math.clamp(2 * restNanos, FIRST_REST_NANOS, LONGEST_REST_NANOS) : 0;
+    restingSinceNanos = nowNanos;
+    return batch;
+  }
+
+  /** Chooses a new server for a listing, or returns its own if it must stay for now. */
+  @FunctionalInterface
+  public interface Replacer<M> {
+    int serverFor(M listing);
+  }
+
+  /** The replacer that applies the two-choice rule. */
+  public Replacer<M> byRule(Situation now) {
+    return listing ->
+        gate.replace(group, now.generation(), now.candidates(), listing.owner(), listing.words());
+  }
+
+  /** Re-places, one by one, the next listings of the servers that are leaving. */
+  public List<Planned<M>> evacuate(
+      Situation now, Stock<M> stock, Replacer<M> replacer, long nowNanos) {
+    var batch = new ArrayList<Planned<M>>();
+    int[] left = {allowance(now, nowNanos)};
+    if (left[0] > 0) {
+      stock.offer(
+          now.leaving()::contains,
+          listing -> {
+            add(batch, listing, replacer.serverFor(listing));
+            return --left[0] > 0;
+          });
+    }
+    return batch;
+  }
+
+  /** How many paced moves are due. */
+  private int allowance(Situation now, long nowNanos) {
+    long saved = Math.min(nowNanos - pacedAtNanos, 2 * PACED_EVERY_NANOS);
+    if (saved < PACED_EVERY_NANOS) {
+      return 0;
+    }
+    pacedAtNanos = nowNanos;
+    float part = Math.max(now.headroom(), now.lost() ? LEAST_HEADROOM_IF_LOST : 0);
+    return (int) Math.round(saved / 1e9 * PACE * part);
+  }
+
+  private void add(List<Planned<M>> batch, M listing, int target) {
+    if (target != listing.owner()) {
+      batch.add(new Planned<>(listing, target));
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package io.evenkeel.placement.rule;
+
+/**
+ * The two-choice rule: take the candidate whose largest load over the listing's steered words is
+ * smallest. A word's load on a server is {@code (count - mean) / max(mean, 32)}. A tie goes to the
+ * candidate with the least <b>cost</b>, a smooth form of the worst load that weighs every word.
+ */
+final class Choice {
+  /** How sharply the cost favours the worst word. */
+  private static final float SHARPNESS = 30;
+
+  private final Loads loads;
+  private final boolean herds;
+
+  /** Without {@code herds}, a leader's own changes in flight count for nothing. */
+  Choice(Loads loads, boolean herds) {
+    this.loads = loads;
+    this.herds = herds;
+  }
+
+  int best(int[] candidates, int[] slots) {
+    Levels levels = loads.levels();
+    float[] worst = new float[candidates.length];
+    double[] cost = new double[candidates.length];
+    float least = Float.MAX_VALUE;
+    for (int i = 0; i < candidates.length; i++) {
+      View view = loads.view(candidates[i]);
+      worst[i] = view == null ? Float.MAX_VALUE : -Float.MAX_VALUE;
+      for (int at = 0; view != null && at < slots.length; at++) {
+        float load = load(levels, view, slots[at], estimate(view, slots[at]) + 1);
+        worst[i] = Math.max(worst[i], load);
+        cost[i] += cost(levels, slots[at], load);
+      }
+      least = Math.min(least, worst[i]);
+    }
+    int best = -1;
+    for (int i = 0; i < candidates.length; i++) {
+      // Worst loads that differ by less than one listing of the rarest tracked word are a tie.
+      if (worst[i] <= least + 1 / levels.usualFloor && (best < 0 || cost[i] < cost[best])) {
+        best = i;
+      }
+    }
+    return candidates[best];
+  }
+
+  /** The cost that a listing with these words adds to the server by arriving. */
+  double costOfAdding(View view, int[] slots) {
+    Levels levels = loads.levels();
+    double sum = 0;
+    for (int slot : slots) {
+      int count = Math.max(view.counts[slot], estimate(view, slot)) + 1;
+      sum += cost(levels, slot, load(levels, view, slot, count));
+    }
+    return sum;
+  }
+
+  /** The cost that it takes away by leaving. A guess can stop a move, but never start one. */
+  double costOfKeeping(View view, int[] slots) {
+    Levels levels = loads.levels();
+    double sum = 0;
+    for (int slot : slots) {
+      int count = Math.min(view.counts[slot], estimate(view, slot));
+      sum += cost(levels, slot, load(levels, view, slot, count));
+    }
+    return sum;
+  }
+
+  /**
+   * The count once all that is in flight has landed. For a contended word, the other leaders are
+   * taken to be choosing as this one is. Otherwise all of them would pick the same server.
+   */
+  int estimate(View view, int slot) {
+    int own = view.gains[slot] - view.losses[slot];
+    if (own == 0 || !herds) {
+      return view.counts[slot];
+    }
+    return view.counts[slot] + (loads.isContended(slot) ? view.leaders * own : own);
+  }
+
+  private float load(Levels levels, View view, int slot, int count) {
+    float handicap = view.shed == 0 ? 0 : loads.handicap(view, slot);
+    return (count + handicap - levels.level[slot]) * levels.step[slot];
+  }
+
+  private static double cost(Levels levels, int slot, float load) {
+    return roughExp(SHARPNESS * load) * levels.step[slot];
+  }
+
+  /**
+   * Within 7% of {@code Math.exp}, and several times quicker. A double's bits, read as a number,
+   * are nearly its logarithm.
+   */
+  private static double roughExp(float x) {
+    double twos = Math.max(-900, Math.min(900, x / Math.log(2)));
+    return Double.longBitsToDouble((long) ((twos + Double.MAX_EXPONENT) * (1L << 52)));
+  }
+}

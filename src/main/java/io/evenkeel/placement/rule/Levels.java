@@ -1,0 +1,115 @@
+package io.evenkeel.placement.rule;
+
+import static io.evenkeel.placement.steering.SteeredWords.TOTAL;
+
+import io.evenkeel.placement.steering.Means;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Each steered word's mean as a leader best knows it, and what follows from that, by slot.
+ *
+ * <p>A leader that watches every server averages their reports. In a larger cluster it takes the
+ * last census, and moves it as far as its neighbours' counts have moved since.
+ */
+final class Levels {
+  /**
+   * A word that is not tracked is allowed this part of its distance from being so. It is then level
+   * by the time it carries a promise, and until then leaves the rule's attention to words that do.
+   */
+  private static final float UNTRACKED_ALLOWANCE = 0.25f;
+
+  /** Words are held to their limits from a little below the last tracked rank, which shifts. */
+  private static final float RANK_MARGIN = 0.95f;
+
+  final float[] mean;
+
+  /** The mean that limits are taken from. It trusts a rise only when all servers show it. */
+  final float[] sureMean;
+
+  /** The mean from which the word is tracked. */
+  final float[] floor;
+
+  /** The count at which a word's load is zero, and what one listing adds to that load. */
+  final float[] level;
+
+  final float[] step;
+
+  /** The highest count on a watched server. */
+  final int[] most;
+
+  /** The same floor for a word that is not steered. */
+  float usualFloor;
+
+  private final int[] sums;
+
+  /** The watched servers' average when the census was taken. */
+  private float[] atCensus;
+
+  Levels(int size) {
+    mean = new float[size];
+    sureMean = new float[size];
+    floor = new float[size];
+    level = new float[size];
+    step = new float[size];
+    most = new int[size];
+    sums = new int[size];
+    atCensus = new float[size];
+  }
+
+  /** The servers' average counts now. */
+  float[] average(List<View> views) {
+    sum(views);
+    float[] average = new float[sums.length];
+    for (int slot = 0; slot < sums.length; slot++) {
+      average[slot] = (float) sums[slot] / Math.max(1, views.size());
+    }
+    return average;
+  }
+
+  void censusSaw(float[] average) {
+    atCensus = average;
+  }
+
+  void update(Means census, List<View> views, boolean watchesAll) {
+    sum(views);
+    float[] counted = census.bySlot();
+    float each = 1f / Math.max(1, views.size());
+    for (int slot = 0; slot < mean.length; slot++) {
+      float seen = sums[slot] * each;
+      mean[slot] = watchesAll ? seen : Math.max(0, counted[slot] + seen - atCensus[slot]);
+      sureMean[slot] = watchesAll ? seen : Math.min(mean[slot], counted[slot]);
+    }
+    float shrunk = Math.min(1, (mean[TOTAL] + 1) / (counted[TOTAL] + 1));
+    usualFloor = Math.max(Means.FLOOR, RANK_MARGIN * shrunk * census.trackedFrom());
+    Arrays.fill(floor, usualFloor);
+    setFloor(census, census.pinned(), Means.FLOOR);
+    for (int slot = 0; slot < mean.length; slot++) {
+      float scale = Math.max(mean[slot], Means.FLOOR);
+      float distance = Math.min(Math.max(floor[slot] - mean[slot], 0), scale);
+      level[slot] = mean[slot] + UNTRACKED_ALLOWANCE * distance;
+      step[slot] = 1 / scale;
+    }
+  }
+
+  private void setFloor(Means census, Iterable<Long> words, float value) {
+    for (long word : words) {
+      int slot = census.words().slotOf(word);
+      if (slot >= 0) {
+        floor[slot] = value;
+      }
+    }
+  }
+
+  private void sum(List<View> views) {
+    Arrays.fill(sums, 0);
+    Arrays.fill(most, 0);
+    for (View view : views) {
+      int[] counts = view.counts;
+      for (int slot = 0; slot < counts.length; slot++) {
+        sums[slot] += counts[slot];
+        most[slot] = Math.max(most[slot], counts[slot]);
+      }
+    }
+  }
+}

@@ -1,0 +1,248 @@
+package io.evenkeel.placement.rule;
+
+import static io.evenkeel.placement.steering.SteeredWords.TOTAL;
+
+import com.carrotsearch.hppc.IntIntHashMap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges one batch of a group's moves: which words need relief on which members, and whether moving
+ * a given listing would help. It counts each move that it approves as in flight.
+ *
+ * <p>Every move also disturbs a hundred other words on two servers, and other leaders cannot see it
+ * yet. Too many at once make hot words faster than they cure them. So all the leaders of a server
+ * share the work on a word, and take only what is over, unless their writes keep adding to it.
+ */
+public final class Relief {
+  /** A word is hot this far over its mean. */
+  private static final float HOT_PART = 0.2f;
+
+  /** The rule itself leaves the rarest tracked words up to this many listings over their means. */
+  private static final float HOT_LISTINGS = 7.5f;
+
+  /** Members whose totals differ by this part of the mean are levelled. So a new server fills. */
+  private static final float UNEVEN = 0.06f;
+
+  /** A move must cut the listing's cost to this part, so that it does not come back. */
+  private static final double MARGIN = 0.6;
+
+  /** The most of the gap between two servers that all leaders together close at once. */
+  private static final float CLOSED_AT_ONCE = 1 / 3f;
+
+  /** A batch relieves hot words with this many moves, or one for so many of a server's listings. */
+  private static final int LEAST_BATCH = 16;
+
+  private static final int BATCH_ONE_IN = 600;
+
+  /** When fewer moves are wanted than there are leaders, the duty passes on this often. */
+  private static final long TURN_NANOS = Duration.ofMillis(250).toNanos();
+
+  /**
+   * The batch to be planned.
+   *
+   * @param generation the one in which searches will see it
+   * @param mostLevelling how many listings may move only to level the members' totals
+   */
+  public record Batch(int group, long generation, int[] candidates, int mostLevelling) {}
+
+  /**
+   * A member, and how many listings this leader should take from it, by slot.
+   *
+   * @param filter a bit for the low 14 bits of each wanted word's hash
+   */
+  private record Source(View view, IntIntHashMap wanted, long[] filter) {}
+
+  private final Loads loads;
+  private final Gate gate;
+  private final int group;
+  private final Report.Progress at;
+  private final long turn;
+  private final List<View> targets = new ArrayList<>();
+  private final List<Source> sources = new ArrayList<>();
+  private final long listId;
+  private int levellingLeft;
+  private int reliefLeft;
+  private boolean allLevel = true;
+
+  /** Looks for what needs relief. */
+  public Relief(Loads loads, Gate gate, Batch batch, long nowNanos) {
+    this.loads = loads;
+    this.gate = gate;
+    group = batch.group();
+    at = new Report.Progress(0, batch.generation());
+    turn = nowNanos / TURN_NANOS;
+    levellingLeft = batch.mostLevelling();
+    synchronized (loads) {
+      listId = loads.means().words().id();
+      reliefLeft = Math.max(LEAST_BATCH, (int) loads.levels().mean[TOTAL] / BATCH_ONE_IN);
+      for (int server : batch.candidates()) {
+        View view = loads.view(server);
+        if (view != null && view.known) {
+          targets.add(view);
+        }
+      }
+      targets.forEach(this::survey);
+    }
+  }
+
+  /** False if anything needs relief, even if it is not this leader's turn to give it. */
+  public boolean isAllLevel() {
+    return allLevel;
+  }
+
+  /** Whether any more moves would help. */
+  public boolean isWanted() {
+    return !sources.isEmpty();
+  }
+
+  /** Whether moves off that server would. It is far cheaper than {@link #relieve}. */
+  public boolean isWantedFrom(int server) {
+    return sourceOf(server) != null;
+  }
+
+  /** Returns where the listing should go, or its own server if it should stay. */
+  public int relieve(int server, long[] words) {
+    Source source = sourceOf(server);
+    if (source == null || !(source.wanted().containsKey(TOTAL) || mayHold(source, words))) {
+      return server;
+    }
+    synchronized (loads) {
+      if (loads.means().words().id() != listId) {
+        sources.clear();
+        return server;
+      }
+      WordChange listing = gate.resolve(WordChange.adding(words));
+      int target = bestTarget(source, listing);
+      if (target != server) {
+        loads.charge(group, at, target, listing);
+        loads.charge(group, at, server, WordChange.removing(words));
+        loads.inFlight.note(listing);
+        countOff(source, listing.gained);
+      }
+      return target;
+    }
+  }
+
+  private int bestTarget(Source source, WordChange listing) {
+    double least = Double.NaN;
+    int best = source.view().server;
+    for (View target : targets) {
+      if (relieves(source, target, listing.gained)) {
+        if (Double.isNaN(least)) {
+          least = MARGIN * gate.choice.costOfKeeping(source.view(), listing.gained);
+        }
+        double cost = gate.choice.costOfAdding(target, listing.gained);
+        if (cost < least && gate.fits(target.server, listing)) {
+          least = cost;
+          best = target.server;
+        }
+      }
+    }
+    return best;
+  }
+
+  private void survey(View view) {
+    Levels levels = loads.levels();
+    long[] words = loads.means().words().hashes();
+    var source = new Source(view, new IntIntHashMap(), new long[256]);
+    // While servers fill, all of a full one's words are over for the same reason. Levelling the
+    // totals cures that at a measured pace, so only what is over on top of it is hot.
+    float fullness = (view.counts[TOTAL] + 1) / (levels.mean[TOTAL] + 1);
+    float crowding = loads.isPromised() ? 1 : Math.max(1, fullness - UNEVEN);
+    for (int slot = 1; slot < words.length; slot++) {
+      float scale = levels.mean[slot] > levels.floor[slot] ? levels.mean[slot] : levels.floor[slot];
+      if (view.counts[slot] + view.gains[slot] > scale * (1 + HOT_PART)) {
+        float hot = crowding * (scale + Math.max(HOT_PART * scale, HOT_LISTINGS));
+        // The moves for a burst are decided with its writes, before any report shows them.
+        boolean bursting = loads.isBursting(slot);
+        float over = view.counts[slot] + (bursting ? view.gains[slot] : 0) - hot;
+        if (over > 0 && want(source, slot, bursting ? Float.MAX_VALUE : over)) {
+          source.filter()[cellOf(words[slot])] |= 1L << words[slot];
+        }
+      }
+    }
+    if (gap(view, TOTAL) > UNEVEN * levels.mean[TOTAL] + 2 * HOT_LISTINGS) {
+      want(source, TOTAL, levellingLeft > 0 ? Float.MAX_VALUE : 0);
+      allLevel = false;
+    }
+    if (!source.wanted().isEmpty()) {
+      sources.add(source);
+    }
+  }
+
+  /** Notes this leader's part of the work on a word, and says whether it has any. */
+  private boolean want(Source source, int slot, float most) {
+    View view = source.view();
+    float gap = gap(view, slot);
+    int byAll = gap < 2 ? 0 : (int) Math.ceil(Math.min(CLOSED_AT_ONCE * gap, most));
+    allLevel &= byAll == 0;
+    long word = loads.means().words().hashes()[slot];
+    int place = Math.floorMod(view.seat + (word >> 1) + turn, view.leaders);
+    int here = (byAll + place) / view.leaders - view.losses[slot];
+    if (here > 0) {
+      source.wanted().put(slot, here);
+    }
+    return here > 0;
+  }
+
+  /** How much more of the word the server has than the member with the least. */
+  private float gap(View view, int slot) {
+    float least = Float.MAX_VALUE;
+    for (View target : targets) {
+      least = Math.min(least, target.counts[slot] + loads.handicap(target, slot));
+    }
+    return view.counts[slot] + loads.handicap(view, slot) - least;
+  }
+
+  /** Whether the listing has a wanted word of which the target has clearly less. */
+  private boolean relieves(Source source, View target, int[] slots) {
+    View view = source.view();
+    for (int slot : slots) {
+      if (source.wanted().containsKey(slot)
+          && gate.choice.estimate(target, slot) + loads.handicap(target, slot) + 1
+              < view.counts[slot] + loads.handicap(view, slot)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void countOff(Source source, int[] slots) {
+    boolean levelling = source.wanted().containsKey(TOTAL);
+    for (int slot : slots) {
+      if (source.wanted().containsKey(slot) && source.wanted().addTo(slot, -1) == 0) {
+        source.wanted().remove(slot);
+      }
+    }
+    if (levelling && --levellingLeft == 0) {
+      sources.forEach(each -> each.wanted().remove(TOTAL));
+    }
+    reliefLeft -= levelling ? 0 : 1;
+    sources.removeIf(each -> reliefLeft == 0 || each.wanted().isEmpty());
+  }
+
+  private @Nullable Source sourceOf(int server) {
+    for (Source source : sources) {
+      if (source.view().server == server) {
+        return source;
+      }
+    }
+    return null;
+  }
+
+  /** False if none of the words is wanted. */
+  private static boolean mayHold(Source source, long[] words) {
+    long any = 0;
+    for (long word : words) {
+      any |= source.filter()[cellOf(word)] >>> word;
+    }
+    return (any & 1) != 0;
+  }
+
+  private static int cellOf(long word) {
+    return (int) (word >>> 6) & 255;
+  }
+}

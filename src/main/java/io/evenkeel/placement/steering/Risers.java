@@ -1,0 +1,61 @@
+package io.evenkeel.placement.steering;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Set;
+
+/**
+ * The words that are frequent in recent writes. Each is steered for a term from when it is seen.
+ */
+final class Risers {
+  private static final int MAX_RISERS = 1_000;
+
+  /** A word in fewer writes is mostly a rare one that has come up by chance. */
+  private static final double LEAST_SHARE = 0.015;
+
+  private static final int LEAST_SIGHTINGS = 6;
+  private static final long TERM_NANOS = Duration.ofSeconds(60).toNanos();
+
+  /** Sightings are pooled over this long, but only until there are enough writes to judge by. */
+  private static final long WINDOW_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private record Round(long nanos, News news) {}
+
+  // When each word's term began, oldest first.
+  private final LinkedHashMap<Long, Long> terms = new LinkedHashMap<>();
+  private final Deque<Round> window = new ArrayDeque<>();
+
+  Set<Long> words() {
+    return terms.keySet();
+  }
+
+  /** Takes one round's writes. */
+  void note(News news, long nowNanos) {
+    if (news.writes() > 0) {
+      window.addFirst(new Round(nowNanos, news));
+      window.removeIf(round -> nowNanos - round.nanos() > WINDOW_NANOS);
+      for (long word : spot()) {
+        terms.putLast(word, nowNanos);
+      }
+    }
+    while (terms.size() > MAX_RISERS
+        || (!terms.isEmpty() && nowNanos - terms.firstEntry().getValue() > TERM_NANOS)) {
+      terms.pollFirstEntry();
+    }
+  }
+
+  private long[] spot() {
+    long writes = 0;
+    Sketch pooled = Sketch.EMPTY;
+    for (Round round : window) {
+      if (writes * LEAST_SHARE >= LEAST_SIGHTINGS) {
+        break;
+      }
+      writes += round.news().writes();
+      pooled = pooled.merge(round.news().written());
+    }
+    return pooled.wordsFrom(Math.max(LEAST_SIGHTINGS, (long) (LEAST_SHARE * writes)), MAX_RISERS);
+  }
+}

@@ -1,0 +1,76 @@
+package io.evenkeel.placement.steering;
+
+import java.util.Arrays;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * The counts of a list of words, combined over servers.
+ *
+ * @param busiest for each word, the server that has its {@code max}
+ */
+public record Tally(int servers, long[] sums, int[] max, int[] busiest) {
+  /** How many of the commonest words carry the promise. */
+  public static final int TRACKED_WORDS = 5_000;
+
+  public static final Tally NONE = new Tally(0, new long[0], new int[0], new int[0]);
+
+  /** One server's counts. */
+  public static Tally of(int server, int[] counts) {
+    int[] busiest = new int[counts.length];
+    Arrays.fill(busiest, server);
+    return new Tally(1, Arrays.stream(counts).asLongStream().toArray(), counts, busiest);
+  }
+
+  public Tally merge(Tally other) {
+    if (servers == 0 || other.servers == 0) {
+      return servers == 0 ? other : this;
+    }
+    var merged = new Tally(servers + other.servers, sums.clone(), max.clone(), busiest.clone());
+    for (int i = 0; i < sums.length; i++) {
+      merged.sums[i] += other.sums[i];
+      if (other.max[i] > max[i] || (other.max[i] == max[i] && other.busiest[i] < busiest[i])) {
+        merged.max[i] = other.max[i];
+        merged.busiest[i] = other.busiest[i];
+      }
+    }
+    return merged;
+  }
+
+  public double mean(int position) {
+    return (double) sums[position] / servers;
+  }
+
+  public double ratio(int position) {
+    return max[position] / mean(position);
+  }
+
+  /** The positions of the {@code n} commonest words, in list order. The total is not a word. */
+  private int[] commonest(int n) {
+    if (sums.length - 1 <= n) {
+      return IntStream.range(1, sums.length).toArray();
+    }
+    // The position in the low bits breaks ties the same way everywhere.
+    long[] keys = IntStream.range(1, sums.length).mapToLong(i -> sums[i] << 20 | i).toArray();
+    Arrays.sort(keys);
+    long least = keys[keys.length - n];
+    return IntStream.range(1, sums.length).filter(i -> (sums[i] << 20 | i) >= least).toArray();
+  }
+
+  /** The positions of the tracked words. That depends on frequency alone, never on balance. */
+  public int[] tracked(long[] words, Set<Long> pinned) {
+    IntStream ofPinned =
+        pinned.isEmpty()
+            ? IntStream.empty()
+            : IntStream.range(1, sums.length).filter(i -> pinned.contains(words[i]));
+    IntStream all = Arrays.stream(commonest(TRACKED_WORDS));
+    return (pinned.isEmpty() ? all : IntStream.concat(all, ofPinned).distinct())
+        .filter(i -> mean(i) >= Means.FLOOR)
+        .toArray();
+  }
+
+  /** The highest ratio at these positions, or 0 if there are none. */
+  public double worstRatio(int[] positions) {
+    return Arrays.stream(positions).mapToDouble(this::ratio).max().orElse(0);
+  }
+}

@@ -1,0 +1,76 @@
+package io.evenkeel.placement.steering;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Keeps the steered list in step with the data. A word is steered while some server has three
+ * quarters of a tracked word's least mean, so it is level before it carries a promise. Pinned words
+ * and risers are steered too.
+ *
+ * <p>Nothing here needs to survive: a successor starts from the last list and finds risers again.
+ */
+public final class WordList {
+  /** A word leaves well below the count that admits one, so that the list does not flutter. */
+  private static final double KEPT_PART = 0.75;
+
+  private final Risers risers = new Risers();
+  private SteeredWords list;
+
+  public WordList(SteeredWords list) {
+    this.list = list;
+  }
+
+  public SteeredWords words() {
+    return list;
+  }
+
+  /** Takes the servers' news, and returns the words that should join the list, ascending. */
+  public long[] newcomers(News news, Set<Long> pinned, long nowNanos) {
+    risers.note(news, nowNanos);
+    return Stream.of(news.common(), pinned, risers.words())
+        .flatMap(Collection::stream)
+        .mapToLong(Long::longValue)
+        .filter(word -> list.slotOf(word) < 0)
+        .distinct()
+        .sorted()
+        .toArray();
+  }
+
+  /**
+   * Revises the list, and returns its means.
+   *
+   * @param counted the list with its newcomers
+   * @param tally their counts, by slot
+   */
+  public Means update(SteeredWords counted, Tally tally, Set<Long> pinned) {
+    long[] words = counted.hashes();
+    Means all = meansAt(counted, tally, IntStream.range(0, words.length).toArray(), pinned);
+    int[] kept =
+        IntStream.range(0, words.length)
+            .filter(
+                slot ->
+                    slot == SteeredWords.TOTAL
+                        || tally.max()[slot] >= KEPT_PART * all.steeredFrom()
+                        || pinned.contains(words[slot])
+                        || risers.words().contains(words[slot]))
+            .toArray();
+    if (kept.length == words.length) {
+      list = counted;
+      return all;
+    }
+    list = new SteeredWords(Arrays.stream(kept).mapToLong(slot -> words[slot]).toArray());
+    return meansAt(list, tally, kept, pinned);
+  }
+
+  private static Means meansAt(SteeredWords words, Tally tally, int[] slots, Set<Long> pinned) {
+    float[] means = new float[slots.length];
+    for (int i = 0; i < slots.length; i++) {
+      means[i] = (float) tally.mean(slots[i]);
+    }
+    return Means.of(words, means, pinned);
+  }
+}

@@ -1,0 +1,74 @@
+package io.evenkeel.placement.census;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class FillsTest {
+  private static final double LEVEL = 1.1;
+
+  private final Fills fills = new Fills();
+
+  @Test
+  void aServerNearTheMeanIsDoneAsSoonAsTheLastGroupHasChanged() {
+    Map<Integer, Integer> listings = Map.of(7, 960, 8, 940);
+
+    assertThat(fills.finished(listings, 1_000, LEVEL, true, 0)).isEmpty();
+    assertThat(fills.finished(listings, 1_000, LEVEL, false, 1_000_000_000L)).containsExactly(7);
+  }
+
+  @Test
+  void aServerThatStopsGainingIsDoneTenSecondsLaterHoweverEmpty() {
+    for (int second = 0; second <= 30; second++) {
+      assertThat(at(second, 20 * second)).isEmpty();
+    }
+
+    assertThat(at(39, 605)).isEmpty();
+    assertThat(at(40, 605)).containsExactly(7);
+  }
+
+  @Test
+  void aServerThatReturnsWithTooManyListingsIsDoneWhenItHasShedThem() {
+    for (int second = 0; second < 15; second++) {
+      assertThat(at(second, 1_200 - 10 * second)).isEmpty();
+    }
+
+    assertThat(at(15, 1_040)).containsExactly(7);
+  }
+
+  @Test
+  void aFullServerIsNotDoneWhileMovesAreStillLevellingAWord() {
+    for (int second = 0; second <= 20; second++) {
+      assertThat(withRatio(second, 1.72 - 0.02 * second)).isEmpty();
+    }
+
+    assertThat(withRatio(21, 1.28)).containsExactly(7);
+  }
+
+  @Test
+  void aWordThatDoesNotFallHoldsAServerBackForTenSecondsOnly() {
+    for (int second = 0; second < 10; second++) {
+      assertThat(withRatio(second, 1.5 + 0.1 * (second % 2))).isEmpty();
+    }
+
+    assertThat(withRatio(10, 1.5)).containsExactly(7);
+  }
+
+  @Test
+  void inANearlyEmptyClusterThereIsNothingToWaitFor() {
+    assertThat(fills.finished(Map.of(7, 0), 5, LEVEL, false, 0)).containsExactly(7);
+  }
+
+  private List<Integer> withRatio(int second, double worstRatio) {
+    return fills.finished(
+        Map.of(7, 1_000), 1_000, worstRatio, false, Duration.ofSeconds(second).toNanos());
+  }
+
+  private List<Integer> at(int second, int listings) {
+    return fills.finished(
+        Map.of(7, listings), 1_000, LEVEL, false, Duration.ofSeconds(second).toNanos());
+  }
+}

@@ -1,0 +1,209 @@
+package io.evenkeel.placement.counts;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.Group;
+import io.evenkeel.map.Layout;
+import io.evenkeel.map.LocalCoordinator;
+import io.evenkeel.map.Replica;
+import io.evenkeel.placement.steering.SteeredWords;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.sim.SimNode;
+import io.evenkeel.sim.SimWorld;
+import io.evenkeel.store.Change;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.Owner;
+import io.evenkeel.store.RecordReader;
+import io.evenkeel.wire.Hashes;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ShareCounterTest {
+  private static final int GROUPS = 2;
+  private static final int WORDS = 30;
+  private static final String DEFINITION =
+      Schema.define("{\"mappings\":{\"properties\":{\"t\":{\"type\":\"text\"}}}}".getBytes(UTF_8));
+
+  private final SimWorld world = new SimWorld(1);
+  private final SimNode loop = world.boot(new Address("counter", 1));
+  private final LocalCoordinator maps = new LocalCoordinator(Layout.example(4, GROUPS, 3, 1), loop);
+  private final int self = maps.current().group(0).members().getLast();
+  private final Store store = new Store();
+  private final ShareCounter counter =
+      new ShareCounter(self, loop, maps, store, () -> SteeredWords.NONE);
+  private SplittableRandom random = new SplittableRandom(1);
+
+  ShareCounterTest() {
+    maps.apply(new Command.CreateIndex("jobs", DEFINITION, 0, 1));
+    maps.subscribe(loop, counter::mapChanged);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void countsEqualWhatSearchesSeeThroughEditsDeletesMovesAndResets(long seed) {
+    random = new SplittableRandom(seed);
+    for (int step = 0; step < 4_000; step++) {
+      int group = random.nextInt(GROUPS);
+      switch (random.nextInt(200)) {
+        case 0 -> replaceWhole(group);
+        case 1, 2, 3, 4, 5, 6 -> runFor(random.nextInt(4)); // Leaves a recount part done.
+        case 7, 8 -> publish(group);
+        default -> commit(group);
+      }
+    }
+    assertExact();
+    assertThat(counter.counts().count(SteeredWords.EVERY_LISTING)).isPositive();
+  }
+
+  @Test
+  void aDeletedIndexLeavesNoCounts() {
+    IntStream.range(0, 100).forEach(_ -> commit(0));
+    assertExact();
+
+    maps.apply(new Command.DeleteIndex(indexId()));
+    store.groups.forEach(TreeMap::clear);
+
+    assertExact();
+  }
+
+  @Test
+  void theOldCopyOfAGroupThatReplacedThisServerIsNotCounted() {
+    IntStream.range(0, 100).forEach(_ -> commit(0));
+    assertExact();
+    assertThat(counter.counts().count(SteeredWords.EVERY_LISTING)).isPositive();
+
+    Group group = maps.current().group(0);
+    List<Replica> others = group.inSync().stream().filter(r -> r.server() != self).toList();
+    List<Integer> staying = others.stream().map(Replica::server).toList();
+    maps.apply(new Command.ChangeGroup(0, group.epoch(), staying.getFirst(), others, false));
+    maps.apply(new Command.SetMembers(0, group.members(), staying));
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(counter.counts().count(SteeredWords.EVERY_LISTING)).isZero();
+  }
+
+  private void publish(int id) {
+    Group group = maps.current().group(id);
+    maps.apply(new Command.PublishGeneration(id, group.epoch(), group.generation() + 1));
+  }
+
+  private long generation(int group) {
+    return maps.current().group(group).generation();
+  }
+
+  private void runFor(int events) {
+    int[] left = {events};
+    world.runUntil(() -> left[0]-- <= 0, Duration.ofMillis(1));
+  }
+
+  private void commit(int group) {
+    Change change = change(group);
+    long position = ++store.positions[group];
+    if (counter.concerns(change)) {
+      loop.execute(() -> counter.apply(group, position, List.of(change)));
+    }
+  }
+
+  /** As a copy from a peer does, with a position that may have gone back. */
+  private void replaceWhole(int group) {
+    IntStream.range(0, 50).forEach(_ -> change(group));
+    store.positions[group] = random.nextInt(1_000);
+    loop.execute(() -> counter.recount(group));
+  }
+
+  private Change change(int group) {
+    String id = "id" + random.nextInt(900);
+    Listing before = store.groups.get(group).get(id);
+    int server = random.nextBoolean() ? self : self + 1;
+    Listing after =
+        before != null && before.owner().generation() <= generation(group) && random.nextInt(4) == 0
+            ? before.withOwner(before.owner().movedTo(server, generation(group) + 1))
+            : new Listing(
+                indexId(),
+                0,
+                id,
+                random.nextInt(5) == 0 ? null : text(),
+                1,
+                false,
+                random.nextLong(),
+                1,
+                1,
+                before == null ? Owner.of(server) : before.owner());
+    store.groups.get(group).put(id, after);
+    return new Change(before, after);
+  }
+
+  private byte[] text() {
+    String words =
+        random.ints(6, 0, WORDS).mapToObj(n -> "w" + n + " ").collect(Collectors.joining());
+    return ("{\"t\":\"" + words + "\"}").getBytes(UTF_8);
+  }
+
+  private long indexId() {
+    return Objects.requireNonNull(maps.current().index()).id();
+  }
+
+  private void assertExact() {
+    world.runFor(Duration.ofSeconds(1));
+    ClusterMap map = maps.current();
+    List<String> served =
+        IntStream.range(0, GROUPS)
+            .filter(group -> map.group(group).members().contains(self))
+            .boxed()
+            .flatMap(
+                group ->
+                    store.groups.get(group).values().stream()
+                        .filter(listing -> listing.owner().at(generation(group)) == self))
+            .map(Listing::source)
+            .filter(Objects::nonNull)
+            .map(source -> new String(source, UTF_8))
+            .toList();
+    assertThat(counter.exact()).isDone();
+    assertThat(counter.counts().count(SteeredWords.EVERY_LISTING)).isEqualTo(served.size());
+    for (int n = 0; n < WORDS; n++) {
+      String word = "w" + n;
+      assertThat(counter.counts().count(Hashes.of(word)))
+          .as(word)
+          .isEqualTo(served.stream().filter(text -> text.contains(word + " ")).count());
+    }
+  }
+
+  private static final class Store implements RecordReader {
+    final List<TreeMap<String, Listing>> groups = List.of(new TreeMap<>(), new TreeMap<>());
+    final long[] positions = new long[GROUPS];
+
+    @Override
+    public @Nullable Listing get(int group, long indexId, long hash, String id) {
+      return groups.get(group).get(id);
+    }
+
+    @Override
+    public Scan scanFrom(int group, long indexId, long firstHash) {
+      return new Snapshot(positions[group], List.copyOf(groups.get(group).values()).iterator());
+    }
+  }
+
+  private record Snapshot(long position, Iterator<Listing> rest) implements RecordReader.Scan {
+    @Override
+    public @Nullable Listing next() {
+      return rest.hasNext() ? rest.next() : null;
+    }
+
+    @Override
+    public void close() {}
+  }
+}

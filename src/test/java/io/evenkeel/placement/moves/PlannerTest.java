@@ -1,0 +1,145 @@
+package io.evenkeel.placement.moves;
+
+import static io.evenkeel.placement.rule.Leaders.SERVERS;
+import static io.evenkeel.placement.rule.Leaders.counts;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.placement.moves.Planner.Planned;
+import io.evenkeel.placement.moves.Planner.Situation;
+import io.evenkeel.placement.rule.Leaders;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+class PlannerTest {
+  private static final long SECOND = 1_000_000_000;
+  private static final Situation CALM = new Situation(1, SERVERS, List.of(), false, 1);
+
+  private record Listing(int owner, long[] words) implements Movable {}
+
+  private final List<Listing> stock = new ArrayList<>();
+  private int searches;
+
+  @Test
+  void aLevelGroupIsNotRead() {
+    stock(0, 100, 1);
+
+    assertThat(level(new Leaders(counts(9_000, 105), counts(9_000, 100), counts(9_000, 95))))
+        .isEmpty();
+    assertThat(searches).isZero();
+  }
+
+  @Test
+  void aHotWordLeavesForTheMemberWithLeastOfItUntilItIsNotHot() {
+    stock(0, 50, 2);
+    stock(0, 50, 1);
+    var leader = new Leaders(counts(9_000, 125, 90), counts(9_000, 95, 90), counts(9_000, 80, 90));
+
+    assertThat(level(leader))
+        .hasSize(5)
+        .allMatch(move -> move.target() == 2 && move.listing().words()[0] == 1);
+  }
+
+  @Test
+  void theLeadersOfAServerShareTheWork() {
+    stock(0, 50, 1);
+    var leader = new Leaders(counts(9_000, 100), counts(9_000, 100), counts(9_000, 100));
+    leader.turns = List.of(0, 1, 2, 3, 4);
+    leader.report(0, 0, counts(9_000, 125), counts(9_000, 95), counts(9_000, 80));
+
+    assertThat(level(leader)).hasSize(1);
+  }
+
+  @Test
+  void aMoveThatWouldMakeAnotherWordWorseIsNotMade() {
+    stock(0, 50, 1, 2);
+
+    assertThat(
+            level(
+                new Leaders(
+                    counts(9_000, 123, 52), counts(9_000, 88, 124), counts(9_000, 89, 124))))
+        .isEmpty();
+  }
+
+  @Test
+  void anExcessThatNoMoveCuresIsSearchedForLessAndLessOftenUntilWritesWait() {
+    Planner<Listing> planner =
+        planner(new Leaders(counts(9_000, 125), counts(9_000, 95), counts(9_000, 80)));
+    for (long now = 0; now < 60 * SECOND; now += SECOND / 100) {
+      planner.level(CALM, this::offer, now);
+    }
+    int before = searches;
+
+    planner.hurry();
+    planner.level(CALM, this::offer, 60 * SECOND);
+
+    assertThat(before).isBetween(10, 20);
+    assertThat(searches).isEqualTo(before + 1);
+  }
+
+  @Test
+  void anEmptyServerFillsAtAPaceThatYields() {
+    stock(0, 5_000);
+
+    assertThat(filledInTenSeconds(1)).isEqualTo(6_000);
+    assertThat(filledInTenSeconds(1 / 8f)).isEqualTo(760);
+  }
+
+  @Test
+  void onlyTheLeavingServersListingsAreEvacuatedAndALostOnesYieldLess() {
+    stock(0, 500);
+    stock(7, 500);
+
+    assertThat(evacuated(false)).hasSize(38).allMatch(move -> move.listing().owner() == 7);
+    assertThat(evacuated(true)).hasSize(100);
+  }
+
+  @Test
+  void aSlowServerIsGivenFewerListings() {
+    stock(0, 500);
+    var leader = new Leaders(counts(9_000), counts(9_000), counts(9_000));
+    leader.shed[0] = 0.5f;
+    leader.report(0, 0, counts(9_000));
+
+    assertThat(level(leader)).isNotEmpty().allMatch(move -> move.target() != 0);
+  }
+
+  private int filledInTenSeconds(float headroom) {
+    var leader = new Leaders(counts(90_000), counts(90_000), counts(0));
+    Planner<Listing> planner = planner(leader);
+    int moved = 0;
+    for (long now = 0; now < 10 * SECOND; now += SECOND / 10) {
+      moved +=
+          planner
+              .level(new Situation(1, SERVERS, List.of(), false, headroom), this::offer, now)
+              .size();
+    }
+    return moved;
+  }
+
+  private List<Planned<Listing>> evacuated(boolean lost) {
+    Planner<Listing> planner = planner(new Leaders(counts(900), counts(900), counts(900)));
+    var situation = new Situation(1, SERVERS, List.of(7), lost, 1 / 8f);
+    return planner.evacuate(situation, this::offer, planner.byRule(situation), 0);
+  }
+
+  private List<Planned<Listing>> level(Leaders leader) {
+    return planner(leader).level(CALM, this::offer, 0);
+  }
+
+  private static Planner<Listing> planner(Leaders leader) {
+    return new Planner<>(leader.loads, leader.gate, 0, 0);
+  }
+
+  private void stock(int owner, int count, long... words) {
+    stock.addAll(Collections.nCopies(count, new Listing(owner, words)));
+  }
+
+  private void offer(IntPredicate wantedFrom, Predicate<Listing> visitor) {
+    searches++;
+    var _ = stock.stream().filter(listing -> wantedFrom.test(listing.owner())).allMatch(visitor);
+  }
+}

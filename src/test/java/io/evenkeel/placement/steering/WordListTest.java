@@ -1,0 +1,89 @@
+package io.evenkeel.placement.steering;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** One server, on which word n is in 400,000 / n listings. */
+class WordListTest {
+  private static final long RARE = 1_000_000;
+
+  private final WordList list = new WordList(SteeredWords.NONE);
+  private final Map<Long, Integer> counts = new HashMap<>();
+  private final Set<Long> pinned = new HashSet<>();
+  private Means means = Means.NONE;
+  private long seconds;
+
+  WordListTest() {
+    LongStream.rangeClosed(1, 20_000).forEach(word -> counts.put(word, (int) (400_000 / word)));
+    census(0, 0);
+  }
+
+  @Test
+  void theTrackedWordsAndThoseCloseBehindAreSteered() {
+    assertThat(means.trackedFrom()).isEqualTo(80);
+    assertThat(LongStream.rangeClosed(1, 6_600)).allMatch(this::isSteered);
+    assertThat(LongStream.rangeClosed(9_000, 20_000)).noneMatch(this::isSteered);
+  }
+
+  @Test
+  void trackingDependsOnRankAndTheFloorAlone() {
+    long[] words = means.words().hashes();
+    assertThat(tally(words).tracked(words, Set.of(6_000L))).hasSize(5_001);
+
+    counts.replaceAll((_, count) -> count / 4);
+    assertThat(tally(words).tracked(words, Set.of(6_000L))).hasSize(3_125);
+  }
+
+  @Test
+  void aRiserIsSteeredAtOnceAndRetiresAMinuteAfterItFades() {
+    census(2, 200);
+    assertThat(isSteered(RARE)).isFalse();
+
+    census(6, 200);
+    assertThat(isSteered(RARE)).isTrue();
+
+    seconds += 61;
+    census(0, 200);
+    assertThat(isSteered(RARE)).isFalse();
+  }
+
+  @Test
+  void aWordWhoseListingsAreDeletedRetiresAndAnUnpinnedOneToo() {
+    pinned.add(RARE);
+    census(0, 0);
+    assertThat(isSteered(RARE)).isTrue();
+
+    pinned.clear();
+    counts.put(7L, 0);
+    census(0, 0);
+    assertThat(List.of(RARE, 7L)).noneMatch(this::isSteered);
+  }
+
+  private boolean isSteered(long word) {
+    return means.words().slotOf(word) >= 0;
+  }
+
+  private Tally tally(long[] words) {
+    return Tally.of(0, Arrays.stream(words).mapToInt(w -> counts.getOrDefault(w, 0)).toArray());
+  }
+
+  private void census(int sightings, int writes) {
+    var written = Sketch.open();
+    written.update(RARE, sightings);
+    List<Long> common =
+        counts.keySet().stream().filter(word -> counts.get(word) >= means.steeredFrom()).toList();
+    var news = new News(writes, writes, Sketch.of(written), common);
+    long[] newcomers = list.newcomers(news, pinned, Duration.ofSeconds(++seconds).toNanos());
+    SteeredWords counted = list.words().revised(newcomers, new long[0]);
+    means = list.update(counted, tally(counted.hashes()), pinned);
+  }
+}
