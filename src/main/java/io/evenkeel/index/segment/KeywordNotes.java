@@ -35,6 +35,7 @@ public final class KeywordNotes {
    * A keyword's number in another segment's field, which is numbered in order. If that lacks it,
    * the result is -1 minus the number of the next keyword that it has.
    */
+  @SuppressWarnings("ReferenceEquality") // A translation is into one instance of a field.
   public int numberIn(TermField other, TermField field, int number) {
     Translation known = translation;
     if (known.into != other || number >= known.numbers.length) {

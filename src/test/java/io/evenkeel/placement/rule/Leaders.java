@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 
 /** Leader 0 of a cluster of three, with a small list in which word n has slot n. */
 public final class Leaders {
+  @SuppressWarnings("MutablePublicArray") // Candidates are arrays, and nobody changes them.
   public static final int[] SERVERS = {0, 1, 2};
 
   public final Loads loads = new Loads(0);
