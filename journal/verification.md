@@ -39,6 +39,19 @@ The first option came back in part. At `15e4df3`, every spell above 1.3x was the
 already under way. So since `eb399fb` a returning server stays filling, and the cluster yellow, while the worst word is above
 1.29x and falling. That shrinks the time in which the promise applies, and levels no word. A ratio still never turns a green cluster yellow.
 
+That excuse is gone. `verify` now takes no notice of the colour: it reads from the status whether all nodes are up and in sync,
+forgives a server's first filling only, and judges with the floor at 32. On the build before the one-rule gate, that found 19 of 60
+looks above 1.3x in the process test, all at the start of the run, and up to 1.74x. With the gate it found none of 55.
+
+## Totals
+
+`verify` passed a release whose counts still held acknowledged deletes, because the checker gave every total 2 s. It also
+compared a total only with its facet, never with its hits. Both were the promise as then written, and neither is what a user expects.
+
+A search with hits is a poor test of the first, since a router could repair its total from the hits that it drops. So one client
+deletes, and at once asks every router for counts without hits. On the old index, in the 70 s process test, 575 of 879 counts
+after a delete still held it, and 191 of 1,583 totals disagreed with their page.
+
 ## Planted bugs
 
 Each was a patch to a scratch copy, run once with `--seed 1 --listings 6000`.

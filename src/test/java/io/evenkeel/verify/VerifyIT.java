@@ -33,7 +33,10 @@ class VerifyIT {
     var findings = new Findings();
     Checker.check(Recorder.read(dir.resolve("history.jsonl.gz")), findings);
     for (Promise promise : Promise.values()) {
-      if (promise != Promise.CLEAR_ERRORS && promise != Promise.NAMED) {
+      if (promise != Promise.CLEAR_ERRORS
+          && promise != Promise.NAMED
+          && promise != Promise.UNCOUNTED
+          && promise != Promise.TOTAL_FITS) {
         assertThat(findings.checks(promise)).as("checks of %s", promise).isPositive();
       }
     }

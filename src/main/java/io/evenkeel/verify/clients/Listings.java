@@ -84,11 +84,15 @@ public record Listings(String index, String run, int anchors) {
     return listing(id, run + "ballast", "ballast", 0).toString();
   }
 
-  String search(String block, int shade) {
+  String search(String block, int shade, int size) {
     return """
     {"query": %s, "size": %d, "version": true, "track_total_hits": true, "_source": ["number", "key"],
      "aggs": {"keys": {"terms": {"field": "key", "size": %d}}}}"""
-        .formatted(query(block, shade), BLOCK_LIMIT, BLOCK_LIMIT);
+        .formatted(query(block, shade), size, BLOCK_LIMIT);
+  }
+
+  static String count(String block, int shade) {
+    return "{\"query\": " + query(block, shade) + "}";
   }
 
   /** Only plain blocks are searched by shade. */

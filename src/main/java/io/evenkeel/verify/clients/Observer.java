@@ -23,16 +23,19 @@ public final class Observer {
   public static final Duration RECOVERY_LIMIT = Duration.ofMinutes(3);
 
   private static final Duration BALANCE_LIMIT = Duration.ofMinutes(1);
+  private static final Request STATUS = Request.get("/_evenkeel/status");
   private static final int EXPORT_PAGE = 5_000;
   private static final int LEAST_MEAN = 32;
-  private static final int LOOKS_PER_COUNT = 10;
+  private static final int LOOKS_PER_COUNT = 25;
+  private static final int WORDS_READ = 20;
   private static final int SURVEYED = 50;
   private static final int COUNTS_AT_ONCE = 16;
 
   private final Session session;
   private final Routers routers;
+  private final Soundness soundness = new Soundness();
   private String lastSeen = "";
-  private int greenLooks;
+  private int healthyLooks;
 
   public Observer(Session session) {
     this.session = session;
@@ -51,23 +54,27 @@ public final class Observer {
 
   /**
    * Records the worst word. Now and then it also counts that word on each server, once the cluster
-   * has been green for longer than the indexes may trail.
+   * has been healthy for longer than the indexes may trail.
    */
   void look() {
     int router = routers.any();
-    boolean green = isGreen(router);
+    JsonNode before = status(router);
+    boolean healthy = soundness.isHealthy(before);
     JsonNode balance = balance(router);
-    String word = balance.at("/worst/word").asText();
-    greenLooks = green ? greenLooks + 1 : 0;
-    boolean counts = green && greenLooks % LOOKS_PER_COUNT == 0 && !word.isEmpty();
+    JsonNode worst = Soundness.worstLevelable(balance, before);
+    String word = worst.path("word").asText();
+    healthyLooks = healthy ? healthyLooks + 1 : 0;
+    boolean counts = healthy && healthyLooks % LOOKS_PER_COUNT == 0 && !word.isEmpty();
     double counted = counts && !session.listings().isGuest() ? countedRatio(word) : 0;
-    green &= isGreen(router);
-    double ratio = balance.at("/worst/ratio").asDouble();
+    healthy &= soundness.isHealthy(status(router));
+    double ratio = worst.path("ratio").asDouble();
     long moved = balance.path("moved").asLong();
-    double from32 = balance.path("ratio_from_32").asDouble();
+    // That figure names no word, so it is of no use while the worst word is passed over.
+    boolean passedOver = !word.equals(balance.at("/worst/word").asText());
+    double from32 = passedOver ? 0 : balance.path("ratio_from_32").asDouble();
     long now = session.recorder().now();
-    session.recorder().add(new Health(now, green, word, ratio, counted, from32, moved));
-    if (greenLooks % LOOKS_PER_COUNT == 1) {
+    session.recorder().add(new Health(now, healthy, word, ratio, counted, from32, moved));
+    if (healthyLooks % LOOKS_PER_COUNT == 1) {
       survey();
     }
   }
@@ -133,10 +140,9 @@ public final class Observer {
   }
 
   private boolean allVote() {
-    JsonNode coordinators = status(routers).path("coordinators");
-    lastSeen = coordinators.toString();
-    return !coordinators.isEmpty()
-        && coordinators.valueStream().allMatch(each -> each.path("working").asBoolean());
+    JsonNode status = status(routers);
+    lastSeen = status.path("coordinators").toString();
+    return Soundness.allVote(status);
   }
 
   private boolean readAll() {
@@ -185,10 +191,14 @@ public final class Observer {
   }
 
   private static JsonNode status(Routers routers) {
-    return routers.send(Request.get("/_evenkeel/status")).body();
+    return routers.send(STATUS).body();
+  }
+
+  private JsonNode status(int router) {
+    return routers.send(router, STATUS).body();
   }
 
   private JsonNode balance(int router) {
-    return routers.send(router, Request.get("/_evenkeel/balance?size=1")).body();
+    return routers.send(router, Request.get("/_evenkeel/balance?size=" + WORDS_READ)).body();
   }
 }

@@ -1,12 +1,14 @@
 package io.evenkeel.verify.clients;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.client.Json;
 import io.evenkeel.client.Request;
 import io.evenkeel.verify.clients.Routers.Reply;
 import io.evenkeel.verify.history.Change;
 import io.evenkeel.verify.history.Event;
 import io.evenkeel.verify.history.Event.Call;
 import io.evenkeel.verify.history.Event.Census;
+import io.evenkeel.verify.history.Event.Count;
 import io.evenkeel.verify.history.Event.Coverage;
 import io.evenkeel.verify.history.Event.Drop;
 import io.evenkeel.verify.history.Event.Get;
@@ -30,6 +32,9 @@ import java.util.concurrent.ConcurrentSkipListSet;
 /** Sends the requests that are checked, and records each with its reply. */
 public final class Session {
   static final String NO_REFRESH = "false";
+
+  private static final JsonNode NO_MATCHES =
+      Json.object().put("count", 0).set("_shards", Json.object().put("failed", 0));
 
   private final Routers routers;
   private final Recorder recorder;
@@ -121,14 +126,27 @@ public final class Session {
   }
 
   public Search search(int router, String block, int shade) {
-    Reply reply =
-        routers.send(
-            router, Request.post(listings.path("/_search"), listings.search(block, shade)));
+    Reply reply = query(router, "/_search", listings.search(block, shade, Listings.BLOCK_LIMIT));
     JsonNode body = reply.body();
-    // To say that there is no index is to say that nothing matches.
-    Call call = lacksIndex(body) ? withStatus(reply.call(), 200) : reply.call();
-    Coverage coverage = lacksIndex(body) ? new Coverage(0, true, List.of()) : coverage(body);
-    return recorder.add(new Search(call, block, shade, coverage, hits(body), facet(body)));
+    return recorder.add(
+        new Search(reply.call(), block, shade, coverage(body), hits(body), facet(body)));
+  }
+
+  /** Counts what {@link #search} would find, with its facet or by {@code _count}. */
+  Count count(int router, String block, int shade, boolean faceted) {
+    Reply reply =
+        faceted
+            ? query(router, "/_search", listings.search(block, shade, 0))
+            : query(router, "/_count", Listings.count(block, shade));
+    JsonNode body = reply.body();
+    return recorder.add(
+        new Count(reply.call(), block, shade, coverage(body), faceted, facet(body)));
+  }
+
+  /** To say that there is no index is to say that nothing matches. */
+  private Reply query(int router, String endpoint, String body) {
+    Reply reply = routers.send(router, Request.post(listings.path(endpoint), body));
+    return lacksIndex(reply.body()) ? new Reply(withStatus(reply.call(), 200), NO_MATCHES) : reply;
   }
 
   public Census census(int router, Question question, boolean strict) {

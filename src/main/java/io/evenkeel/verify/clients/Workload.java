@@ -21,7 +21,7 @@ public final class Workload implements AutoCloseable {
   private static final Duration REPLAY_PAUSE = Duration.ofSeconds(10);
   private static final Duration POST_PAUSE = Duration.ofSeconds(2);
   private static final Duration FIELD_PAUSE = Duration.ofSeconds(4);
-  private static final Duration LOOK_PAUSE = Duration.ofMillis(500);
+  private static final Duration LOOK_PAUSE = Duration.ofMillis(200);
   private static final Duration PAGE_PAUSE = Duration.ofMillis(250);
 
   /** More frequent refreshes would hide an index that lags by over 2 s. */

@@ -45,13 +45,12 @@ public final class Availability {
   private long acknowledged;
   private long refused;
   private long unknown;
-  private long greenLooks;
+  private long healthyLooks;
   private long looks;
   private double worstRatio;
-  private double worstGreenRatio;
+  private double worstHealthyRatio;
   private long longestSpellMicros;
-  private double worstFrom32;
-  private long looksOverFrom32;
+  private long looksOver;
   private long moved;
 
   /** Adds a history, in which the given faults from outside also struck. */
@@ -84,13 +83,11 @@ public final class Availability {
         "Writes: %d acknowledged, %d refused, %d of unknown outcome. Listings moved: %d."
             .formatted(acknowledged, refused, unknown, moved));
     lines.add(
-        "The worst word peaked at %.2fx in %d looks, and at %.2fx in the %d that were green."
-            .formatted(worstRatio, looks, worstGreenRatio, greenLooks));
+        "The worst word peaked at %.2fx in %d looks, and at %.2fx in the %d of a healthy cluster."
+            .formatted(worstRatio, looks, worstHealthyRatio, healthyLooks));
     lines.add(
-        "The longest spell of those above 1.3x was %.1f s.".formatted(longestSpellMicros / 1e6));
-    lines.add(
-        "With words too new to be tracked, those peaked at %.2fx, and %d were above 1.3x."
-            .formatted(worstFrom32, looksOverFrom32));
+        "Of those, %d were above 1.3x, and the longest spell of them was %.1f s."
+            .formatted(looksOver, longestSpellMicros / 1e6));
     return lines;
   }
 
@@ -127,11 +124,10 @@ public final class Availability {
     moved = Math.max(moved, health.moved());
     looks++;
     worstRatio = Math.max(worstRatio, health.ratio());
-    if (health.green()) {
-      greenLooks++;
-      worstFrom32 = Math.max(worstFrom32, health.from32());
-      looksOverFrom32 += health.from32() > Health.PROMISED_RATIO ? 1 : 0;
-      worstGreenRatio = Math.max(worstGreenRatio, health.worst());
+    if (health.healthy()) {
+      healthyLooks++;
+      looksOver += health.worst() > Health.PROMISED_RATIO ? 1 : 0;
+      worstHealthyRatio = Math.max(worstHealthyRatio, health.worst());
     }
   }
 

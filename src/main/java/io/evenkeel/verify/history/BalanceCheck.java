@@ -3,7 +3,7 @@ package io.evenkeel.verify.history;
 import io.evenkeel.verify.history.Event.Health;
 
 /**
- * Judges each look at a green cluster, and how long an excess lasts. Give it the looks in order.
+ * Judges each look at a healthy cluster, and how long an excess lasts. Give it the looks in order.
  */
 final class BalanceCheck {
   private static final long LONGEST_SPELL_MICROS = 15_000_000;
@@ -17,19 +17,19 @@ final class BalanceCheck {
 
   void check(Health look) {
     long micros = spell.extend(look);
-    if (look.green()) {
+    if (look.healthy()) {
       findings.check(Promise.BALANCED, micros < 0, look.time(), look::toString);
       findings.check(Promise.LEVELLED, micros <= LONGEST_SPELL_MICROS, look.time(), look::toString);
     }
   }
 
-  /** A run of looks that are all green and above the promised ratio. */
+  /** A run of looks that are all healthy and above the promised ratio. */
   static final class Spell {
     private long start = -1;
 
     /** Returns how long it has lasted, or -1 if this look is no part of one. */
     long extend(Health look) {
-      if (!look.green() || look.worst() <= Health.PROMISED_RATIO) {
+      if (!look.healthy() || look.worst() <= Health.PROMISED_RATIO) {
         start = -1;
         return -1;
       }

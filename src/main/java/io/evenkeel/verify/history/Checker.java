@@ -3,6 +3,7 @@ package io.evenkeel.verify.history;
 import io.evenkeel.verify.history.Event.Awaited;
 import io.evenkeel.verify.history.Event.Call;
 import io.evenkeel.verify.history.Event.Census;
+import io.evenkeel.verify.history.Event.Count;
 import io.evenkeel.verify.history.Event.Coverage;
 import io.evenkeel.verify.history.Event.Drop;
 import io.evenkeel.verify.history.Event.End;
@@ -31,6 +32,7 @@ public final class Checker {
 
   private final Findings findings;
   private final ReadCheck reads;
+  private final TotalsCheck totals;
   private final BalanceCheck balance;
   private final NameCheck names;
   private final Map<Question, Answer> rightAnswers = new HashMap<>();
@@ -38,6 +40,7 @@ public final class Checker {
   private Checker(Findings findings) {
     this.findings = findings;
     reads = new ReadCheck(findings);
+    totals = new TotalsCheck(reads, findings);
     balance = new BalanceCheck(findings);
     names = new NameCheck(findings);
   }
@@ -111,6 +114,10 @@ public final class Checker {
       case Search search -> {
         checkCoverage(search);
         reads.check(search);
+      }
+      case Count count -> {
+        checkCoverage(count);
+        totals.check(count);
       }
       case Census census -> {
         checkCoverage(census);

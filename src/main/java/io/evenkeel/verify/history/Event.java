@@ -1,5 +1,6 @@
 package io.evenkeel.verify.history;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
@@ -134,6 +135,20 @@ public sealed interface Event {
       implements Query {}
 
   /**
+   * The same without hits.
+   *
+   * @param faceted whether it was a search with that facet, or else a {@code _count}
+   */
+  record Count(
+      Call call,
+      String block,
+      int shade,
+      Coverage coverage,
+      boolean faceted,
+      Map<String, Long> facet)
+      implements Query {}
+
+  /**
    * A search or count of anchors. Hits are their numbers, and the facet is by slice.
    *
    * @param strict whether it forbade a partial answer
@@ -150,14 +165,15 @@ public sealed interface Event {
   /**
    * A look at the cluster's worst word, and the listings moved so far.
    *
-   * @param green whether health was green both before and after
+   * @param healthy whether, both before and after, all nodes were up and in sync and no new server
+   *     was filling. The colour of health does not matter.
    * @param ratio as reported
    * @param counted the same word's ratio in the servers' real indexes, or 0 if it was not counted
-   * @param from32 the worst ratio if a fast load did not delay the tracking of words
+   * @param from32 the worst ratio of all words with a mean of 32, be they tracked yet or not
    */
   record Health(
       long time,
-      boolean green,
+      @JsonAlias("green") boolean healthy,
       String word,
       double ratio,
       double counted,
@@ -167,7 +183,7 @@ public sealed interface Event {
     public static final double PROMISED_RATIO = 1.3;
 
     double worst() {
-      return Math.max(ratio, counted);
+      return Math.max(Math.max(ratio, from32), counted);
     }
   }
 

@@ -18,6 +18,7 @@ final class Life {
 
   private final Staircase sent = new Staircase();
   private final Staircase acknowledged = new Staircase();
+  private final Staircase deleted = new Staircase();
   private final Staircase refreshed = new Staircase();
   private final Staircase known = new Staircase();
 
@@ -35,6 +36,9 @@ final class Life {
     if (write.acknowledged()) {
       acknowledged.raise(write.call().end(), revision);
       known.raise(write.call().end(), revision);
+      if (write.change().deletes()) {
+        deleted.raise(write.call().end(), revision);
+      }
     }
     if (write.receipt().refreshed()) {
       refreshed.raise(write.call().end(), revision);
@@ -49,6 +53,11 @@ final class Life {
   /** The newest revision that was acknowledged or shown before a call began. */
   long floor(Call call) {
     return known.before(call.start());
+  }
+
+  /** The revision of the newest delete that was acknowledged before a call began, or 0. */
+  long lastDelete(Call call) {
+    return deleted.before(call.start());
   }
 
   List<Write> writesOf(long revision) {

@@ -6,6 +6,8 @@ public enum Promise {
   SEARCHABLE("Searches, totals and facets reflect a write within 2 s"),
   REFRESHED("After a refresh, they reflect it at once"),
   STAYS_DELETED("An acknowledged delete never reappears"),
+  UNCOUNTED("It is out of every total and facet at once"),
+  TOTAL_FITS("A total agrees with a page that has room for all"),
   NEVER_OLDER("No older version follows a newer one"),
   REFUSED("A refused write never takes effect"),
   VERSIONS("Conditions and versions hold, and no write applies twice"),

@@ -55,10 +55,12 @@ final class ReadCheck {
     search.hits().forEach(shown -> checkShown("search", call, shown));
     Set<String> hits = search.hits().stream().map(Shown::id).collect(Collectors.toSet());
     long counted = search.facet().values().stream().mapToLong(count -> count).sum();
+    // A hit that is dropped because of an edit leaves the total, and may stay in the facet.
+    long total = search.coverage().total();
     boolean once =
         hits.size() == search.hits().size()
             && counted == search.facet().size()
-            && counted == search.coverage().total();
+            && (total == counted || (total < counted && total >= hits.size()));
     boolean matching =
         block(search.block()).keySet().containsAll(search.facet().keySet())
             && search.hits().stream().allMatch(hit -> matches(search, hit));

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.verify.history.Change.Verb;
 import io.evenkeel.verify.history.Event.Call;
 import io.evenkeel.verify.history.Event.Census;
+import io.evenkeel.verify.history.Event.Count;
 import io.evenkeel.verify.history.Event.Coverage;
 import io.evenkeel.verify.history.Event.Drop;
 import io.evenkeel.verify.history.Event.Export;
@@ -77,14 +78,47 @@ class CheckerTest {
   void searchesMayTrailByTwoSecondsAndNoMore() {
     assertThat(broken(FIRST, search(2100, 0))).isEmpty();
     assertThat(broken(FIRST, search(2120, 0))).containsExactly(Promise.SEARCHABLE);
-    assertThat(broken(FIRST, DELETED, search(2200, 1))).isEmpty();
-    assertThat(broken(FIRST, DELETED, search(2220, 1))).containsExactly(Promise.SEARCHABLE);
+    assertThat(broken(FIRST, count(2100, 0, false), count(2100, 0, true))).isEmpty();
+    assertThat(broken(FIRST, count(2120, 0, false))).containsExactly(Promise.SEARCHABLE);
+    assertThat(broken(FIRST, count(2120, 0, true))).containsExactly(Promise.SEARCHABLE);
+    assertThat(broken(FIRST, DELETED, search(2220, 1))).contains(Promise.SEARCHABLE);
+    assertThat(broken(FIRST, DELETED, count(2220, 1, false))).containsExactly(Promise.SEARCHABLE);
+    assertThat(broken(FIRST, DELETED, count(2220, 1, true))).containsExactly(Promise.SEARCHABLE);
+  }
+
+  @Test
+  void anAcknowledgedDeleteIsOutOfEveryCountAtOnce() {
+    Write unknown = write(200, Change.delete(ID, 2, NONE), 500, 0);
+    Write again = put(220, 3, 201);
+    for (boolean faceted : new boolean[] {false, true}) {
+      assertThat(broken(FIRST, DELETED, count(211, 1, faceted))).containsExactly(Promise.UNCOUNTED);
+      assertThat(broken(FIRST, DELETED, count(211, 0, faceted), count(209, 1, faceted))).isEmpty();
+      assertThat(broken(FIRST, unknown, count(300, 1, faceted))).isEmpty();
+      assertThat(broken(FIRST, DELETED, again, count(215, 1, faceted))).isEmpty();
+      assertThat(broken(FIRST, sweep(3000, 1, 200, 1), count(3011, 1, faceted)))
+          .containsExactly(Promise.UNCOUNTED);
+    }
+  }
+
+  @Test
+  void aCountNeverHasAListingTwice() {
+    assertThat(broken(FIRST, count(200, 2, true))).containsExactly(Promise.EXACTLY_ONCE);
+    assertThat(broken(FIRST, count(200, 2, false))).containsExactly(Promise.SEARCHABLE);
+  }
+
+  @Test
+  void aDroppedHitLeavesTheTotalAndADeletedOneTheFacetToo() {
+    Write edit = put(200, 2, 200);
+
+    assertThat(brokenByPage(edit, 1)).containsExactly(Promise.TOTAL_FITS);
+    assertThat(brokenByPage(edit, 0)).isEmpty();
+    assertThat(brokenByPage(DELETED, 0)).containsExactly(Promise.UNCOUNTED);
   }
 
   @Test
   void aListingShownOrCountedTwiceIsCaught() {
-    assertThat(broken(FIRST, search(200, 1, 1, 1))).containsExactly(Promise.EXACTLY_ONCE);
-    assertThat(broken(FIRST, search(200, 2, 1))).containsExactly(Promise.EXACTLY_ONCE);
+    assertThat(broken(FIRST, search(200, 1, 1, 1))).contains(Promise.EXACTLY_ONCE);
+    assertThat(broken(FIRST, search(200, 2, 1))).contains(Promise.EXACTLY_ONCE);
   }
 
   @Test
@@ -225,16 +259,17 @@ class CheckerTest {
   }
 
   @Test
-  void balanceIsJudgedWheneverTheClusterIsGreen() {
+  void balanceIsJudgedWheneverTheClusterIsHealthy() {
     assertThat(
             broken(new Health(0, true, "a", 1.3, 1.3, 0, 0), new Health(1, false, "a", 2, 0, 0, 0)))
         .isEmpty();
     assertThat(broken(new Health(0, true, "a", 1.31, 0, 0, 0))).containsExactly(Promise.BALANCED);
+    assertThat(broken(new Health(0, true, "a", 1.1, 0, 1.31, 0))).containsExactly(Promise.BALANCED);
     assertThat(broken(new Health(0, true, "a", 1.1, 1.31, 0, 0))).containsExactly(Promise.BALANCED);
   }
 
   @Test
-  void anExcessThatOutlastsFifteenGreenSecondsIsCaught() {
+  void anExcessThatOutlastsFifteenHealthySecondsIsCaught() {
     var first = new Health(0, true, "a", 1.4, 0, 0, 0);
     var late = new Health(15_000_001, true, "b", 1.4, 0, 0, 0);
 
@@ -365,6 +400,26 @@ class CheckerTest {
     var coverage = new Coverage(counted, true, List.of());
     return new Search(
         call(millis, 200), Change.blockOf(id), Change.ANY_SHADE, coverage, hits, facet);
+  }
+
+  /** A search for the first revision's shade has no hits, but its facet still has the listing. */
+  private static List<Promise> brokenByPage(Write second, long total) {
+    var coverage = new Coverage(total, true, List.of());
+    var page =
+        new Search(call(300, 200), "b", Change.shadeOf(1), coverage, List.of(), Map.of(ID, 1L));
+    var findings = new Findings();
+    var reads = new ReadCheck(findings);
+    reads.life(ID).add(FIRST);
+    reads.life(ID).add(second);
+    reads.check(page);
+    new TotalsCheck(reads, findings).check(page);
+    return findings.violations().stream().map(Findings.Violation::promise).toList();
+  }
+
+  private static Count count(long millis, long total, boolean faceted) {
+    Map<String, Long> facet = faceted && total > 0 ? Map.of(ID, total) : Map.of();
+    var coverage = new Coverage(total, true, List.of());
+    return new Count(call(millis, 200), "b", Change.ANY_SHADE, coverage, faceted, facet);
   }
 
   private static Census laterPage(List<String> missing, Integer... hits) {

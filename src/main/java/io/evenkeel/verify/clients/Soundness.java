@@ -1,0 +1,57 @@
+package io.evenkeel.verify.clients;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Decides when the promise of balance is due: all nodes are up and in sync, and no new server is
+ * filling. It goes by those facts, as a cluster could excuse itself by turning yellow.
+ */
+final class Soundness {
+  /** Servers that have been seen full. One that says it is filling again is no new server. */
+  private final Set<String> established = new HashSet<>();
+
+  /** Takes the replies of {@code GET /_evenkeel/status}, in order. */
+  boolean isHealthy(JsonNode status) {
+    List<JsonNode> servers = status.path("servers").valueStream().toList();
+    int groups = status.at("/groups/total").asInt();
+    boolean inSync =
+        groups > 0
+            && status.at("/groups/whole").asInt() == groups
+            && servers.stream().noneMatch(server -> server.path("state").asText().equals("down"))
+            && allVote(status);
+    if (!inSync) {
+      return false;
+    }
+    boolean newcomerFills = false;
+    for (JsonNode server : servers) {
+      String name = server.path("name").asText();
+      if (server.path("filling").asBoolean()) {
+        newcomerFills |= !established.contains(name);
+      } else if (server.path("listings").asLong() > 0) {
+        established.add(name);
+      }
+    }
+    return !newcomerFills;
+  }
+
+  /** The worst word of a balance report, but for those that the status says no move can level. */
+  static JsonNode worstLevelable(JsonNode balance, JsonNode status) {
+    List<JsonNode> excused = status.path("unlevelable_words").valueStream().toList();
+    return balance
+        .path("words")
+        .valueStream()
+        .filter(each -> !excused.contains(each.path("word")))
+        .findFirst()
+        .orElse(MissingNode.getInstance());
+  }
+
+  static boolean allVote(JsonNode status) {
+    JsonNode coordinators = status.path("coordinators");
+    return !coordinators.isEmpty()
+        && coordinators.valueStream().allMatch(each -> each.path("working").asBoolean());
+  }
+}
