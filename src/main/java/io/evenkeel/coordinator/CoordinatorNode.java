@@ -31,15 +31,12 @@ public final class CoordinatorNode implements AutoCloseable {
     var started = new CoordinatorNode(NettyNetwork.open(cluster.clusterId(), node));
     try {
       var network = new ForwardingNetwork(started.network);
+      var calls = new Calls(network, started.loop);
       var coordinator =
           Coordinator.start(
-              cluster,
-              Tuning.DEFAULT,
-              new FileDisk(node.data()),
-              started.loop,
-              network,
-              new Calls(network, started.loop));
-      network.useForwarders(started.loop, coordinator::map, ForwardingNetwork.DIRECT_SERVERS);
+              cluster, Tuning.DEFAULT, new FileDisk(node.data()), started.loop, network, calls);
+      network.useForwarders(
+          started.loop, calls.lateness(), coordinator::map, ForwardingNetwork.DIRECT_SERVERS);
       return started;
     } catch (RuntimeException failure) {
       started.close();

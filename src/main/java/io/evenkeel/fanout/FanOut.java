@@ -1,62 +1,157 @@
 package io.evenkeel.fanout;
 
+import io.evenkeel.forward.ForwardingNetwork;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.query.result.PackedAnswers;
+import io.evenkeel.query.result.Partial;
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Answers plans over many owners, on a router or a relay. Each frame is made of whatever has
- * gathered since the last, so an idle cluster adds no delay and a busy one sends few, large frames.
- * Call it on its loop.
+ * Answers the cheap or the costly jobs of a router or a relay, over many owners. Each frame is made
+ * of whatever has gathered since the last, so an idle cluster adds no delay and a busy one sends
+ * few, large frames. Any thread may search, and answers come on the loop.
  */
 public final class FanOut {
+  /** Up to this many owners are asked directly, and more through relays. */
+  public static final int DIRECT_OWNERS =
+      Integer.getInteger("evenkeel.directOwners", ForwardingNetwork.DIRECT_SERVERS);
+
+  /** The longest that a search waits for servers that are alive. */
+  public static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
+
+  private static final Duration TICK = Duration.ofMillis(5);
+
   private final Loop loop;
-  private final Ownership ownership = new Ownership();
+  private final Lane lane;
+  private final Peers peers;
+  private final Units units;
   private final Pace pace;
-  private final Lane cheap;
-  private final Lane costly;
+  private final Backlog backlog = new Backlog();
+  private final List<Gather> out = new ArrayList<>();
+  private volatile int lastOwners = 1;
   private boolean sendIsDue;
+  private boolean ticking;
 
-  public FanOut(Loop loop, Calls calls, MapSource maps, Tuning tuning) {
+  public FanOut(Loop loop, Calls calls, MapSource maps, Lane lane, int directOwners) {
     this.loop = loop;
-    pace = new Pace(tuning.spacing(), loop.nowNanos());
-    var peers = new Peers(loop, calls, maps);
-    var sources = new Sources(calls.self(), ownership, peers.laggards(), tuning.directOwners());
-    var dispatcher = new Dispatcher(loop, peers, sources, tuning);
-    cheap = new Lane(loop, dispatcher, false, pace::took, this::sendSoon);
-    costly = new Lane(loop, dispatcher, true, _ -> {}, this::sendSoon);
+    this.lane = lane;
+    peers = new Peers(loop, calls, maps);
+    units = new Units(calls.self(), directOwners);
+    pace = new Pace(lane, loop.nowNanos());
   }
 
-  /** The servers that own a share at that version. Use it before the next call. */
-  public Set<Integer> owners(ClusterMap asOf) {
-    return ownership.in(asOf).keySet();
+  /** The servers in the scope that own a share. Call it on the loop. */
+  public List<Integer> owners(ClusterMap asOf, Scope scope) {
+    return units.of(asOf, scope).owners();
   }
 
-  /** Answers the plan over the owners with ids in the range. It never fails. */
-  public CompletableFuture<Answer> search(Job job, ClusterMap asOf, int firstOwner, int lastOwner) {
-    Lane lane = PlanCost.isCostly(job.ownersPlan()) ? costly : cheap;
-    var answer = lane.add(job, asOf, new Scope(asOf.version(), firstOwner, lastOwner));
-    sendSoon();
-    return answer;
+  /** How many owners the last search of the whole cluster was for. */
+  public int lastOwners() {
+    return lastOwners;
+  }
+
+  /** How each server has done for this node. */
+  public List<PeerFigures> figures() {
+    return peers.figures();
   }
 
   /**
-   * Goes to the back of the loop's queue, so that plans already queued there join the frame. Both
-   * lanes leave together, and so wake each server once.
+   * Answers the job by the deadline, and names the owners that gave no answer. It fails only with
+   * the {@link ApiException} of a plan that a server could not run.
    */
+  public CompletableFuture<Answer> search(
+      Job job, ClusterMap asOf, Scope scope, long deadlineNanos) {
+    var answer = new CompletableFuture<Answer>();
+    submit(
+        new Scope.At(scope, asOf),
+        new Backlog.Ticket(
+            List.of(PackedJob.of(job)),
+            deadlineNanos,
+            (merged, places) -> unpack(job, merged, places[0], answer),
+            () -> answer.complete(unanswered(owners(asOf, scope)))));
+    return answer;
+  }
+
+  private static void unpack(Job job, Merged merged, int place, CompletableFuture<Answer> answer) {
+    PackedAnswers packed = merged.answers();
+    int offset = merged.offsets()[place];
+    try {
+      Partial partial = packed.read(offset, job.plan());
+      answer.complete(
+          new Answer(partial, packed.hasMore(offset), merged.owners(), merged.coverage()));
+    } catch (ApiException failure) {
+      answer.completeExceptionally(failure);
+    }
+  }
+
+  private static Answer unanswered(List<Integer> owners) {
+    return new Answer(Partial.EMPTY, false, owners.size(), new Coverage(owners, false, 0, -1));
+  }
+
+  int waitingJobs() {
+    return backlog.size();
+  }
+
+  /** Only the first job of a frame wakes the loop, and the one that fills it. */
+  void submit(Scope.At scope, Backlog.Ticket ticket) {
+    int before = backlog.add(scope, ticket);
+    if (before == 0 || (before < lane.jobs && before + ticket.jobs().size() >= lane.jobs)) {
+      loop.execute(this::sendSoon);
+    }
+  }
+
+  /** A frame that is not full waits for its time, or at least for the loop's other tasks. */
   private void sendSoon() {
-    if (!sendIsDue && (cheap.canSend() || costly.canSend())) {
+    while (backlog.size() >= lane.jobs && pace.hasRoom(loop.nowNanos())) {
+      sendFrame();
+    }
+    if (!sendIsDue && backlog.size() > 0 && pace.hasRoom(loop.nowNanos())) {
       sendIsDue = true;
-      loop.schedule(
-          Duration.ofNanos(pace.waitNanos(loop.nowNanos(), cheap.hasFramesOut())),
-          () -> {
-            sendIsDue = false;
-            pace.sent(loop.nowNanos(), cheap.send() + costly.send());
-          });
+      loop.schedule(Duration.ofNanos(pace.waitNanos(loop.nowNanos())), this::sendWhatWaits);
+    }
+  }
+
+  private void sendWhatWaits() {
+    sendIsDue = false;
+    while (backlog.size() > 0 && pace.hasRoom(loop.nowNanos())) {
+      sendFrame();
+    }
+  }
+
+  private void sendFrame() {
+    Backlog.Batch batch = backlog.take(lane.jobs, loop.nowNanos());
+    batch.expired.forEach(ticket -> ticket.expired().run());
+    if (batch.size() == 0) {
+      return;
+    }
+    Units.Cut cut = units.of(batch.scope.map(), batch.scope.scope());
+    if (batch.scope.scope().equals(Scope.ALL)) {
+      lastOwners = Math.max(1, cut.owners().size());
+    }
+    Pace.Flight flight = pace.sent(loop.nowNanos(), batch.size());
+    var gather = new Gather(peers, lane, batch, cut, flight, this::sendSoon);
+    out.add(gather);
+    gather.start();
+    if (!ticking) {
+      ticking = true;
+      loop.schedule(TICK, this::tick);
+    }
+  }
+
+  private void tick() {
+    List.copyOf(out).forEach(Gather::check);
+    sendSoon();
+    out.removeIf(Gather::isDone);
+    ticking = !out.isEmpty();
+    if (ticking) {
+      loop.schedule(TICK, this::tick);
     }
   }
 }

@@ -1,25 +1,24 @@
 package io.evenkeel.fanout;
 
 import io.evenkeel.runtime.Address;
-import io.evenkeel.wire.Codec;
+import io.evenkeel.wire.ByteReader;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Plans that travel together. They are encoded once, however many servers they go to.
+ * Jobs that travel together.
  *
  * @param sender who has that version, for a server that lacks it
  * @param costly whether they run apart from the cheap ones, see {@link PlanCost}
+ * @param waitNanos for how long after its arrival somebody may still be waiting for the answers
+ * @param packedJobs one {@link PackedJob} after another
  */
-record Frame(Address sender, long mapVersion, boolean costly, byte[] encodedJobs) {
-  private record Jobs(List<Job> jobs) {}
-
-  private static final Codec<Jobs> CODEC = Codec.of(Jobs.class);
-
-  static Frame of(Address sender, long mapVersion, boolean costly, List<Job> jobs) {
-    return new Frame(sender, mapVersion, costly, CODEC.encode(new Jobs(jobs)));
-  }
-
-  List<Job> decodeJobs() {
-    return CODEC.decode(encodedJobs).jobs;
+record Frame(Address sender, long mapVersion, boolean costly, long waitNanos, byte[] packedJobs) {
+  List<PackedJob> jobs() {
+    List<PackedJob> jobs = new ArrayList<>();
+    for (var in = new ByteReader(packedJobs); in.remaining() > 0; ) {
+      jobs.add(PackedJob.read(packedJobs, in));
+    }
+    return jobs;
   }
 }

@@ -1,121 +1,161 @@
 package io.evenkeel.fanout;
 
-import io.evenkeel.fanout.Protocol.Reply;
+import io.evenkeel.query.result.AnswerMerger;
+import io.evenkeel.query.result.PackedAnswers;
+import io.evenkeel.runtime.Lateness;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
-/** One frame on its way: a race per source, the judgement of who is late, and the merge. */
+/** One frame on its way: what its requests are measured against, its deadline, and the merge. */
 final class Gather {
-  /** Nobody is late before this. */
-  private static final int PATIENCE_MILLIS = 25;
+  /** When this many requests mostly go unanswered, the cause is overload and not a failure. */
+  private static final int MANY_REQUESTS = 8;
 
-  /**
-   * Nor before this, while most of many sources have not answered. That is overload and not a
-   * failure, and asking everybody's neighbours as well would feed it.
-   */
-  private static final int GENERAL_PATIENCE_MILLIS = 1000;
+  /** A cheap request that has nothing to be measured against is overdue after this. */
+  private static final long STUCK_NANOS = Duration.ofMillis(750).toNanos();
 
-  private static final int MANY_SOURCES = 8;
+  final Peers peers;
+  final Frame frame;
+  private final Backlog.Batch batch;
+  private final Units.Cut cut;
+  private final Pace.Flight flight;
+  private final Runnable whenRoom;
+  private final Attempt root;
+  private final long startNanos;
+  private final long deadlineNanos;
 
-  /** A source is late once it has taken this many times as long as the median one. */
-  private static final int LATE_FACTOR = 3;
+  /** Who has refused or failed each unit, since it last had no candidate left. */
+  private final Map<Unit, Set<Integer>> failures = new HashMap<>();
 
-  /** A source is overdue, and hedged whatever the budget, once it is past both of these. */
-  private static final int OVERDUE_MILLIS = 320;
+  private int firstRequests;
+  private int firstAnswers;
+  private long medianNanos = -1;
+  private int slowest = -1;
+  private boolean outdated;
+  private boolean done;
 
-  private static final int OVERDUE_FACTOR = 10;
-
-  /** Past this age, a frame is looked at only every so often, so that a backlog costs little. */
-  private static final int OLD_MILLIS = 150;
-
-  private static final int OLD_CHECK_MILLIS = 25;
-
-  /** What to call when half of the sources have finished, and when all have. */
-  record Progress(Runnable halfDone, Consumer<List<Answer>> done) {}
-
-  private final Peers peers;
-  private final List<Job> jobs;
-  private final Progress progress;
-  private final List<Race> races = new ArrayList<>();
-  private final List<Reply> replies = new ArrayList<>();
-  private final List<Integer> missing = new ArrayList<>();
-  private final long startMillis;
-
-  /** One relay can then hold up most of a cheap frame, and leave no fair median to judge it by. */
-  private final boolean hasFewRelays;
-
-  private long medianMillis = -1;
-  private int finished;
-
-  Gather(Peers peers, Frame frame, List<Job> jobs, List<Source> sources, Progress progress) {
+  /** {@code whenRoom} runs once the frame no longer holds the next ones back. */
+  Gather(
+      Peers peers,
+      Lane lane,
+      Backlog.Batch batch,
+      Units.Cut cut,
+      Pace.Flight flight,
+      Runnable whenRoom) {
     this.peers = peers;
-    this.jobs = jobs;
-    this.progress = progress;
-    startMillis = peers.watchedMillis();
-    hasFewRelays =
-        !frame.costly()
-            && sources.size() < MANY_SOURCES
-            && sources.stream().allMatch(Source.Range.class::isInstance);
-    for (Source source : sources) {
-      races.add(new Race(peers, frame, source, winner -> finished(source, winner)));
-    }
+    this.batch = batch;
+    this.cut = cut;
+    this.flight = flight;
+    this.whenRoom = whenRoom;
+    frame =
+        new Frame(
+            peers.calls.self(),
+            batch.scope.map().version(),
+            lane == Lane.COSTLY,
+            batch.waitNanos(),
+            batch.packedJobs());
+    startNanos = peers.watched.nowNanos();
+    deadlineNanos = peers.loop.nowNanos() + batch.waitNanos();
+    root = new Attempt(this, null);
   }
 
   void start() {
-    if (races.isEmpty()) {
-      progress.done.accept(merge());
-    }
-    races.forEach(Race::start);
+    firstRequests = root.start(cut.units());
+    peers.lateness.budget().earn(firstRequests);
   }
 
   boolean isDone() {
-    return finished == races.size();
+    return done;
   }
 
-  void check(HedgeBudget budget) {
-    long elapsedMillis = peers.watchedMillis() - startMillis;
-    boolean mostAreLate = medianMillis < 0 && races.size() >= MANY_SOURCES;
-    if (elapsedMillis < (mostAreLate ? GENERAL_PATIENCE_MILLIS : PATIENCE_MILLIS)
-        || (elapsedMillis > OLD_MILLIS && elapsedMillis % OLD_CHECK_MILLIS != 0)) {
-      return;
-    }
-    boolean late = medianMillis >= 0 && elapsedMillis >= LATE_FACTOR * medianMillis;
-    for (Race race : races) {
-      race.chase();
-      if (late) {
-        race.hedgeWithin(budget);
-        race.rescue(elapsedMillis / Math.max(OVERDUE_MILLIS, OVERDUE_FACTOR * medianMillis));
-      }
-      if (hasFewRelays && elapsedMillis >= GENERAL_PATIENCE_MILLIS) {
-        race.rescue(1);
-      }
+  /** Call it every few milliseconds. */
+  void check() {
+    if (!done && peers.loop.nowNanos() - deadlineNanos >= 0) {
+      finish();
+    } else if (!done && ageNanos() >= Lateness.GRACE_NANOS) {
+      root.check();
     }
   }
 
-  private void finished(Source source, Attempt winner) {
-    replies.addAll(winner.replies());
-    if (winner.unanswered() > 0) {
-      missing.addAll(source.owners());
+  long ageNanos() {
+    return peers.watched.nowNanos() - startNanos;
+  }
+
+  /**
+   * A request is measured against the frame's median one. Until there is one, the frame may just be
+   * slow everywhere, and asking twice would feed that. But one request among few can be most of the
+   * frame, and a frame that a later one has passed is in no queue.
+   */
+  boolean isOverdue(long ageNanos, int hops, boolean peerIsLate) {
+    if (medianNanos >= 0) {
+      return ageNanos >= Lateness.allowanceNanos(medianNanos, hops);
     }
-    if (++finished == Math.ceilDiv(races.size(), 2)) {
-      medianMillis = peers.watchedMillis() - startMillis;
-      progress.halfDone.run();
-    }
-    if (isDone()) {
-      progress.done.accept(merge());
+    return (firstRequests < MANY_REQUESTS || flight.isOvertaken())
+        && (peerIsLate || (!frame.costly() && ageNanos >= STUCK_NANOS));
+  }
+
+  /** Notes an answer, whether or not it will count. */
+  void answered(int server, long tookNanos) {
+    peers.get(server).answered(medianNanos < 0 ? 0 : Math.max(0, tookNanos - medianNanos));
+    if (++firstAnswers == Math.ceilDiv(firstRequests, 2)) {
+      reachMedian(tookNanos);
     }
   }
 
-  private List<Answer> merge() {
-    List<Answer> merged = new ArrayList<>(jobs.size());
-    for (int i = 0; i < jobs.size(); i++) {
-      List<Answer> parts = new ArrayList<>(replies.size());
-      for (Reply reply : replies) {
-        parts.add(reply.answers().get(i));
-      }
-      merged.add(Answer.merge(jobs.get(i).plan(), parts, missing));
+  private void reachMedian(long nanos) {
+    if (medianNanos < 0) {
+      medianNanos = nanos;
+      flight.mostAnswered(peers.loop.nowNanos());
+      peers.loop.execute(whenRoom);
     }
-    return merged;
+  }
+
+  void wasLast(int server) {
+    slowest = server;
+  }
+
+  void failed(int server, List<Unit> units, boolean forOutdatedMap) {
+    outdated |= forOutdatedMap;
+    units.forEach(unit -> failures.computeIfAbsent(unit, _ -> new HashSet<>()).add(server));
+  }
+
+  boolean hasFailed(int server, Unit unit) {
+    return !failures.isEmpty() && failures.getOrDefault(unit, Set.of()).contains(server);
+  }
+
+  void forgiveFailures(Unit unit) {
+    failures.remove(unit);
+  }
+
+  boolean isOutdated() {
+    return outdated;
+  }
+
+  /** Merges what counts so far, and names the owners of the rest. */
+  void finish() {
+    done = true;
+    List<Ask> counted = new ArrayList<>();
+    var missing = new TreeSet<Integer>();
+    root.collect(counted, missing);
+    List<AnswerMerger.Input> inputs = new ArrayList<>(counted.size());
+    long redefinedBy = 0;
+    for (Ask ask : counted) {
+      inputs.add(ask.answers());
+      redefinedBy = Math.max(redefinedBy, ask.coverage().redefinedBy());
+      outdated |= ask.coverage().outdated();
+    }
+    if (!missing.isEmpty()) {
+      peers.outages.prune();
+    }
+    reachMedian(ageNanos());
+    PackedAnswers merged = peers.merger.merge(inputs, batch.mostHits());
+    var coverage = new Coverage(List.copyOf(missing), outdated, redefinedBy, slowest);
+    batch.answer(new Merged(merged, merged.offsets(batch.size()), cut.owners().size(), coverage));
   }
 }

@@ -7,8 +7,8 @@ import io.evenkeel.query.plan.Plan;
  *
  * <p>The best hits are scattered over the owners as if at random, so no owner is likely to hold
  * more than a few. Asking each for only those few saves scoring, sending and merging the rest. The
- * guess never costs a right answer: {@link Answer#merge} keeps only hits that no unseen one could
- * outrank, and whoever is left short asks again {@linkplain #inFull in full}.
+ * guess never costs a right answer: a merge keeps only hits that no unseen one could outrank, and
+ * whoever is left short asks again {@linkplain #inFull in full}.
  */
 public record Job(Plan plan, int hitsPerOwner) {
   /** The chance that some owner holds so many of the needed hits that the answer falls short. */
@@ -33,10 +33,5 @@ public record Job(Plan plan, int hitsPerOwner) {
       }
     }
     return inFull(plan);
-  }
-
-  /** What one owner runs. */
-  Plan ownersPlan() {
-    return plan.withTopN(hitsPerOwner);
   }
 }

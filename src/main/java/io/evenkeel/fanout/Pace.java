@@ -3,47 +3,73 @@ package io.evenkeel.fanout;
 import java.time.Duration;
 
 /**
- * When the next frames may leave. Much of a small frame's cost is waking every server, and frames
- * that left at once would shrink until that had used up all spare CPU. So they leave a few times
- * further apart than they take, which leaves servers room for their other work and adds little to a
- * quick search. While no search overlaps another, none waits.
+ * When the next frame may leave.
+ *
+ * <p>Only a few frames are out that most servers have yet to answer, so searches queue at the
+ * asker, where they make larger frames and can be dropped. One stalled server holds nothing up.
+ *
+ * <p>Much of a small frame's cost is waking every server, and frames that left at once would shrink
+ * until that had used up all spare CPU. So they leave twice as far apart as they take, which leaves
+ * servers room for their other work and adds little to a quick search. While no search overlaps
+ * another, none waits.
  */
 final class Pace {
-  /** Frames that take this long are large enough already. */
-  private static final long LONG_FRAME_NANOS = Duration.ofMillis(6).toNanos();
-
+  private static final long LONGEST_GAP_NANOS = Duration.ofMillis(12).toNanos();
   private static final long OVERLAP_REMEMBERED_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** The typical time is a moving average over about this many frames. */
+  /** After this, one more frame may leave, as the messages of those that are out may be lost. */
+  private static final long STALLED_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** The usual gap is a moving average over about this many frames. */
   private static final int FRAMES_AVERAGED = 16;
 
-  private final int spacing;
-  private long typicalNanos;
+  /** A frame that has left. */
+  final class Flight {
+    private final long number = ++sent;
+    private final long leftAtNanos = sentAtNanos;
+
+    /** Servers take frames in turn, so this also shows that no earlier frame is in their queues. */
+    void mostAnswered(long nowNanos) {
+      passed = Math.max(passed, number);
+      long gap = Math.min(2 * (nowNanos - leftAtNanos), LONGEST_GAP_NANOS);
+      gapNanos += (gap - gapNanos) / FRAMES_AVERAGED;
+    }
+
+    /** Whether most servers have answered a later frame. */
+    boolean isOvertaken() {
+      return passed > number;
+    }
+  }
+
+  private final Lane lane;
+  private long sent;
+  private long passed;
+  private long gapNanos;
   private long sentAtNanos;
   private long overlappedAtNanos;
 
-  Pace(int spacing, long nowNanos) {
-    this.spacing = spacing;
+  Pace(Lane lane, long nowNanos) {
+    this.lane = lane;
     sentAtNanos = nowNanos;
     overlappedAtNanos = nowNanos - OVERLAP_REMEMBERED_NANOS;
   }
 
-  long waitNanos(long nowNanos, boolean framesAreOut) {
-    if (framesAreOut) {
+  boolean hasRoom(long nowNanos) {
+    return sent - passed < lane.window || nowNanos - sentAtNanos >= STALLED_NANOS;
+  }
+
+  long waitNanos(long nowNanos) {
+    if (sent > passed) {
       overlappedAtNanos = nowNanos;
     } else if (nowNanos - overlappedAtNanos >= OVERLAP_REMEMBERED_NANOS) {
       return 0;
     }
-    return Math.max(0, spacing * typicalNanos - (nowNanos - sentAtNanos));
+    return Math.max(0, gapNanos - (nowNanos - sentAtNanos));
   }
 
-  void sent(long nowNanos, int searches) {
+  Flight sent(long nowNanos, int searches) {
     sentAtNanos = nowNanos;
     overlappedAtNanos = searches > 1 ? nowNanos : overlappedAtNanos;
-  }
-
-  /** Notes how long a cheap frame was fresh. */
-  void took(long nanos) {
-    typicalNanos += (Math.min(nanos, LONG_FRAME_NANOS) - typicalNanos) / FRAMES_AVERAGED;
+    return new Flight();
   }
 }

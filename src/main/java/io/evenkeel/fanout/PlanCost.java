@@ -10,25 +10,49 @@ import java.util.List;
  * Guesses which plans may take long. A frame is as slow as all its plans together, so those travel
  * in small frames of their own and run on other threads. A wrong guess costs only time.
  */
-final class PlanCost {
+public final class PlanCost {
   private static final int MAX_CHEAP_HITS = 200;
   private static final int MAX_CHEAP_LEAVES = 64;
 
+  private static final int MAX_CHEAP_BUCKETS = 1000;
+  private static final int COSTLY = MAX_CHEAP_LEAVES + 1;
+
   private PlanCost() {}
 
-  static boolean isCostly(Plan plan) {
+  public static boolean isCostly(Plan plan) {
     Node postFilter = plan.postFilter();
     long leaves = leaves(plan.query()) + (postFilter == null ? 0 : leaves(postFilter));
     return plan.topN() > MAX_CHEAP_HITS
-        || leaves + plan.aggs().size() > MAX_CHEAP_LEAVES
+        || leaves + weight(plan.aggs()) > MAX_CHEAP_LEAVES
         || isLeftToLucene(plan);
   }
 
   private static boolean isLeftToLucene(Plan plan) {
     List<SortKey> sort = plan.sort();
-    return (!sort.isEmpty() && sort.getFirst() instanceof SortKey.Id)
-        || sort.stream().anyMatch(SortKey.Keyword.class::isInstance)
-        || plan.aggs().stream().anyMatch(agg -> agg instanceof AggPlan.Terms t && t.numeric());
+    for (SortKey key : sort) {
+      if (key instanceof SortKey.Keyword) {
+        return true;
+      }
+    }
+    return !sort.isEmpty() && sort.getFirst() instanceof SortKey.Id;
+  }
+
+  /** Buckets that nest multiply the work. */
+  private static long weight(List<AggPlan> aggs) {
+    long sum = 0;
+    for (AggPlan agg : aggs) {
+      sum +=
+          switch (agg) {
+            case AggPlan.Terms terms when !terms.numeric() && terms.limit() <= MAX_CHEAP_BUCKETS ->
+                terms.subs().isEmpty() ? 1 : COSTLY;
+            case AggPlan.Ranges ranges -> 1 + ranges.ranges().size() * weight(ranges.subs());
+            case AggPlan.Filters filters ->
+                leaves(filters.filters()) + filters.filters().size() * weight(filters.subs());
+            case AggPlan.Stats _ -> 1;
+            default -> COSTLY;
+          };
+    }
+    return Math.min(sum, COSTLY);
   }
 
   private static long leaves(Node node) {
@@ -42,16 +66,17 @@ final class PlanCost {
       case Node.Constant constant -> leaves(constant.filter());
       case Node.TermSet set -> set.texts().size();
       case Node.NumberSet set -> set.values().size();
-      case Node.Phrase _,
-          Node.PhrasePrefix _,
-          Node.AnyPhrase _,
-          Node.Wildcard _,
-          Node.Fuzzy _,
-          Node.Prefix _,
-          Node.TermRange _,
-          Node.FunctionScore _ ->
-          MAX_CHEAP_LEAVES + 1;
-      default -> 1;
+      case Node.Phrase phrase when phrase.slop() == 0 -> phrase.words().size();
+      case Node.All _,
+          Node.None _,
+          Node.Term _,
+          Node.Synonyms _,
+          Node.NumberRange _,
+          Node.Exists _,
+          Node.Distance _,
+          Node.Box _ ->
+          1;
+      default -> COSTLY;
     };
   }
 

@@ -1,36 +1,55 @@
 package io.evenkeel.fanout;
 
+import io.evenkeel.index.Share;
+import io.evenkeel.query.result.Glossary;
 import io.evenkeel.runtime.Request;
 import java.util.List;
 
-/** The messages of a fan-out. */
+/** The messages of a fan-out. Costly frames and their replies keep off the urgent connection. */
 final class Protocol {
   private Protocol() {}
 
-  /** Asks for one owner's shares of some groups: from the owner itself, or as a cover. */
-  record AskShares(Frame frame, int owner, List<Integer> groups) implements Request<Reply> {}
-
-  /** Asks a relay for every share of the owners from {@code first} to {@code last}. */
-  record AskRange(Frame frame, int first, int last) implements Request<Reply> {}
-
-  /**
-   * One answer per plan, or none if everything was refused.
-   *
-   * @param refused the units that the answers leave out
-   * @param newestMap the answering server's map version, from which the asker may catch up
-   * @param outdated whether it refused because the frame's map version is gone there for good
-   */
-  record Reply(List<Answer> answers, List<Integer> refused, long newestMap, boolean outdated) {
-    /** The most owners that one answer leaves out. Only a relay's leave out any. */
-    int mostMissing() {
-      int most = 0;
-      for (Answer answer : answers) {
-        most = Math.max(most, answer.missing().size());
-      }
-      return most;
+  /** Asks a server for one answer over all the shares, whether it owns them or covers them. */
+  record AskShares(Frame frame, Glossary.Known known, List<Share> shares)
+      implements Request<Reply> {
+    @Override
+    public boolean bulky() {
+      return frame.costly();
     }
   }
 
-  /** Answered at once, ahead of any search, to tell a busy server from a frozen one. */
-  record Probe() implements Request<Probe> {}
+  /** Asks a relay for every share of the owners from {@code first} to {@code last}. */
+  record AskRange(Frame frame, Glossary.Known known, int first, int last)
+      implements Request<Reply> {
+    @Override
+    public boolean bulky() {
+      return frame.costly();
+    }
+  }
+
+  /**
+   * The packed answer to each job, or no bytes if everything was refused.
+   *
+   * @param refusedGroups the groups whose shares a server's answers leave out
+   * @param newestMap the answering node's map version, from which the asker may catch up
+   */
+  record Reply(
+      byte[] answers,
+      Glossary.Supplement glossary,
+      List<Integer> refusedGroups,
+      Coverage coverage,
+      long newestMap) {
+    static Reply refusal(boolean outdated, long newestMap) {
+      return new Reply(
+          new byte[0],
+          Glossary.Supplement.NONE,
+          List.of(),
+          new Coverage(List.of(), outdated, 0, -1),
+          newestMap);
+    }
+
+    boolean isRefusal() {
+      return answers.length == 0;
+    }
+  }
 }

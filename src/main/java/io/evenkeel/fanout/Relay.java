@@ -5,37 +5,72 @@ import io.evenkeel.fanout.Protocol.Reply;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Calls;
-import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
+import io.evenkeel.wire.ByteWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** A server's duty to answer for a range of owners. It batches again, across routers. */
+/**
+ * A server's duty to answer for a range of owners. It batches again, across routers, and reads
+ * neither the plans nor the answers. It asks its whole range directly, so there is never a second
+ * level.
+ */
 public final class Relay {
-  private final FanOut fanOut;
+  /** Past this many waiting jobs it refuses, and the router asks another relay. */
+  private static final int MOST_WAITING = 16_384;
+
+  private final FanOut cheap;
+  private final FanOut costly;
   private final MapWait mapWait;
 
-  private Relay(FanOut fanOut, MapWait mapWait) {
-    this.fanOut = fanOut;
-    this.mapWait = mapWait;
+  private Relay(Loop loop, Calls calls, MapSource maps) {
+    cheap = new FanOut(loop, calls, maps, Lane.CHEAP, Integer.MAX_VALUE);
+    costly = new FanOut(loop, calls, maps, Lane.COSTLY, Integer.MAX_VALUE);
+    mapWait = new MapWait(loop, maps);
   }
 
-  public static void serve(Loop loop, Calls calls, MapSource maps, Tuning tuning) {
-    var relay =
-        new Relay(new FanOut(loop, calls, maps, tuning.forRelay()), new MapWait(loop, maps));
+  public static Relay serve(Loop loop, Calls calls, MapSource maps) {
+    var relay = new Relay(loop, calls, maps);
     calls.serve(
         AskRange.class,
-        loop,
-        ask ->
-            relay.mapWait.asOf(
-                ask.frame(), Source.Range.WHOLE, loop, map -> relay.answer(ask, map)));
+        Runnable::run,
+        ask -> relay.mapWait.asOf(ask.frame(), map -> relay.answer(ask, map)));
+    return relay;
+  }
+
+  /** How each server has done for this relay. */
+  public List<PeerFigures> figures() {
+    return cheap.figures();
   }
 
   private CompletableFuture<Reply> answer(AskRange ask, ClusterMap asOf) {
-    var answers =
-        ask.frame().decodeJobs().stream()
-            .map(job -> fanOut.search(job, asOf, ask.first(), ask.last()))
-            .toList();
-    return Futures.all(answers).thenApply(all -> mapWait.reply(asOf, all, List.of()));
+    FanOut fanOut = ask.frame().costly() ? costly : cheap;
+    if (fanOut.waitingJobs() > MOST_WAITING) {
+      return CompletableFuture.completedFuture(mapWait.refusal());
+    }
+    var reply = new CompletableFuture<Reply>();
+    fanOut.submit(
+        new Scope.At(new Scope(ask.first(), ask.last(), null), asOf),
+        new Backlog.Ticket(
+            ask.frame().jobs(),
+            mapWait.loop().nowNanos() + ask.frame().waitNanos(),
+            (merged, places) -> reply.complete(reply(ask, merged, places)),
+            () -> reply.complete(mapWait.refusal())));
+    return reply;
+  }
+
+  private Reply reply(AskRange ask, Merged merged, int[] places) {
+    byte[] all = merged.answers().bytes();
+    int[] offsets = merged.offsets();
+    var own = new ByteWriter(all.length);
+    for (int place : places) {
+      own.writeRaw(all, offsets[place], offsets[place + 1] - offsets[place]);
+    }
+    return new Reply(
+        own.toByteArray(),
+        merged.answers().glossary().beyond(ask.known()),
+        List.of(),
+        merged.coverage(),
+        mapWait.maps().current().version());
   }
 }

@@ -1,4 +1,28 @@
 package io.evenkeel.fanout;
 
-/** The owners with ids from {@code first} to {@code last}, as of one version of the map. */
-record Scope(long mapVersion, int first, int last) {}
+import io.evenkeel.map.ClusterMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The owners whose shares a search is for. */
+public record Scope(int first, int last, @Nullable Set<Integer> only) {
+  public static final Scope ALL = new Scope(0, Integer.MAX_VALUE, null);
+
+  /** A scope as of one version of the map. Searches that agree on both can share a frame. */
+  record At(Scope scope, ClusterMap map) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof At at && at.scope.equals(scope) && at.map.version() == map.version();
+    }
+
+    @Override
+    public int hashCode() {
+      return Long.hashCode(map.version()) + scope.hashCode();
+    }
+  }
+
+  /** Those servers, which are asked without relays. */
+  public static Scope of(Set<Integer> servers) {
+    return new Scope(0, Integer.MAX_VALUE, servers);
+  }
+}

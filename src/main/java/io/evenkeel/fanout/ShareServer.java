@@ -3,7 +3,6 @@ package io.evenkeel.fanout;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.fanout.Protocol.AskShares;
-import io.evenkeel.fanout.Protocol.Probe;
 import io.evenkeel.fanout.Protocol.Reply;
 import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
@@ -11,23 +10,30 @@ import io.evenkeel.map.MapSource;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.query.result.Glossary;
+import io.evenkeel.query.result.PackedAnswers;
 import io.evenkeel.replication.ShareGuard;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
+import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.Codec;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A server's side of a search: answers the shares that it may, and refuses the rest. */
 public final class ShareServer {
   private static final Logger LOG = LoggerFactory.getLogger(ShareServer.class);
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final Counter SEARCHES =
       Counter.builder()
           .name("evenkeel_share_searches")
@@ -41,101 +47,189 @@ public final class ShareServer {
           .withoutExemplars()
           .register();
 
+  /** Each asker has only a few frames out, so this is reached only if the threads are stuck. */
+  private static final int MOST_QUEUED_FRAMES = 1024;
+
   /**
    * Where frames run. Costly ones have their own threads, so that cheap ones never wait for them.
    */
   public record Threads(Executor cheap, Executor costly) {}
 
+  /** What one lane has to itself. */
+  private record Desk(
+      Executor threads,
+      AtomicInteger queued,
+      AtomicReference<Glossary> glossary,
+      AtomicReference<SearchWork> work) {
+    Desk(Executor threads) {
+      this(
+          threads,
+          new AtomicInteger(),
+          new AtomicReference<>(new Glossary()),
+          new AtomicReference<>(SearchWork.NONE));
+    }
+
+    void count(SearchWork done) {
+      work.accumulateAndGet(done, SearchWork::plus);
+    }
+  }
+
+  private final int self;
   private final ShareIndex index;
   private final ShareGuard guard;
   private final MapWait mapWait;
+  private final Desk cheap;
+  private final Desk costly;
 
-  private ShareServer(ShareIndex index, ShareGuard guard, MapWait mapWait) {
+  private ShareServer(
+      int self, ShareIndex index, ShareGuard guard, MapWait mapWait, Threads threads) {
+    this.self = self;
     this.index = index;
     this.guard = guard;
     this.mapWait = mapWait;
+    cheap = new Desk(threads.cheap);
+    costly = new Desk(threads.costly);
   }
 
   /**
    * Has frames refused until they are served. A frame that the process could not read yet would be
-   * dropped, and its sender would wait out the timeout for a server that now answers probes.
+   * dropped, and its sender would wait for a server that answers pings.
    */
   public static void refuseFramesForNow() {
     Codec.accept(AskShares.class);
     Codec.accept(Protocol.AskRange.class);
   }
 
-  public static void serve(
-      Loop loop, Calls calls, MapSource maps, ShareIndex index, ShareGuard guard, Threads threads) {
-    var server = new ShareServer(index, guard, new MapWait(loop, maps));
-    calls.serve(Probe.class, Runnable::run, CompletableFuture::completedFuture);
+  public static ShareServer serve(
+      int self,
+      Loop loop,
+      Calls calls,
+      MapSource maps,
+      ShareIndex index,
+      ShareGuard guard,
+      Threads threads) {
+    var server = new ShareServer(self, index, guard, new MapWait(loop, maps), threads);
     calls.serve(
         AskShares.class,
         Runnable::run,
-        ask -> server.answerOn(ask.frame().costly() ? threads.costly : threads.cheap, ask));
+        ask -> server.mapWait.asOf(ask.frame(), map -> server.queue(ask, map)));
+    return server;
   }
 
-  private CompletableFuture<Reply> answerOn(Executor executor, AskShares ask) {
-    return completedFuture(ask)
-        .thenComposeAsync(
-            _ ->
-                mapWait.asOf(
-                    ask.frame(), ask.groups(), executor, map -> completedFuture(answer(ask, map))),
-            executor);
+  public SearchWork work(Lane lane) {
+    return (lane == Lane.COSTLY ? costly : cheap).work.get();
+  }
+
+  private CompletableFuture<Reply> queue(AskShares ask, ClusterMap asOf) {
+    Desk desk = ask.frame().costly() ? costly : cheap;
+    if (desk.queued.get() >= MOST_QUEUED_FRAMES) {
+      desk.count(SearchWork.DROPPED_FRAME);
+      return completedFuture(mapWait.refusal());
+    }
+    desk.queued.incrementAndGet();
+    long deadlineNanos = nowNanos() + ask.frame().waitNanos();
+    return CompletableFuture.supplyAsync(
+        () -> {
+          desk.queued.decrementAndGet();
+          return answer(ask, asOf, desk, deadlineNanos);
+        },
+        desk.threads);
   }
 
   /**
    * If a lease ends during the search, the answers cannot be unmixed, so it starts over without.
    */
-  private Reply answer(AskShares ask, ClusterMap asOf) {
-    List<Plan> plans = ask.frame().decodeJobs().stream().map(Job::ownersPlan).toList();
-    List<Integer> groups = allowed(ask.groups(), asOf);
-    while (!groups.isEmpty()) {
-      try (ShareIndex.Snapshot snapshot =
-          index.open(asOf, groups.stream().map(group -> new Share(group, ask.owner())).toList())) {
-        List<Integer> searched = without(groups, snapshot.refused());
-        List<Answer> answers = searched.isEmpty() ? List.of() : run(plans, snapshot);
-        groups = allowed(searched, asOf);
-        if (groups.size() == searched.size()) {
-          return mapWait.reply(asOf, answers, without(ask.groups(), searched));
+  private Reply answer(AskShares ask, ClusterMap asOf, Desk desk, long deadlineNanos) {
+    List<Share> shares = allowed(ask.shares(), asOf);
+    while (!shares.isEmpty()) {
+      try (ShareIndex.Snapshot snapshot = index.open(asOf, shares)) {
+        List<Integer> refused = snapshot.refused();
+        List<Share> searched =
+            shares.stream().filter(share -> !refused.contains(share.group())).toList();
+        PackedAnswers answers =
+            searched.isEmpty() ? null : run(ask.frame(), snapshot, searched, desk, deadlineNanos);
+        if (answers == null) {
+          break;
+        }
+        shares = allowed(searched, asOf);
+        if (shares.size() == searched.size()) {
+          return reply(ask, asOf, answers, searched);
         }
       }
     }
-    return mapWait.reply(asOf, List.of(), ask.groups());
+    return mapWait.refusal();
   }
 
-  private static List<Answer> run(List<Plan> plans, ShareIndex.Snapshot snapshot) {
-    List<Answer> answers = new ArrayList<>(plans.size());
-    for (Plan plan : plans) {
-      try {
-        var writer = new AnswerWriter(new Glossary());
-        writer.begin(plan);
-        snapshot.search(plan, writer);
-        writer.end();
-        answers.add(Answer.of(plan, writer.finish().read(0, plan)));
-      } catch (ApiException failure) {
-        answers.add(Answer.failed(failure));
-      } catch (UncheckedIOException damage) {
-        throw damage; // The fault is this server's, so the others should cover the whole frame.
-      } catch (RuntimeException failure) {
-        LOG.warn("A search failed", failure);
-        answers.add(
-            Answer.failed(
-                new ApiException(500, "search_phase_execution_exception", failure.toString())));
+  /** Returns null as soon as nobody waits for the answers. */
+  private @Nullable PackedAnswers run(
+      Frame frame,
+      ShareIndex.Snapshot snapshot,
+      List<Share> shares,
+      Desk desk,
+      long deadlineNanos) {
+    long startNanos = nowNanos();
+    long startCpuNanos = THREADS.getCurrentThreadCpuTime();
+    var writer = new AnswerWriter(desk.glossary.updateAndGet(Glossary::orFresh));
+    int searches = 0;
+    for (var jobs = new ByteReader(frame.packedJobs()); jobs.remaining() > 0; searches++) {
+      if (nowNanos() - deadlineNanos > 0) {
+        desk.count(SearchWork.DROPPED_FRAME);
+        return null;
       }
+      run(PackedJob.readPlan(jobs), snapshot, writer);
     }
-    SEARCHES.inc(plans.size());
+    boolean covers = shares.stream().anyMatch(share -> share.owner() != self);
+    long cpuNanos = THREADS.getCurrentThreadCpuTime() - startCpuNanos;
+    long ownNanos = covers ? 0 : nowNanos() - startNanos;
+    desk.count(new SearchWork(searches, covers ? searches : 0, cpuNanos, ownNanos, 0));
+    SEARCHES.inc(searches);
     FRAMES.inc();
-    return answers;
+    return writer.finish();
   }
 
-  private List<Integer> allowed(List<Integer> groups, ClusterMap asOf) {
-    return groups.stream().filter(group -> guard.canAnswer(group, asOf.version())).toList();
+  private static void run(Plan plan, ShareIndex.Snapshot snapshot, AnswerWriter writer) {
+    writer.begin(plan);
+    try {
+      snapshot.search(plan, writer);
+      writer.end();
+    } catch (ApiException failure) {
+      writer.fail(failure);
+    } catch (UncheckedIOException damage) {
+      throw damage; // The fault is this server's, so the others should cover the whole frame.
+    } catch (RuntimeException failure) {
+      LOG.warn("A search failed", failure);
+      writer.fail(new ApiException(500, "search_phase_execution_exception", failure.toString()));
+    }
   }
 
-  private static List<Integer> without(List<Integer> groups, List<Integer> removed) {
-    return removed.isEmpty()
-        ? groups
-        : groups.stream().filter(group -> !removed.contains(group)).toList();
+  private Reply reply(AskShares ask, ClusterMap asOf, PackedAnswers answers, List<Share> searched) {
+    List<Integer> refused =
+        searched.size() == ask.shares().size()
+            ? List.of()
+            : ask.shares().stream()
+                .filter(each -> !searched.contains(each))
+                .map(Share::group)
+                .toList();
+    return new Reply(
+        answers.bytes(),
+        answers.glossary().beyond(ask.known()),
+        refused,
+        new Coverage(List.of(), false, mapWait.redefinedBy(asOf), self),
+        mapWait.maps().current().version());
+  }
+
+  /** Each group is asked about once, so that its shares are all allowed or all refused. */
+  private List<Share> allowed(List<Share> shares, ClusterMap asOf) {
+    List<Integer> barred =
+        shares.stream()
+            .map(Share::group)
+            .distinct()
+            .filter(group -> !guard.canAnswer(group, asOf.version()))
+            .toList();
+    return shares.stream().filter(share -> !barred.contains(share.group())).toList();
+  }
+
+  private long nowNanos() {
+    return mapWait.loop().nowNanos();
   }
 }

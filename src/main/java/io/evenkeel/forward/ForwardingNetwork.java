@@ -2,6 +2,7 @@ package io.evenkeel.forward;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Lateness;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.Network;
@@ -38,8 +39,9 @@ public final class ForwardingNetwork implements Network {
    * From now on, sends {@linkplain Message#forwardable forwardable} messages through forwarders
    * whenever the map has more than that many servers.
    */
-  public void useForwarders(Loop loop, Supplier<ClusterMap> map, int directServers) {
-    routes = Routes.start(loop, direct, map, directServers);
+  public void useForwarders(
+      Loop loop, Lateness lateness, Supplier<ClusterMap> map, int directServers) {
+    routes = Routes.start(loop, direct, lateness, map, directServers);
   }
 
   @Override
@@ -95,15 +97,13 @@ public final class ForwardingNetwork implements Network {
 
     void receive(Address from, Parcel parcel) {
       Routes known = routes;
-      if (known != null) {
-        known.heard(from, parcel instanceof Parcel.Forwarded passed ? passed.from() : from);
+      if (known != null && parcel instanceof Parcel.Forwarded passed) {
+        known.heard(passed.from());
       }
       switch (parcel) {
         case Parcel.Forward forward -> forwarder.pass(from, forward);
         case Parcel.Forwarded forwarded -> open(from, forwarded);
         case Parcel.Unreachable(Address node) -> reportUnreachable(node);
-        case Parcel.Ping _ -> direct.send(from, new Parcel.Pong());
-        case Parcel.Pong _ -> {}
       }
     }
 

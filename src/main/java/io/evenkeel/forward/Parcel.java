@@ -13,9 +13,4 @@ sealed interface Parcel extends Message {
 
   /** The forwarder's connection to a node was refused, or broke. */
   record Unreachable(Address node) implements Parcel {}
-
-  /** Asks a forwarder for a sign of life. */
-  record Ping() implements Parcel {}
-
-  record Pong() implements Parcel {}
 }

@@ -4,6 +4,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Ranges;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Lateness;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
 import java.time.Duration;
@@ -16,17 +17,14 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /**
- * Chooses the forwarder for each message: the first of the range's few that is answering.
+ * Chooses the forwarder for each message: the first of the range's few that is not {@linkplain
+ * Lateness#isSilent silent}.
  *
  * <p>A server that stays silent is tried through the next, since the fault may be on the link
- * beyond the forwarder. If none of the few has answered for a while, messages go directly.
+ * beyond the forwarder. Only if all of the few are lost do messages go directly, or a router that
+ * is only overloaded would dial every server.
  */
 final class Routes {
-  private static final long LATE_NANOS = Duration.ofMillis(100).toNanos();
-
-  /** Long, or a router that is only overloaded would answer that by dialling every server. */
-  private static final long LOST_NANOS = Duration.ofSeconds(2).toNanos();
-
   /** Shorter than the pause before a write is sent again. */
   private static final long DETOUR_AFTER_NANOS = Duration.ofMillis(750).toNanos();
 
@@ -68,24 +66,27 @@ final class Routes {
 
   private final Loop loop;
   private final Network network;
+  private final Lateness lateness;
   private final Supplier<ClusterMap> maps;
   private final int directServers;
   private final Map<Address, Destination> destinations = new HashMap<>();
-  private final Map<Address, Pulse> pulses = new HashMap<>();
   private final List<List<Address>> forwardersByRange = new ArrayList<>();
   private final Set<Address> warm = new LinkedHashSet<>();
   private ClusterMap map = ClusterMap.EMPTY;
   private Ranges ranges = Ranges.of(ClusterMap.EMPTY);
 
-  private Routes(Loop loop, Network network, Supplier<ClusterMap> maps, int directServers) {
+  private Routes(
+      Loop loop, Network network, Lateness lateness, Supplier<ClusterMap> maps, int directServers) {
     this.loop = loop;
     this.network = network;
+    this.lateness = lateness;
     this.maps = maps;
     this.directServers = directServers;
   }
 
-  static Routes start(Loop loop, Network network, Supplier<ClusterMap> maps, int directServers) {
-    var routes = new Routes(loop, network, maps, directServers);
+  static Routes start(
+      Loop loop, Network network, Lateness lateness, Supplier<ClusterMap> maps, int directServers) {
+    var routes = new Routes(loop, network, lateness, maps, directServers);
     network.onUnreachable(Runnable::run, routes::unreachable);
     loop.every(WARM_PERIOD, routes::keepWarm);
     return routes;
@@ -105,11 +106,11 @@ final class Routes {
     long now = loop.nowNanos();
     List<Address> few = forwardersByRange.get(ranges.containing(destination.id));
     int skip = destination.ask(now);
-    for (long patience : new long[] {LATE_NANOS, LOST_NANOS}) {
+    for (boolean silentWillDo : new boolean[] {false, true}) {
       for (int i = 0; i < few.size(); i++) {
         int place = (skip + i) % few.size();
         Address forwarder = few.get(place);
-        if (!forwarder.equals(node) && check(forwarder, now) < patience) {
+        if (!forwarder.equals(node) && isUsable(forwarder, silentWillDo)) {
           destination.lastPlace = place;
           return forwarder;
         }
@@ -118,21 +119,14 @@ final class Routes {
     return node;
   }
 
-  /** Pings the forwarder if that is due, and gives how long it has been silent. */
-  private long check(Address forwarder, long nowNanos) {
-    Pulse pulse = pulses.computeIfAbsent(forwarder, _ -> new Pulse(nowNanos));
-    if (pulse.takePing(nowNanos)) {
-      network.send(forwarder, new Parcel.Ping());
-    }
-    return pulse.silentNanos(nowNanos);
+  /** A forwarder that is in use is pinged, since what it loses shows only at the server beyond. */
+  private boolean isUsable(Address forwarder, boolean silentWillDo) {
+    lateness.doubt(forwarder, false);
+    return silentWillDo ? !lateness.isLost(forwarder) : !lateness.isSilent(forwarder);
   }
 
-  /** Notes that something came from the sender, through the forwarder. */
-  synchronized void heard(Address forwarder, Address sender) {
-    Pulse pulse = pulses.get(forwarder);
-    if (pulse != null) {
-      pulse.heard(loop.nowNanos());
-    }
+  /** Notes that something came from the sender, through a forwarder. */
+  synchronized void heard(Address sender) {
     Destination destination = destinations.get(sender);
     if (destination != null) {
       destination.owesReply = false;
@@ -140,16 +134,15 @@ final class Routes {
   }
 
   private synchronized void unreachable(Address node) {
-    Pulse pulse = pulses.get(node);
-    if (pulse != null) {
-      pulse.owesSince(loop.nowNanos() - LOST_NANOS);
+    if (forwardersByRange.stream().anyMatch(few -> few.contains(node))) {
+      lateness.unreachable(node, false);
     }
   }
 
   private synchronized void keepWarm() {
     if (maps.get().servers().size() > directServers) {
       adopt(maps.get());
-      warm.forEach(forwarder -> check(forwarder, loop.nowNanos()));
+      warm.forEach(forwarder -> lateness.doubt(forwarder, false));
     }
   }
 

@@ -74,7 +74,7 @@ sealed interface ClientMessage extends Message {
   }
 
   /** Asks for listings by id. */
-  record ReadIds(long number, long indexId, Excerpt excerpt, List<Wanted> ids)
+  record ReadIds(long number, long indexId, Excerpt excerpt, List<Wanted> ids, boolean bulky)
       implements ClientMessage {}
 
   /**
@@ -92,7 +92,8 @@ sealed interface ClientMessage extends Message {
   }
 
   /** One finding for each id asked for. */
-  record ReadReply(long number, long mapVersion, List<Finding> findings) implements ClientMessage {}
+  record ReadReply(long number, long mapVersion, List<Finding> findings, boolean bulky)
+      implements ClientMessage {}
 
   /** Asks for a page of a range of unsigned hashes within one group. */
   record ScanGroup(int group, long indexId, long fromHash, long lastHash, int limit)

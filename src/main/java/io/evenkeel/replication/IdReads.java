@@ -148,6 +148,8 @@ final class IdReads {
     for (Finding finding : findings) {
       all.add(requireNonNull(finding));
     }
-    host.parts.network().send(from, new ReadReply(request.number(), host.map.version(), all));
+    host.parts
+        .network()
+        .send(from, new ReadReply(request.number(), host.map.version(), all, request.bulky()));
   }
 }

@@ -25,6 +25,8 @@ final class PendingRead {
   /** Calls this small always go through: the limit on waiting requests bounds them. */
   private static final long SMALL_BYTES = 1 << 20;
 
+  private static final int MOST_URGENT_IDS = 200;
+
   /** One id, and how far the asking has got. */
   static final class Lookup {
     final PendingRead read;
@@ -80,6 +82,11 @@ final class PendingRead {
     for (String id : ids) {
       lookups.add(new Lookup(this, lookups.size(), id, map.groupOf(Hashes.of(id)).id()));
     }
+  }
+
+  /** Whether its messages keep off the urgent connection. */
+  boolean isLarge() {
+    return results.length > MOST_URGENT_IDS;
   }
 
   void accept(int slot, ReadResult result) {

@@ -36,12 +36,14 @@ public final class RemoteDocuments implements DocumentClient {
   private final RefreshSender refreshes;
   private final Excerpts excerpts = new Excerpts();
 
-  public RemoteDocuments(Loop loop, Network network, Calls calls, MapSource maps) {
+  /** Reads by id run on {@code readLoop}, where writes and the map do not hold them up. */
+  public RemoteDocuments(Loop loop, Loop readLoop, Network network, Calls calls, MapSource maps) {
     this.loop = loop;
     this.calls = calls;
     this.maps = maps;
     writes = new WriteSender(loop, network, maps);
-    reads = new ReadSender(loop, network, maps, new ListingCache(CACHE_BYTES));
+    reads =
+        new ReadSender(readLoop, network, calls.lateness(), maps, new ListingCache(CACHE_BYTES));
     refreshes = new RefreshSender(loop, calls, maps);
   }
 

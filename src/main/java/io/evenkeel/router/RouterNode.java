@@ -53,13 +53,22 @@ public final class RouterNode implements AutoCloseable {
 
   private static final Duration COORDINATOR_CHECK_PERIOD = Duration.ofSeconds(1);
 
+  /** Writes and the map, cheap searches and reads, and costly searches each have a thread. */
+  private record Loops(ThreadLoop main, ThreadLoop search, ThreadLoop costlySearch) {
+    void close() {
+      main.close();
+      search.close();
+      costlySearch.close();
+    }
+  }
+
   private final NettyNetwork network;
-  private final ThreadLoop loop;
+  private final Loops loops;
   private final HttpServer http;
 
-  private RouterNode(NettyNetwork network, ThreadLoop loop, HttpServer http) {
+  private RouterNode(NettyNetwork network, Loops loops, HttpServer http) {
     this.network = network;
-    this.loop = loop;
+    this.loops = loops;
     this.http = http;
   }
 
@@ -68,29 +77,35 @@ public final class RouterNode implements AutoCloseable {
       throws IOException {
     Files.createDirectories(node.data());
     NettyNetwork network = NettyNetwork.open(cluster.clusterId(), node);
-    var loop = new ThreadLoop("router");
+    var loops =
+        new Loops(
+            new ThreadLoop("router"), new ThreadLoop("search"), new ThreadLoop("costly-search"));
     Executor workers = Thread::startVirtualThread;
     try {
       return new RouterNode(
-          network, loop, HttpServer.start(settings, routes(cluster, node, loop, network), workers));
+          network,
+          loops,
+          HttpServer.start(settings, routes(cluster, node, loops, network), workers));
     } catch (IOException | RuntimeException e) {
       network.close();
-      loop.close();
+      loops.close();
       throw e;
     }
   }
 
   private static List<Route> routes(
-      ClusterConfig cluster, NodeConfig node, ThreadLoop loop, NettyNetwork direct) {
+      ClusterConfig cluster, NodeConfig node, Loops loops, NettyNetwork direct) {
+    ThreadLoop loop = loops.main;
     var network = new ForwardingNetwork(direct);
     var calls = new Calls(network, loop);
     var maps = MapFollower.forRouter(cluster, node.data(), loop, network);
-    network.useForwarders(loop, maps::current, ForwardingNetwork.DIRECT_SERVERS);
+    network.useForwarders(loop, calls.lateness(), maps::current, ForwardingNetwork.DIRECT_SERVERS);
     var coordinators = new RemoteCoordinators(cluster, maps, loop, calls);
     var tree = new Tree(network.self(), maps, calls);
     var balance = new TreeBalanceClient(tree, maps);
-    var documents = new RemoteDocuments(loop, network, calls, maps);
-    var searchService = new SearchService(loop, calls, maps, tree, documents);
+    var documents = new RemoteDocuments(loop, loops.search, network, calls, maps);
+    var searchService =
+        new SearchService(loops.search, loops.costlySearch, calls, maps, tree, documents);
 
     var coordination = new Coordination(cluster, maps, coordinators, tree);
     var indexes = new Indexes(coordination, InstantSource.system());
@@ -129,6 +144,6 @@ public final class RouterNode implements AutoCloseable {
   public void close() {
     http.close();
     network.close();
-    loop.close();
+    loops.close();
   }
 }

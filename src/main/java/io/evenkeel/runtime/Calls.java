@@ -62,6 +62,7 @@ public final class Calls {
   private final Loop loop;
   private final Map<Class<?>, Handler> handlers = new ConcurrentHashMap<>();
   private final Map<Long, Pending> pending = new LinkedHashMap<>();
+  private final Lateness lateness;
   private long nextId;
 
   /** Timeouts run on the loop. Replies complete their futures on the network's own thread. */
@@ -70,8 +71,14 @@ public final class Calls {
     this.loop = loop;
     // A random start keeps a reply meant for an earlier boot from matching a call of this one.
     nextId = loop.random().nextLong() >>> 2;
+    lateness = new Lateness(network, loop);
     network.listen(Envelope.class, Runnable::run, this::receive);
     network.onUnreachable(Runnable::run, this::unreachable);
+  }
+
+  /** How this node judges its peers. */
+  public Lateness lateness() {
+    return lateness;
   }
 
   /** This node's address. */

@@ -24,6 +24,18 @@ public final class Futures {
         .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
   }
 
+  /** Gives the second future the outcome of the first. */
+  public static <T> void relay(CompletableFuture<T> from, CompletableFuture<T> to) {
+    from.whenComplete(
+        (result, failure) -> {
+          if (failure == null) {
+            to.complete(result);
+          } else {
+            to.completeExceptionally(failure);
+          }
+        });
+  }
+
   /** Starts the work, and turns an exception that it throws at once into a failed future. */
   public static <T> CompletableFuture<T> attempt(Supplier<CompletableFuture<T>> work) {
     try {

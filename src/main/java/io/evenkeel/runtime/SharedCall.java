@@ -35,14 +35,6 @@ public final class SharedCall<T> {
     synchronized (this) {
       unbegun = null;
     }
-    Futures.attempt(call)
-        .whenComplete(
-            (result, failure) -> {
-              if (failure == null) {
-                shared.complete(result);
-              } else {
-                shared.completeExceptionally(failure);
-              }
-            });
+    Futures.relay(Futures.attempt(call), shared);
   }
 }

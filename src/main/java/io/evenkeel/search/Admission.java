@@ -3,12 +3,16 @@ package io.evenkeel.search;
 import java.time.Duration;
 
 /**
- * Decides which searches to shed. A burst may queue, because it drains. A queue that has stood for
- * a while, or holds half a second of work, only adds delay, so it is then cut to what the cluster
- * finishes in a tenth of a second. Thread-safe.
+ * Decides which of a lane's searches to shed. A burst may queue, because it drains. A queue that
+ * has stood for a while, or holds half a second of work, only adds delay, so it is then cut to what
+ * the cluster finishes in a tenth of a second. Thread-safe.
  *
  * <p>The queue is judged by its mean length, not its least: answers come a frame at a time, so even
  * a standing queue is short for a moment.
+ *
+ * <p>Searches with a short timeout never make a long queue, since they leave it by timing out, and
+ * in overload all of them would. So while many time out, a search is let in only if the queue ahead
+ * of it would be finished well within its timeout.
  */
 final class Admission {
   private static final int BURST_LIMIT = 4096;
@@ -16,45 +20,75 @@ final class Admission {
   private static final long WINDOW_NANOS = Duration.ofMillis(500).toNanos();
   private static final int WINDOWS_PER_QUEUE = 5;
 
-  /**
-   * How many windows a queue must stand for. Neighbours need about that long to warm to a cover.
-   */
+  /** How many windows a queue must stand for. The backlog after a failure drains in less. */
   private static final int STANDING_WINDOWS = 5;
 
   /** How many windows must shed nothing before bursts are allowed again. */
   private static final int CALM_WINDOWS = 4;
 
+  /** Many time out if more do than one for this many that finish. */
+  private static final int FINISHED_PER_TIMEOUT = 10;
+
+  /** The part of its timeout that a search may be expected to take, and the least limit then. */
+  private static final double USABLE_TIMEOUT = 0.6;
+
+  private static final int LEAST_TIMED_LIMIT = 64;
+
   private int running;
   private int limit = BURST_LIMIT;
   private int calmWindows = CALM_WINDOWS;
   private int standingWindows;
+  private boolean heedsTimeouts;
+  private int lastFinished;
+
   private long windowStartNanos;
   private int arrivals;
   private long runningAtArrivals;
   private int finished;
+  private int timedOut;
   private boolean shed;
+  private boolean shedForTimeout;
 
   Admission(long nowNanos) {
     windowStartNanos = nowNanos;
   }
 
-  synchronized boolean tryEnter(long nowNanos) {
+  /** Sheds a search if there is no room whatever it asks for, which saves parsing it. */
+  synchronized boolean shedsAny(long nowNanos) {
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
       endWindow(nowNanos);
     }
-    arrivals++;
-    runningAtArrivals += running;
-    if (running >= limit) {
-      shed = true;
+    if (running < limit) {
+      return false;
+    }
+    noteArrival();
+    shed = true;
+    return true;
+  }
+
+  synchronized boolean tryEnter(long nowNanos, long timeoutNanos) {
+    if (shedsAny(nowNanos)) {
+      return false;
+    }
+    noteArrival();
+    double inTime = lastFinished * USABLE_TIMEOUT * timeoutNanos / WINDOW_NANOS;
+    if (heedsTimeouts && running >= Math.max(LEAST_TIMED_LIMIT, inTime)) {
+      shedForTimeout = true;
       return false;
     }
     running++;
     return true;
   }
 
-  synchronized void leave() {
+  synchronized void leave(boolean byTimeout) {
     running--;
-    finished++;
+    finished += byTimeout ? 0 : 1;
+    timedOut += byTimeout ? 1 : 0;
+  }
+
+  private void noteArrival() {
+    arrivals++;
+    runningAtArrivals += running;
   }
 
   private void endWindow(long nowNanos) {
@@ -69,10 +103,14 @@ final class Admission {
       calmWindows = (int) Math.min(CALM_WINDOWS, calmWindows + windows);
     }
     limit = calmWindows < CALM_WINDOWS ? tight : BURST_LIMIT;
+    heedsTimeouts = windows == 1 && (shedForTimeout || timedOut * FINISHED_PER_TIMEOUT > finished);
+    lastFinished = finished;
     windowStartNanos = nowNanos;
     arrivals = 0;
     runningAtArrivals = 0;
     finished = 0;
+    timedOut = 0;
     shed = false;
+    shedForTimeout = false;
   }
 }

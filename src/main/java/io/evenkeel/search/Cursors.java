@@ -34,15 +34,7 @@ final class Cursors {
     if (scoreKey(plan) < 0 || plan.after().isEmpty()) {
       return plan;
     }
-    List<SortValue> after = marked(plan, plan.after(), 0);
-    return new Plan(
-        plan.query(),
-        plan.postFilter(),
-        plan.sort(),
-        after,
-        plan.topN(),
-        plan.scored(),
-        plan.aggs());
+    return plan.withAfter(marked(plan, plan.after(), 0));
   }
 
   static Hit marked(Plan plan, Hit hit, int version) {

@@ -8,38 +8,45 @@ import io.evenkeel.store.Listing;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the indexes' hits into a page of confirmed ones. A hit that is gone gives way to the next,
- * and an edited one takes the place that its new version earns, if any.
+ * and leaves the total. An edited one takes the place that its new version earns, if any.
  */
 final class Page {
-  private final Comparator<Hit> order;
+  private final Plan plan;
   private final int from;
   private final int size;
   private final Function<Listing, @Nullable Hit> recheck;
 
   // Those of earlier pages too: an edit that moves onto one pushes its last hit onto this page.
-  private final List<Hit> candidates = new ArrayList<>();
-  private final Map<String, Shown> confirmed = new HashMap<>();
+  private final List<Hit> candidates;
+
+  /** Has every candidate's id, and what to show for it once it is confirmed. */
+  private final Map<String, @Nullable Shown> confirmed;
+
   private final Set<Integer> unconfirmedServers = new TreeSet<>();
   private final Set<Integer> staleServers = new TreeSet<>();
 
   // The last hit, if unseen ones may follow it. An edit that sorts beyond cannot be shown: as a
   // paging cursor it would skip them.
   private final @Nullable Hit horizon;
+
+  private int uncounted;
   private boolean metAnEdit;
 
-  /** The hits are in order, and {@code more} says whether others may follow them. */
+  /**
+   * The hits are in order, and {@code more} says whether others may follow them.
+   *
+   * @param recheck gives an edited listing's hit whatever the plan's cursor, or null if it no
+   *     longer matches
+   */
   Page(
       Plan plan,
       List<Hit> hits,
@@ -47,22 +54,37 @@ final class Page {
       int from,
       int size,
       Function<Listing, @Nullable Hit> recheck) {
-    order = Hit.order(plan);
+    this.plan = plan;
     this.from = from;
     this.size = size;
     this.recheck = recheck;
     horizon = more && !hits.isEmpty() ? hits.getLast() : null;
-    Set<String> ids = new HashSet<>();
-    hits.stream().filter(hit -> ids.add(hit.id())).forEach(candidates::add);
+    candidates = new ArrayList<>(hits.size());
+    confirmed = HashMap.newHashMap(hits.size());
+    for (Hit hit : hits) {
+      confirmed.put(hit.id(), null);
+      if (confirmed.size() > candidates.size()) {
+        candidates.add(hit);
+      }
+    }
+    uncounted = hits.size() - candidates.size();
+  }
+
+  /** The hits that are on the page, as things stand. */
+  List<Hit> hits() {
+    int count = candidates.size();
+    return candidates.subList(Math.min(from, count), Math.min(from + size, count));
   }
 
   /** The hits to read next. When there are none, the page is as full as it can be. */
   List<Hit> unconfirmed() {
-    return onPage().filter(hit -> !confirmed.containsKey(hit.id())).toList();
-  }
-
-  private Stream<Hit> onPage() {
-    return candidates.stream().skip(from).limit(size);
+    List<Hit> open = new ArrayList<>();
+    for (Hit hit : hits()) {
+      if (confirmed.get(hit.id()) == null) {
+        open.add(hit);
+      }
+    }
+    return open;
   }
 
   /** Whether a hit has been edited, and can be checked again only against its whole source. */
@@ -78,10 +100,9 @@ final class Page {
       case ReadResult.Found(Listing listing) -> {
         drop(hit, staleServers);
         Hit edited = recheck.apply(listing);
-        if (edited != null && (horizon == null || order.compare(edited, horizon) <= 0)) {
-          confirmed.put(hit.id(), new Shown(edited, listing, true));
-          candidates.add(edited);
-          candidates.sort(order);
+        if (edited != null) {
+          uncounted--;
+          place(edited, listing);
         }
       }
       case ReadResult.Absent _ -> drop(hit, staleServers);
@@ -89,9 +110,25 @@ final class Page {
     }
   }
 
+  private void place(Hit edited, Listing listing) {
+    Comparator<Hit> order = Hit.order(plan);
+    if ((plan.after().isEmpty() || plan.compare(edited.sort(), plan.after()) > 0)
+        && (horizon == null || order.compare(edited, horizon) <= 0)) {
+      confirmed.put(edited.id(), new Shown(edited, listing, true));
+      candidates.add(edited);
+      candidates.sort(order);
+    }
+  }
+
   private void drop(Hit hit, Set<Integer> blamed) {
     candidates.remove(hit);
     blamed.add(hit.server());
+    uncounted++;
+  }
+
+  /** How many hits the indexes counted that turned out not to match, or could not be confirmed. */
+  int uncounted() {
+    return uncounted;
   }
 
   /** Whether hits were dropped that a deeper search could replace. */
@@ -100,7 +137,14 @@ final class Page {
   }
 
   List<Shown> shown() {
-    return onPage().map(hit -> confirmed.get(hit.id())).filter(Objects::nonNull).toList();
+    List<Shown> shown = new ArrayList<>(Math.min(size, candidates.size()));
+    for (Hit hit : hits()) {
+      Shown each = confirmed.get(hit.id());
+      if (each != null) {
+        shown.add(each);
+      }
+    }
+    return shown;
   }
 
   /** The owners of hits that nobody could vouch for. */

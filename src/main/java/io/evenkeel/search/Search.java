@@ -3,7 +3,9 @@ package io.evenkeel.search;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.fanout.Answer;
+import io.evenkeel.fanout.FanOut;
 import io.evenkeel.fanout.Job;
+import io.evenkeel.fanout.Scope;
 import io.evenkeel.index.Recheck;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
@@ -13,6 +15,7 @@ import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
+import io.evenkeel.replication.ReadResult;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
@@ -21,13 +24,19 @@ import io.evenkeel.search.SearchResult.Shown;
 import io.evenkeel.store.Excerpt;
 import io.evenkeel.store.Listing;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** One search from plan to confirmed page, with the second tries that it may need. */
+/**
+ * One search from plan to confirmed page, with the second tries that it may need. It passes from
+ * thread to thread, and is on one at a time.
+ */
 final class Search {
   /** Spare hits, so that a few deleted ones need no second search. */
   private static final int SPARE_HITS = 2;
@@ -48,49 +57,79 @@ final class Search {
   private final SearchRequest request;
   private final Plan plan;
   private final int statisticsVersion;
-  private final @Nullable Set<Integer> onlyServers;
+  private final Scope scope;
+  private final Executor worker;
+  private final CompletableFuture<SearchResult> result = new CompletableFuture<>();
+  private long deadlineNanos;
   private long refillUntilNanos;
   private int spareHits = SPARE_HITS;
   private int mapRetries;
 
+  /** Edited hits are checked again on the worker, because that takes too long for a loop. */
   Search(
       SearchService.Parts parts,
       IndexInfo index,
       SearchRequest request,
       int statisticsVersion,
-      @Nullable Set<Integer> onlyServers) {
+      @Nullable Set<Integer> onlyServers,
+      Executor worker) {
     this.parts = parts;
     this.index = index;
     this.request = request;
     this.statisticsVersion = statisticsVersion;
-    this.onlyServers = onlyServers;
+    this.worker = worker;
+    scope = onlyServers == null ? Scope.ALL : Scope.of(onlyServers);
     plan = Cursors.unmarked(request.plan());
   }
 
   /** Searches, for no longer than the request allows. */
   CompletableFuture<SearchResult> start() {
     ClusterMap asOf = parts.settled().having(index);
-    CompletableFuture<SearchResult> result = run(asOf);
     Duration timeout = request.timeout();
     if (timeout != null) {
+      deadlineNanos = parts.loop().nowNanos() + timeout.toNanos();
       Loop.Timer timer = parts.loop().schedule(timeout, () -> result.complete(timedOut(asOf)));
       result.whenComplete((_, _) -> timer.cancel());
     }
+    Futures.relay(Futures.attempt(() -> run(asOf)), result);
     return result;
   }
 
   private SearchResult timedOut(ClusterMap asOf) {
-    Set<Integer> asked = asked(asOf);
+    List<Integer> owners = parts.fanOut().owners(asOf, scope);
     return new SearchResult(
-        request, Partial.EMPTY, List.of(), Float.NaN, asked.size(), named(asked), true);
+        request,
+        Partial.EMPTY,
+        List.of(),
+        Float.NaN,
+        asked(owners.size()),
+        named(owners),
+        true,
+        -1);
   }
 
-  private Set<Integer> asked(ClusterMap asOf) {
-    return onlyServers == null ? parts.fanOut().owners(asOf) : onlyServers;
+  /** A server that was asked for by name counts even if it owns nothing. */
+  private int asked(int owners) {
+    Set<Integer> only = scope.only();
+    return only == null ? owners : only.size();
   }
 
-  private List<ServerInfo> named(Set<Integer> servers) {
-    return servers.stream().map(parts.maps().current()::server).toList();
+  private List<ServerInfo> named(Collection<Integer> servers) {
+    return servers.isEmpty()
+        ? List.of()
+        : servers.stream().map(parts.maps().current()::server).toList();
+  }
+
+  /** That long, or until the request's own timeout if that is sooner. */
+  private Duration atMost(Duration wait) {
+    return request.timeout() == null
+        ? wait
+        : Duration.ofNanos(Math.min(wait.toNanos(), deadlineNanos - parts.loop().nowNanos()));
+  }
+
+  /** Once it has, nothing more is asked of any server, and the timer gives the result. */
+  private boolean hasTimedOut() {
+    return request.timeout() != null && parts.loop().nowNanos() - deadlineNanos >= 0;
   }
 
   private CompletableFuture<SearchResult> run(ClusterMap asOf) {
@@ -102,9 +141,13 @@ final class Search {
     Plan deeper = plan.withTopN(request.size() == 0 ? 0 : plan.topN() + spareHits);
     Job job =
         spareHits == SPARE_HITS && deeper.topN() > 0
-            ? Job.sparing(deeper, plan.topN(), asked(asOf).size())
+            ? Job.sparing(deeper, plan.topN(), asked(parts.fanOut().lastOwners()))
             : Job.inFull(deeper);
-    return fanOut(job, asOf).thenCompose(answer -> answered(asOf, answer));
+    long waitNanos = atMost(FanOut.LONGEST_WAIT).toNanos();
+    return parts
+        .fanOut()
+        .search(job, asOf, scope, parts.loop().nowNanos() + waitNanos)
+        .thenCompose(answer -> answered(asOf, answer));
   }
 
   /**
@@ -124,46 +167,71 @@ final class Search {
     return map;
   }
 
-  private CompletableFuture<Answer> fanOut(Job job, ClusterMap asOf) {
-    if (onlyServers == null) {
-      return parts.fanOut().search(job, asOf, 0, Integer.MAX_VALUE);
-    }
-    var answers =
-        onlyServers.stream()
-            .map(server -> parts.fanOut().search(job, asOf, server, server))
-            .toList();
-    return Futures.all(answers).thenApply(all -> Answer.merge(job.plan(), all, List.of()));
-  }
-
   private CompletableFuture<SearchResult> answered(ClusterMap asOf, Answer answer) {
-    Answer.Problem problem = answer.problem();
-    if (problem != null) {
-      throw problem.toException();
-    } else if (answer.redefinedBy() > parts.maps().current().version()) {
-      return catchUp(answer.redefinedBy())
-          .thenComposeAsync(_ -> answered(asOf, answer), parts.loop());
+    ClusterMap newest = parts.maps().current();
+    long redefinedBy = answer.coverage().redefinedBy();
+    if (hasTimedOut()) {
+      return result;
+    } else if (redefinedBy > newest.version()) {
+      return catchUp(redefinedBy).thenComposeAsync(_ -> answered(asOf, answer), parts.loop());
     }
-    if (answer.missing().isEmpty() || mapRetries++ >= MAP_RETRIES) {
-      return confirm(asOf, answer);
-    }
-    // The servers may have refused an old map version, and their replies make this node catch up.
-    return pause()
-        .thenCompose(
-            _ -> {
-              ClusterMap newest = parts.maps().current();
-              return newest.version() > asOf.version() ? run(newest) : confirm(asOf, answer);
-            });
+    // Owners that are missing for any other reason would be missing again, at twice the cost.
+    boolean outdated =
+        !answer.coverage().missing().isEmpty()
+            && newest.version() > asOf.version()
+            && (answer.coverage().outdated() || !SettledMap.has(newest, index));
+    return outdated && mapRetries++ < MAP_RETRIES ? run(newest) : confirm(answer);
   }
 
-  private CompletableFuture<SearchResult> confirm(ClusterMap asOf, Answer answer) {
+  private CompletableFuture<SearchResult> confirm(Answer answer) {
     List<Hit> hits = answer.partial().hits();
     var page = new Page(plan, hits, answer.more(), request.from(), request.size(), this::recheck);
-    return fill(page)
+    return fill(answer, page);
+  }
+
+  private CompletableFuture<SearchResult> fill(Answer answer, Page page) {
+    List<Hit> hits = page.unconfirmed();
+    if (hasTimedOut()) {
+      return result;
+    } else if (hits.isEmpty()) {
+      boolean refill = page.isShort() && page.unconfirmedServers().isEmpty() && mayRefill();
+      return refill ? searchDeeper() : completedFuture(result(answer, page));
+    }
+    Duration timeout =
+        page.unconfirmedServers().isEmpty() ? CONFIRM_TIMEOUT : CONFIRM_TIMEOUT.dividedBy(20);
+    boolean whole =
+        request.highlighter() != null
+            || page.needsWholeListings()
+            || request.source().equals(SourceFilter.ALL);
+    List<String> ids = new ArrayList<>(hits.size());
+    hits.forEach(hit -> ids.add(hit.id()));
+    return parts
+        .documents()
+        .read(index.id(), ids, whole ? Excerpt.WHOLE : request.source(), atMost(timeout))
         .thenCompose(
-            _ -> {
-              boolean refill = page.isShort() && page.unconfirmedServers().isEmpty() && mayRefill();
-              return refill ? searchDeeper() : completedFuture(result(asOf, answer, page));
-            });
+            reads ->
+                whole && hasAnEdit(hits, reads)
+                    ? completedFuture(reads)
+                        .thenComposeAsync(_ -> accept(answer, page, hits, reads, true), worker)
+                    : accept(answer, page, hits, reads, whole));
+  }
+
+  private static boolean hasAnEdit(List<Hit> hits, List<ReadResult> reads) {
+    for (int i = 0; i < hits.size(); i++) {
+      if (reads.get(i) instanceof ReadResult.Found(Listing listing)
+          && listing.seqNo() != hits.get(i).seqNo()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private CompletableFuture<SearchResult> accept(
+      Answer answer, Page page, List<Hit> hits, List<ReadResult> reads, boolean whole) {
+    for (int i = 0; i < hits.size(); i++) {
+      page.accept(hits.get(i), reads.get(i), whole);
+    }
+    return fill(answer, page);
   }
 
   /** The first round asks each owner for few hits, so however long it took, a full one follows. */
@@ -176,67 +244,45 @@ final class Search {
   }
 
   private CompletableFuture<SearchResult> searchDeeper() {
-    CompletableFuture<Void> ready = spareHits > plan.topN() * 4 ? pause() : completedFuture(null);
+    CompletableFuture<Void> ready =
+        spareHits > plan.topN() * 4 ? parts.loop().after(RETRY_PAUSE) : completedFuture(null);
     spareHits = Math.min(MAX_SPARE_HITS, 2 * spareHits + plan.topN());
     return ready.thenCompose(_ -> run(parts.settled().having(index)));
   }
 
-  private CompletableFuture<Void> fill(Page page) {
-    List<Hit> hits = page.unconfirmed();
-    if (hits.isEmpty()) {
-      return completedFuture(null);
-    }
-    Duration timeout =
-        page.unconfirmedServers().isEmpty() ? CONFIRM_TIMEOUT : CONFIRM_TIMEOUT.dividedBy(20);
-    boolean whole =
-        request.highlighter() != null
-            || page.needsWholeListings()
-            || request.source().equals(SourceFilter.ALL);
-    return parts
-        .documents()
-        .read(
-            index.id(),
-            hits.stream().map(Hit::id).toList(),
-            whole ? Excerpt.WHOLE : request.source(),
-            timeout)
-        .thenComposeAsync(
-            reads -> {
-              for (int i = 0; i < hits.size(); i++) {
-                page.accept(hits.get(i), reads.get(i), whole);
-              }
-              return fill(page);
-            },
-            parts.loop());
-  }
-
+  /** Without the cursor, since a listing that has moved before it is still in the total. */
   private @Nullable Hit recheck(Listing listing) {
-    return Recheck.hit(Schema.parse(index.definition()), plan, listing);
+    return Recheck.hit(Schema.parse(index.definition()), plan.withAfter(List.of()), listing);
   }
 
-  private SearchResult result(ClusterMap asOf, Answer answer, Page page) {
-    var missing = new TreeSet<>(answer.missing());
+  private SearchResult result(Answer answer, Page page) {
+    var missing = new TreeSet<>(answer.coverage().missing());
     missing.addAll(page.unconfirmedServers());
     if (page.isShort() && page.unconfirmedServers().isEmpty()) {
       missing.addAll(page.shortOf());
     }
-    List<Shown> shown =
-        page.shown().stream()
-            .map(
-                each ->
-                    new Shown(
-                        Cursors.marked(plan, each.hit(), statisticsVersion),
-                        each.listing(),
-                        each.whole()))
-            .toList();
-    List<Hit> best =
-        request.from() == 0 ? shown.stream().map(Shown::hit).toList() : answer.partial().hits();
-    float maxScore = (float) best.stream().mapToDouble(Hit::score).max().orElse(Double.NaN);
-    int servers = Math.max(asked(asOf).size(), missing.size());
+    List<Shown> shown = page.shown();
+    float maxScore = Float.NaN;
+    for (Hit hit : request.from() == 0 ? page.hits() : answer.partial().hits()) {
+      maxScore = maxScore >= hit.score() ? maxScore : hit.score();
+    }
+    if (!plan.sort().isEmpty()) {
+      shown.replaceAll(
+          each ->
+              new Shown(
+                  Cursors.marked(plan, each.hit(), statisticsVersion),
+                  each.listing(),
+                  each.whole()));
+    }
+    Partial merged = answer.partial();
     return new SearchResult(
-        request, answer.partial(), shown, maxScore, servers, named(missing), false);
-  }
-
-  private CompletableFuture<Void> pause() {
-    return parts.loop().after(RETRY_PAUSE);
+        request,
+        new Partial(merged.total() - page.uncounted(), merged.hits(), merged.aggs()),
+        shown,
+        maxScore,
+        Math.max(asked(answer.owners()), missing.size()),
+        named(missing),
+        false,
+        answer.coverage().slowest());
   }
 }

@@ -10,12 +10,14 @@ import java.util.List;
 /**
  * The answer to a search.
  *
- * @param merged the total and the aggregations. Its hits are unconfirmed and not to be shown
+ * @param merged the total, less the hits that were dropped, and the aggregations. Its hits are
+ *     unconfirmed and not to be shown
  * @param page the hits to show
  * @param maxScore the best score of any hit, or NaN if there is none
  * @param servers how many servers were asked
  * @param missing the servers of which some listings may be left out
  * @param timedOut whether the request's own timeout ended it, which leaves every server missing
+ * @param slowest the id of the server whose answer came last, or -1
  */
 public record SearchResult(
     SearchRequest request,
@@ -24,7 +26,8 @@ public record SearchResult(
     float maxScore,
     int servers,
     List<ServerInfo> missing,
-    boolean timedOut) {
+    boolean timedOut,
+    int slowest) {
 
   /**
    * A hit with the current version of its listing.

@@ -1,9 +1,11 @@
 package io.evenkeel.search;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.Objects.requireNonNullElse;
 
 import io.evenkeel.fanout.FanOut;
-import io.evenkeel.fanout.Tuning;
+import io.evenkeel.fanout.Lane;
+import io.evenkeel.fanout.PeerFigures;
+import io.evenkeel.fanout.PlanCost;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.query.SearchRequest;
@@ -17,17 +19,20 @@ import io.evenkeel.runtime.Loop;
 import io.evenkeel.statistics.Statistics;
 import io.evenkeel.statistics.StatisticsClient;
 import io.evenkeel.tree.Tree;
+import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a router's searches. Thread-safe. */
 public final class SearchService {
-  /** What every search uses. */
+  /** What the searches of one lane use. The loop is the fan-out's. */
   record Parts(
       Loop loop, MapSource maps, SettledMap settled, FanOut fanOut, DocumentClient documents) {}
 
@@ -36,18 +41,37 @@ public final class SearchService {
   private static final CompletionException SHED =
       new CompletionException(ApiException.overloaded("too many searches are waiting"));
 
-  private final Parts parts;
+  private record Track(Parts parts, Admission admission) {}
+
+  private final Track cheap;
+  private final Track costly;
   private final StatisticsClient statistics;
-  private final Admission admission;
   private final Absences absences;
 
+  /** Each lane has a loop of its own, so that merging a large page holds up no cheap search. */
   public SearchService(
-      Loop loop, Calls calls, MapSource maps, Tree tree, DocumentClient documents) {
-    var fanOut = new FanOut(loop, calls, maps, Tuning.fromSystemProperties());
-    parts = new Parts(loop, maps, new SettledMap(loop, maps), fanOut, documents);
-    statistics = new StatisticsClient(loop, calls, tree, maps, ForkJoinPool.commonPool());
-    admission = new Admission(loop.nowNanos());
-    absences = new Absences(loop, maps);
+      Loop loop,
+      Loop costlyLoop,
+      Calls calls,
+      MapSource maps,
+      Tree tree,
+      DocumentClient documents) {
+    var settled = new SettledMap(loop, maps);
+    BiFunction<Loop, Lane, Track> track =
+        (own, lane) -> {
+          var fanOut = new FanOut(own, calls, maps, lane, FanOut.DIRECT_OWNERS);
+          return new Track(
+              new Parts(own, maps, settled, fanOut, documents), new Admission(own.nowNanos()));
+        };
+    cheap = track.apply(loop, Lane.CHEAP);
+    costly = track.apply(costlyLoop, Lane.COSTLY);
+    statistics = new StatisticsClient(costlyLoop, calls, tree, maps, ForkJoinPool.commonPool());
+    absences = new Absences(costlyLoop, maps);
+  }
+
+  /** How each server that this router asks has done with cheap searches. */
+  public List<PeerFigures> peers() {
+    return cheap.parts.fanOut.figures();
   }
 
   /**
@@ -63,12 +87,37 @@ public final class SearchService {
       Function<TermStatistics, SearchRequest> parse,
       @Nullable Set<Integer> onlyServers,
       Executor caller) {
-    if (!admission.tryEnter(parts.loop.nowNanos())) {
+    if (cheap.admission.shedsAny(cheap.parts.loop.nowNanos())) {
       return CompletableFuture.failedFuture(SHED);
     }
-    return Futures.attempt(() -> plan(index, parse, onlyServers))
-        .thenComposeAsync(Search::start, parts.loop)
-        .whenCompleteAsync((_, _) -> admission.leave(), caller);
+    return Futures.attempt(() -> admit(index, parse, onlyServers, caller));
+  }
+
+  private CompletableFuture<SearchResult> admit(
+      IndexInfo index,
+      Function<TermStatistics, SearchRequest> parse,
+      @Nullable Set<Integer> onlyServers,
+      Executor caller) {
+    Statistics newest = statistics.newest(index.id());
+    var none = new NoStatistics();
+    SearchRequest request = parse.apply(newest.version() == 0 ? none : newest);
+    Track track = PlanCost.isCostly(request.plan()) ? costly : cheap;
+    Duration timeout = requireNonNullElse(request.timeout(), FanOut.LONGEST_WAIT);
+    if (!track.admission.tryEnter(track.parts.loop.nowNanos(), timeout.toNanos())) {
+      return CompletableFuture.failedFuture(SHED);
+    }
+    BiFunction<SearchRequest, Statistics, CompletableFuture<SearchResult>> start =
+        (parsed, used) ->
+            new Search(track.parts, index, parsed, used.version(), onlyServers, caller).start();
+    return Futures.attempt(
+            () -> {
+              var other = otherStatistics(index, request, newest, none);
+              return other == null
+                  ? start.apply(request, newest)
+                  : other.thenCompose(found -> start.apply(parse.apply(found), found));
+            })
+        .whenCompleteAsync(
+            (result, _) -> track.admission.leave(result != null && result.timedOut()), caller);
   }
 
   /**
@@ -81,23 +130,13 @@ public final class SearchService {
     return refreshed;
   }
 
-  private CompletableFuture<Search> plan(
-      IndexInfo index,
-      Function<TermStatistics, SearchRequest> parse,
-      @Nullable Set<Integer> onlyServers) {
-    Statistics newest = statistics.newest(index.id());
-    var none = new NoStatistics();
-    SearchRequest request = parse.apply(newest.version() == 0 ? none : newest);
+  /** The statistics to parse the request again with, or null if the newest here will do. */
+  private @Nullable CompletableFuture<Statistics> otherStatistics(
+      IndexInfo index, SearchRequest request, Statistics newest, NoStatistics none) {
     int pinned = Cursors.versionIn(request.plan());
-    CompletableFuture<Statistics> other;
     if (pinned != 0 && pinned != newest.version()) {
-      other = statistics.pinned(index.id(), pinned);
-    } else if (none.wanted() && request.plan().scored()) {
-      other = statistics.first(index.id());
-    } else {
-      return completedFuture(new Search(parts, index, request, newest.version(), onlyServers));
+      return statistics.pinned(index.id(), pinned);
     }
-    return other.thenApply(
-        found -> new Search(parts, index, parse.apply(found), found.version(), onlyServers));
+    return none.wanted() && request.plan().scored() ? statistics.first(index.id()) : null;
   }
 }

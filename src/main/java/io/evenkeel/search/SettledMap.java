@@ -11,7 +11,7 @@ final class SettledMap {
   private static final Duration AGE = Duration.ofMillis(700);
 
   private final MapSource maps;
-  private ClusterMap settled = ClusterMap.EMPTY;
+  private volatile ClusterMap settled = ClusterMap.EMPTY;
 
   SettledMap(Loop loop, MapSource maps) {
     this.maps = maps;
@@ -23,7 +23,8 @@ final class SettledMap {
 
   /** The newest map instead, while the index or the groups are younger than that. */
   ClusterMap having(IndexInfo index) {
-    return settled.laidOut() && has(settled, index) ? settled : maps.current();
+    ClusterMap old = settled;
+    return old.laidOut() && has(old, index) ? old : maps.current();
   }
 
   static boolean has(ClusterMap map, IndexInfo index) {

@@ -4,7 +4,7 @@
  *
  * <p>A hit is <em>confirmed</em> by reading its listing from the record store, which is what makes
  * deletes and edits exact although the indexes trail. {@link io.evenkeel.search.SearchService} may
- * be called from any thread; the rest is confined to its loop.
+ * be called from any thread.
  */
 @NullMarked
 package io.evenkeel.search;

@@ -4,7 +4,6 @@ import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.fanout.Relay;
 import io.evenkeel.fanout.ShareServer;
-import io.evenkeel.fanout.Tuning;
 import io.evenkeel.forward.ForwardingNetwork;
 import io.evenkeel.index.ServerIndex;
 import io.evenkeel.map.Command;
@@ -152,7 +151,7 @@ public final class ServerNode implements AutoCloseable {
                 pool("reads", 4),
                 headroom,
                 Replication.Limits.DEFAULT));
-    serveSearches(tree, index, replication);
+    serveSearches(self.server(), tree, index, replication);
     placement.moveWith(replication);
     replication.failure().thenAccept(failure::complete);
     replication.start();
@@ -161,14 +160,14 @@ public final class ServerNode implements AutoCloseable {
     joined.complete(maps.current().version());
   }
 
-  private void serveSearches(Tree tree, ServerIndex index, Replication replication) {
+  private void serveSearches(int self, Tree tree, ServerIndex index, Replication replication) {
     Codec.accept(SourceFilter.class);
     ThreadLoop relay = loop("relay");
     var threads =
         new ShareServer.Threads(
             pool("search", SEARCH_THREADS), pool("costly-search", SEARCH_THREADS));
-    Relay.serve(relay, calls, maps, Tuning.fromSystemProperties());
-    ShareServer.serve(relay, calls, maps, new ServedShares(index), replication, threads);
+    Relay.serve(relay, calls, maps);
+    ShareServer.serve(self, relay, calls, maps, new ServedShares(index), replication, threads);
     Publisher.start(
         loop("statistics"), calls, tree, maps, index::readServed, pool("term-counts", 1));
   }

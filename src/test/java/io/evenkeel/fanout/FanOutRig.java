@@ -35,16 +35,21 @@ final class FanOutRig {
   final Map<Integer, Duration> searchTimes = new HashMap<>();
   final SimNode router;
   int covers;
+
+  /** The covers that did not join a request for the server's own shares. */
+  int secondPasses;
+
   int plansRun;
   int framesQueued;
   private final Map<Integer, Long> busyUntilNanos = new HashMap<>();
-  private final FanOut fanOut;
+  final FanOut cheap;
+  private final FanOut costly;
 
-  FanOutRig(long seed, int count, Tuning tuning) {
-    this(seed, Layout.example(count, 4 * count, 3, seed), tuning);
+  FanOutRig(long seed, int count, int directOwners) {
+    this(seed, Layout.example(count, 4 * count, 3, seed), directOwners);
   }
 
-  FanOutRig(long seed, ClusterMap map, Tuning tuning) {
+  FanOutRig(long seed, ClusterMap map, int directOwners) {
     world = new SimWorld(seed);
     this.map = map;
     maps = new LocalCoordinator(map, world::nowNanos);
@@ -58,16 +63,18 @@ final class FanOutRig {
               map.group(group).members().contains(id)
                   && guards.getOrDefault(id, (_, _) -> true).canAnswer(group, version);
       ShareServer.serve(
+          id,
           node,
           node.calls(),
           maps,
           (_, shares) -> open(id, shares),
           guard,
           new ShareServer.Threads(searching, searching));
-      Relay.serve(node, node.calls(), maps, tuning);
+      Relay.serve(node, node.calls(), maps);
     }
     router = world.boot(new Address("router", 1));
-    fanOut = new FanOut(router, router.calls(), maps, tuning);
+    cheap = new FanOut(router, router.calls(), maps, Lane.CHEAP, directOwners);
+    costly = new FanOut(router, router.calls(), maps, Lane.COSTLY, directOwners);
   }
 
   /** Makes the server work through its frames one at a time. */
@@ -97,7 +104,8 @@ final class FanOutRig {
   }
 
   CompletableFuture<Answer> begin(Job job) {
-    return fanOut.search(job, map, 0, Integer.MAX_VALUE);
+    FanOut fanOut = PlanCost.isCostly(job.plan()) ? costly : cheap;
+    return fanOut.search(job, map, Scope.ALL, router.nowNanos() + FanOut.LONGEST_WAIT.toNanos());
   }
 
   /** Searches for every listing, and fails if that takes longer than the limit. */
@@ -127,16 +135,17 @@ final class FanOutRig {
                     .allMatch(
                         owner ->
                             present.contains(group.id() + "/" + owner)
-                                || answer.missing().contains(owner)));
+                                || answer.coverage().missing().contains(owner)));
   }
 
   void assertComplete(Answer answer) {
-    assertThat(answer.missing()).as("seed " + world.seed()).isEmpty();
+    assertThat(answer.coverage().missing()).as("seed " + world.seed()).isEmpty();
     assertExactlyOnce(answer);
   }
 
   private ShareIndex.Snapshot open(int self, List<Share> shares) {
     covers += shares.stream().allMatch(share -> share.owner() == self) ? 0 : 1;
+    secondPasses += shares.stream().anyMatch(share -> share.owner() == self) ? 0 : 1;
     return new ShareIndex.Snapshot() {
       @Override
       public List<Integer> refused() {

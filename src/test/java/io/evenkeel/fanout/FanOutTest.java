@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Hit;
-import io.evenkeel.query.result.Partial;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
-import io.evenkeel.wire.Codec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,8 +19,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FanOutTest {
-  private static final Tuning DIRECT = new Tuning(64, 0.05);
-  private static final Tuning RELAYED = new Tuning(4, 0.05);
+  private static final int DIRECT = 64;
+  private static final int RELAYED = 4;
   private static final Duration QUICKLY = Duration.ofMillis(20);
 
   private FanOutRig rig = new FanOutRig(1, 12, DIRECT);
@@ -103,10 +101,15 @@ class FanOutTest {
   }
 
   @Test
-  void aDeadServersSharesGoToFewNeighbours() {
+  void aDeadServersSharesGoToFewNeighboursAndThenCostNoSecondPass() {
     rig.servers.get(3).crash(false);
+
     rig.assertComplete(rig.search(QUICKLY));
     assertThat(rig.covers).as("of 8 in the other zones").isLessThanOrEqualTo(5);
+
+    rig.secondPasses = 0;
+    rig.assertComplete(rig.search(QUICKLY));
+    assertThat(rig.secondPasses).isZero();
   }
 
   @Test
@@ -141,7 +144,7 @@ class FanOutTest {
 
     Answer answer = rig.search(Duration.ofSeconds(2));
 
-    assertThat(answer.missing()).containsExactlyInAnyOrderElementsOf(members);
+    assertThat(answer.coverage().missing()).containsExactlyInAnyOrderElementsOf(members);
     rig.assertExactlyOnce(answer);
   }
 
@@ -166,8 +169,8 @@ class FanOutTest {
   @Test
   void aShareThatStaysRefusedSlowsOnlyTheFirstSearches() {
     refuseGroupZeroWhile(() -> true);
-    assertThat(rig.search(Duration.ofMillis(1700)).missing()).hasSize(3);
-    assertThat(rig.search(QUICKLY).missing()).hasSize(3);
+    assertThat(rig.search(Duration.ofMillis(1700)).coverage().missing()).hasSize(3);
+    assertThat(rig.search(QUICKLY).coverage().missing()).hasSize(3);
   }
 
   private void refuseGroupZeroWhile(BooleanSupplier refusing) {
@@ -186,28 +189,23 @@ class FanOutTest {
       hedged += rig.world.nowNanos() - startNanos < Duration.ofMillis(100).toNanos() ? 1 : 0;
       rig.world.runFor(Duration.ofMillis(300)); // With a queue, it would be set aside instead.
     }
-    assertThat(hedged).as("5% of 1,200 requests").isBetween(55, 60);
+    assertThat(hedged).isGreaterThan(10);
+    double seconds = rig.world.nowNanos() / 1e9;
+    assertThat((double) rig.secondPasses)
+        .as("5% of 1,200 requests, 4 a second, and the savings, at half the cost each")
+        .isLessThan(2 * (60 + 4 * seconds + 20));
   }
 
   @Test
-  void aCoverIsNeverHedged() {
+  void aSlowServerIsHedgedWhetherOrNotItCoversADeadOne() {
     rig.servers.get(0).crash(false);
-    int waitedFor = 0;
     for (int slow = 1; slow < 12; slow++) {
       rig.searchTimes.clear();
-      IntStream.range(0, 20).forEach(_ -> rig.search(Duration.ofMillis(300)));
+      rig.world.runFor(Duration.ofSeconds(3));
       rig.searchTimes.put(slow, Duration.ofMillis(200));
-      long startNanos = rig.world.nowNanos();
-      rig.assertComplete(rig.search(Duration.ofMillis(300)));
-      waitedFor += rig.world.nowNanos() - startNanos > Duration.ofMillis(150).toNanos() ? 1 : 0;
-    }
-    assertThat(waitedFor).as("the neighbours that cover; the others are hedged").isBetween(1, 8);
-  }
 
-  @Test
-  void anEmptyAnswerIsAFewBytes() {
-    Answer empty = Answer.of(Plan.of(Node.ALL, 10), Partial.EMPTY);
-    assertThat(Codec.of(Answer.class).encode(empty)).hasSizeLessThan(10);
+      rig.assertComplete(rig.search(Duration.ofMillis(50)));
+    }
   }
 
   @Test
@@ -215,7 +213,9 @@ class FanOutTest {
     rig.queueFrames(3, Duration.ofMillis(40));
     assertThat(slowestOfSteadySearches(1000)).isLessThan(Duration.ofMillis(80));
     assertThat(rig.framesQueued).as("of 100 that it has time for").isBetween(80, 125);
-    assertThat(rig.covers).as("one set of at most 5 for each search").isLessThanOrEqualTo(5 * 1000);
+    assertThat(rig.secondPasses)
+        .as("5% of the requests, at half the cost each")
+        .isLessThanOrEqualTo(12 * 1000 / 10);
 
     rig.queueFrames(3, Duration.ofMillis(1));
     rig.world.runFor(Duration.ofSeconds(1));
@@ -297,7 +297,7 @@ class FanOutTest {
     relay.resume();
     rig.world.runFor(Duration.ofSeconds(1));
     long before = relay.messagesSent();
-    rig.search(QUICKLY);
+    rig.search(10, QUICKLY);
     assertThat(relay.messagesSent() - before).as("it answers only as an owner").isOne();
   }
 

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** A router that uses relays names no server that a router without them would cover. */
 class RelaysTest {
-  private static final Tuning RELAYED = new Tuning(1, 0.05);
+  private static final int RELAYED = 1;
   private static final Duration QUICKLY = Duration.ofMillis(30);
 
   /** A costly frame of one range is never hedged for being late, so its relay has its say. */
@@ -53,7 +53,7 @@ class RelaysTest {
   void aRelayThatIsCutOffIsNotBelievedForAnOutageThatHasJustEnded() {
     var rig = new FanOutRig(1, 4, RELAYED);
     IntStream.range(0, 4).forEach(id -> rig.guards.put(id, (group, _) -> group != 0));
-    assertThat(rig.search(Duration.ofSeconds(4)).missing()).hasSize(3);
+    assertThat(rig.search(Duration.ofSeconds(4)).coverage().missing()).hasSize(3);
     rig.guards.clear();
     cutOffTheRelay(rig);
 
@@ -65,7 +65,7 @@ class RelaysTest {
     var rig = new FanOutRig(1, 4, RELAYED);
     IntStream.range(0, 4).forEach(id -> rig.guards.put(id, (_, _) -> false));
     IntStream.range(0, 4).forEach(id -> rig.searchTimes.put(id, Duration.ofSeconds(2)));
-    assertThat(rig.search(Duration.ofSeconds(20)).missing()).hasSize(4);
+    assertThat(rig.search(Duration.ofSeconds(20)).coverage().missing()).hasSize(4);
     rig.guards.clear();
     rig.searchTimes.clear();
     cutOffTheRelay(rig);
@@ -102,22 +102,22 @@ class RelaysTest {
   void aLastingOutageIsNotSearchedTwice() {
     var rig = new FanOutRig(1, 4, RELAYED);
     IntStream.range(0, 4).forEach(id -> rig.guards.put(id, (group, _) -> group != 0));
-    assertThat(rig.search(Duration.ofSeconds(4)).missing()).hasSize(3);
+    assertThat(rig.search(Duration.ofSeconds(4)).coverage().missing()).hasSize(3);
     rig.world.runFor(Duration.ofSeconds(1));
     long before = rig.router.messagesSent();
 
-    assertThat(rig.search(QUICKLY).missing()).hasSize(3);
+    assertThat(rig.search(QUICKLY).coverage().missing()).hasSize(3);
     assertThat(rig.router.messagesSent() - before).isOne();
   }
 
   @Test
   void aMapVersionThatHasExpiredIsGivenUpAtOnceAndNoReserveIsAsked() {
     var rig = new FanOutRig(1, 100, RELAYED);
-    var direct = new FanOutRig(1, 12, new Tuning(64, 0.05));
+    var direct = new FanOutRig(1, 12, 64);
     for (FanOutRig each : List.of(rig, direct)) {
       each.maps.apply(new Command.Drain(0));
       each.world.runFor(MapSource.KEPT);
-      assertThat(each.search(QUICKLY).missing()).hasSameSizeAs(each.servers);
+      assertThat(each.search(QUICKLY).coverage().missing()).hasSameSizeAs(each.servers);
     }
     assertThat(rig.router.messagesSent()).as("9 ranges").isEqualTo(9 * Ranges.RELAYS);
   }
@@ -126,9 +126,10 @@ class RelaysTest {
   void anAnswerSaysIfItsServersKnowOfALaterChangeToTheIndex() {
     var rig = new FanOutRig(1, 12, RELAYED);
     rig.maps.apply(new Command.Drain(0));
-    assertThat(rig.search(QUICKLY).redefinedBy()).isZero();
+    assertThat(rig.search(QUICKLY).coverage().redefinedBy()).isZero();
     rig.maps.apply(new Command.CreateIndex("jobs", "{}", 0, 1));
-    assertThat(rig.search(QUICKLY).redefinedBy()).isEqualTo(rig.maps.current().version());
+    assertThat(rig.search(QUICKLY).coverage().redefinedBy())
+        .isEqualTo(rig.maps.current().version());
   }
 
   /** Twelve ids, in ranges of four. */

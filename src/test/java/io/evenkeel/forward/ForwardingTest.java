@@ -40,7 +40,7 @@ class ForwardingTest {
       node.calls().serve(Who.class, node, _ -> completedFuture(node.self()));
       servers.add(node);
     }
-    router.network().useForwarders(router, () -> map, 64);
+    router.network().useForwarders(router, router.calls().lateness(), () -> map, 64);
     world.filter(
         (from, to, _) -> {
           if (from.equals(router.self()) || to.equals(router.self())) {
@@ -62,7 +62,7 @@ class ForwardingTest {
   void aSmallClusterAndOtherMessagesGoDirectly() {
     var other = router.calls().call(address(plain), new Who(false), TIMEOUT);
     world.runUntil(other::isDone, TIMEOUT);
-    router.network().useForwarders(router, () -> map, SERVERS);
+    router.network().useForwarders(router, router.calls().lateness(), () -> map, SERVERS);
 
     assertThat(ask(plain)).isEqualTo(address(plain));
     assertThat(other).isCompletedWithValue(address(plain));

@@ -63,7 +63,7 @@ final class Rig {
 
   private DocumentClient router(String name) {
     SimNode node = world.boot(new Address(name, 1));
-    return new RemoteDocuments(node, node, node.calls(), maps(node));
+    return new RemoteDocuments(node, node, node, node.calls(), maps(node));
   }
 
   private SimMaps maps(SimNode node) {

@@ -61,7 +61,7 @@ class AdmissionTest {
 
   private void arrive(int searches) {
     for (int i = 0; i < searches; i++) {
-      boolean entered = admission.tryEnter(nowMillis * 1_000_000);
+      boolean entered = admission.tryEnter(nowMillis * 1_000_000, Long.MAX_VALUE);
       running += entered ? 1 : 0;
       shed += entered ? 0 : 1;
     }
@@ -69,7 +69,7 @@ class AdmissionTest {
 
   private void finish(int searches) {
     for (int i = 0; i < searches && running > 0; i++, running--) {
-      admission.leave();
+      admission.leave(false);
     }
   }
 }

@@ -29,6 +29,21 @@ class PageTest {
   }
 
   @Test
+  void aHitLeavesTheTotalUnlessItsNewVersionMatchesWhereverThatSorts() {
+    changed.put("a", ReadResult.ABSENT);
+    changed.put("b", found("b", 2));
+    changed.put("c", found("c", 2));
+    rechecked.put("c", hit("c", 1));
+
+    Page withRoomForAll = fill(false, 0, 10);
+
+    assertThat(ids(withRoomForAll)).containsExactly("d", "c");
+    assertThat(withRoomForAll.uncounted()).isEqualTo(2);
+    assertThat(ids(fill(true, 0, 10))).containsExactly("d");
+    assertThat(fill(true, 0, 10).uncounted()).isEqualTo(2);
+  }
+
+  @Test
   void anEditThatNoLongerMatchesIsNotShown() {
     changed.put("b", found("b", 2));
     assertThat(ids(fill(true, 0, 2))).containsExactly("a", "c");

@@ -5,9 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.fanout.FanOut;
+import io.evenkeel.fanout.Lane;
 import io.evenkeel.fanout.ShareIndex;
 import io.evenkeel.fanout.ShareServer;
-import io.evenkeel.fanout.Tuning;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Layout;
@@ -63,6 +63,7 @@ class SearchTest {
     SearchResult result = search(Duration.ofMillis(1), id -> Integer.parseInt(id) < 50);
 
     assertThat(result.page()).map(shown -> shown.hit().id()).startsWith("50").hasSize(10);
+    assertThat(result.merged().total()).isEqualTo(MATCHES - 50);
     assertThat(result.missing()).isEmpty();
   }
 
@@ -83,6 +84,7 @@ class SearchTest {
       SimNode node = world.boot(server.address());
       Executor searching = task -> node.schedule(frameTime, task);
       ShareServer.serve(
+          server.id(),
           node,
           node.calls(),
           maps,
@@ -91,14 +93,14 @@ class SearchTest {
           new ShareServer.Threads(searching, searching));
     }
     SimNode router = world.boot(new Address("router", 1));
-    var fanOut = new FanOut(router, router.calls(), maps, new Tuning(64, 0));
+    var fanOut = new FanOut(router, router.calls(), maps, Lane.CHEAP, 64);
     var parts =
         new SearchService.Parts(
             router, maps, new SettledMap(router, maps), fanOut, new Records(deleted));
     var request =
         new SearchParser("jobs", Schema.parse(INDEX.definition()), new NoStatistics(), 0)
             .search("{}".getBytes(UTF_8), Map.of());
-    var result = new Search(parts, INDEX, request, 1, null).start();
+    var result = new Search(parts, INDEX, request, 1, null, router).start();
     assertThat(world.runUntil(result::isDone, Duration.ofSeconds(20))).isTrue();
     return result.join();
   }

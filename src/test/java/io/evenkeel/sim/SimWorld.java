@@ -47,6 +47,9 @@ public final class SimWorld {
 
   private static final Codec<Message> MESSAGES = Codec.of(Message.class);
 
+  /** With this property, a replay prints every message from that simulated time on. */
+  private static final long TRACE_FROM_MILLIS = Long.getLong("sim.traceFrom", Long.MAX_VALUE);
+
   private final long seed;
   private final SplittableRandom random;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
@@ -202,6 +205,9 @@ public final class SimWorld {
   }
 
   void transmit(SimNode sender, Address to, Message message) {
+    if (nowNanos / 1_000_000 >= TRACE_FROM_MILLIS) {
+      System.err.println(sender.self().host() + " > " + to.host() + " " + message);
+    }
     if (filter.drops(sender.self(), to, message) || random.nextDouble() < weather.lossRate) {
       return;
     }

@@ -36,6 +36,10 @@ public record Plan(
     return new Plan(query, postFilter, sort, after, count, scored, aggs);
   }
 
+  public Plan withAfter(List<SortValue> cursor) {
+    return new Plan(query, postFilter, sort, cursor, topN, scored, aggs);
+  }
+
   /** Compares two listings' sort values: negative if {@code a} is shown first. */
   public int compare(List<SortValue> a, List<SortValue> b) {
     for (int i = 0; i < sort.size(); i++) {

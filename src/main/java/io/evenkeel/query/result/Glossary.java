@@ -14,8 +14,8 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class Glossary {
   // Each asker holds a copy, and a router may ask 256 servers.
-  private static final int FULL_VALUES = 32_768;
-  private static final int FULL_BYTES = 512 << 10;
+  private static final int FULL_VALUES = 65_536;
+  private static final int FULL_BYTES = 1 << 20;
 
   private static final AtomicInteger SERIALS = new AtomicInteger();
 

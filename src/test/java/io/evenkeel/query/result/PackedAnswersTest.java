@@ -106,7 +106,7 @@ class PackedAnswersTest {
     assertThat(keysThrough(peer, List.of("nurse"))).containsExactly("nurse");
     assertThat(peer.supplementBytes).isZero();
 
-    List<String> many = IntStream.range(0, 40_000).mapToObj(Integer::toString).toList();
+    List<String> many = IntStream.range(0, 70_000).mapToObj(Integer::toString).toList();
     assertThat(keysThrough(peer, many)).isEqualTo(many);
     assertThat(keysThrough(peer, List.of("7", "nurse"))).containsExactly("7", "nurse");
     assertThat(peer.copy.known().count()).isEqualTo(2);

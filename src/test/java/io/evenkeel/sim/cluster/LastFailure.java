@@ -83,7 +83,7 @@ final class LastFailure {
   }
 
   private static boolean isComplete(Answer answer) {
-    return answer.missing().isEmpty();
+    return answer.coverage().missing().isEmpty();
   }
 
   private <T> void expect(

@@ -32,10 +32,11 @@ final class RouterProcess {
     List<Address> seeds = cluster.servers.stream().limit(8).map(s -> s.address).toList();
     node = cluster.world.boot(address);
     maps = MapFollower.start(cluster.config, seeds, node, node.network());
-    node.network().useForwarders(node, maps::current, cluster.world.directServers());
+    node.network()
+        .useForwarders(node, node.calls().lateness(), maps::current, cluster.world.directServers());
     maps.subscribe(Runnable::run, cluster.maps::saw);
     coordinators = new RemoteCoordinators(cluster.config, maps, node, node.calls());
-    documents = new RemoteDocuments(node, node.network(), node.calls(), maps);
+    documents = new RemoteDocuments(node, node, node.network(), node.calls(), maps);
   }
 
   void startIfDown() {

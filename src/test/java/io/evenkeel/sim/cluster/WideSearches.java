@@ -3,10 +3,11 @@ package io.evenkeel.sim.cluster;
 import io.evenkeel.fanout.Answer;
 import io.evenkeel.fanout.FanOut;
 import io.evenkeel.fanout.Job;
+import io.evenkeel.fanout.Lane;
 import io.evenkeel.fanout.Relay;
+import io.evenkeel.fanout.Scope;
 import io.evenkeel.fanout.ShareIndex;
 import io.evenkeel.fanout.ShareServer;
-import io.evenkeel.fanout.Tuning;
 import io.evenkeel.index.ServedListings;
 import io.evenkeel.index.Share;
 import io.evenkeel.index.SmallIndex;
@@ -44,7 +45,7 @@ final class WideSearches {
 
   private final SimCluster cluster;
   private final Tally tally;
-  private final Tuning tuning;
+  private final int directOwners;
   private final Map<ServerProcess, SimServer> served = new HashMap<>();
   private final Map<RouterProcess, Router> routers = new HashMap<>();
   private final Map<Long, Long> totalsByVersion = new HashMap<>();
@@ -52,7 +53,7 @@ final class WideSearches {
 
   /** Routers ask up to that many owners directly, and more through relays. */
   WideSearches(SimCluster cluster, Tally tally, int directOwners) {
-    tuning = new Tuning(directOwners, 0.05);
+    this.directOwners = directOwners;
     this.cluster = cluster;
     this.tally = tally;
     cluster.servers.forEach(this::serveIfNew);
@@ -92,8 +93,9 @@ final class WideSearches {
     var tree = new Tree(node.self(), server.maps, node.calls());
     MapBarrier.serve(tree, server.maps);
     Publisher.start(node, node.calls(), tree, server.maps, WideSearches::read, node);
-    Relay.serve(node, node.calls(), server.maps, tuning);
+    Relay.serve(node, node.calls(), server.maps);
     ShareServer.serve(
+        run.self().server(),
         node,
         node.calls(),
         server.maps,
@@ -142,7 +144,7 @@ final class WideSearches {
 
     Router(RouterProcess process) {
       node = process.node;
-      fanOut = new FanOut(node, node.calls(), process.maps, tuning);
+      fanOut = new FanOut(node, node.calls(), process.maps, Lane.CHEAP, directOwners);
       var tree = new Tree(node.self(), process.maps, node.calls());
       statistics = new StatisticsClient(node, node.calls(), tree, process.maps, node);
       process.maps.subscribe(node, map -> node.schedule(SETTLING, () -> settled = map));
@@ -157,13 +159,16 @@ final class WideSearches {
           answer -> cluster.world.after(Duration.ZERO, () -> check(answer, asOf, startNanos)));
       Job job = Job.inFull(Plan.of(Node.ALL, 0));
       node.execute(
-          () -> fanOut.search(job, asOf, 0, Integer.MAX_VALUE).thenAccept(result::complete));
+          () ->
+              fanOut
+                  .search(job, asOf, Scope.ALL, node.nowNanos() + FanOut.LONGEST_WAIT.toNanos())
+                  .thenAccept(result::complete));
       return result;
     }
 
     private void check(Answer answer, ClusterMap asOf, long startNanos) {
       slowestNanos = Math.max(slowestNanos, cluster.world.nowNanos() - startNanos);
-      boolean complete = answer.missing().isEmpty();
+      boolean complete = answer.coverage().missing().isEmpty();
       tally.count(complete ? COMPLETE : INCOMPLETE);
       Violation.unless(
           !complete || answer.partial().total() == total(asOf),

@@ -1,0 +1,117 @@
+package io.evenkeel.fanout;
+
+import io.evenkeel.wire.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.BiConsumer;
+
+/**
+ * The jobs that wait for a frame. Equal jobs that wait together are sent once; a job never joins a
+ * frame that has left, whose answer could be too old. Thread-safe.
+ */
+final class Backlog {
+  /**
+   * Jobs that stay together: one search, or at a relay one router's frame.
+   *
+   * @param answered gets the merged frame, and the place in it of each of the jobs
+   * @param expired runs instead, if the deadline passes before they are sent
+   */
+  record Ticket(
+      List<PackedJob> jobs,
+      long deadlineNanos,
+      BiConsumer<Merged, int[]> answered,
+      Runnable expired) {}
+
+  /** The tickets of one frame. */
+  static final class Batch {
+    final Scope.At scope;
+    final List<Ticket> expired = new ArrayList<>();
+    private final List<Ticket> tickets = new ArrayList<>();
+    private final List<int[]> places = new ArrayList<>();
+    private final List<PackedJob> distinct = new ArrayList<>();
+    private final Map<PackedJob, Integer> placeOf = new HashMap<>();
+    private long waitNanos;
+
+    private Batch(Scope.At scope) {
+      this.scope = scope;
+    }
+
+    private void add(Ticket ticket, long nowNanos) {
+      if (ticket.deadlineNanos - nowNanos <= 0) {
+        expired.add(ticket);
+        return;
+      }
+      int[] own = new int[ticket.jobs.size()];
+      for (int i = 0; i < own.length; i++) {
+        PackedJob job = ticket.jobs.get(i);
+        own[i] = placeOf.computeIfAbsent(job, _ -> distinct.size());
+        if (own[i] == distinct.size()) {
+          distinct.add(job);
+        }
+      }
+      tickets.add(ticket);
+      places.add(own);
+      waitNanos = Math.max(waitNanos, ticket.deadlineNanos - nowNanos);
+    }
+
+    int size() {
+      return distinct.size();
+    }
+
+    /** Until the last of its deadlines. */
+    long waitNanos() {
+      return waitNanos;
+    }
+
+    byte[] packedJobs() {
+      var out = new ByteWriter(256 * size());
+      distinct.forEach(job -> job.writeTo(out));
+      return out.toByteArray();
+    }
+
+    int[] mostHits() {
+      return distinct.stream().mapToInt(PackedJob::mostHits).toArray();
+    }
+
+    void answer(Merged merged) {
+      for (int i = 0; i < tickets.size(); i++) {
+        tickets.get(i).answered.accept(merged, places.get(i));
+      }
+    }
+  }
+
+  private final SequencedMap<Scope.At, Deque<Ticket>> waiting = new LinkedHashMap<>();
+  private int jobs;
+
+  /** Returns how many jobs waited before. */
+  synchronized int add(Scope.At scope, Ticket ticket) {
+    waiting.computeIfAbsent(scope, _ -> new ArrayDeque<>()).add(ticket);
+    jobs += ticket.jobs.size();
+    return jobs - ticket.jobs.size();
+  }
+
+  synchronized int size() {
+    return jobs;
+  }
+
+  /** Takes about that many jobs of one scope. Scopes take turns. Some job must be waiting. */
+  synchronized Batch take(int most, long nowNanos) {
+    Map.Entry<Scope.At, Deque<Ticket>> oldest = waiting.pollFirstEntry();
+    Deque<Ticket> tickets = oldest.getValue();
+    var batch = new Batch(oldest.getKey());
+    while (!tickets.isEmpty() && batch.size() < most) {
+      jobs -= tickets.element().jobs.size();
+      batch.add(tickets.remove(), nowNanos);
+    }
+    if (!tickets.isEmpty()) {
+      waiting.put(oldest.getKey(), tickets);
+    }
+    return batch;
+  }
+}

@@ -1,0 +1,72 @@
+package io.evenkeel.fanout;
+
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.wire.ByteReader;
+import io.evenkeel.wire.ByteWriter;
+import io.evenkeel.wire.Codec;
+import io.evenkeel.wire.Hashes;
+import java.util.Arrays;
+
+/**
+ * A {@link Job} as it travels: how many hits a merge keeps, and then the bytes of the plan that an
+ * owner runs. The router encodes it once, and a relay passes it on unread. Equal by content.
+ */
+final class PackedJob {
+  private static final Codec<Plan> PLANS = Codec.of(Plan.class);
+
+  private final int mostHits;
+  private final byte[] bytes;
+  private final int start;
+  private final int end;
+  private final int hash;
+
+  private PackedJob(int mostHits, byte[] bytes, int start, int end) {
+    this.mostHits = mostHits;
+    this.bytes = bytes;
+    this.start = start;
+    this.end = end;
+    hash = (int) Hashes.of(bytes, start, end - start);
+  }
+
+  static PackedJob of(Job job) {
+    var out = new ByteWriter(512);
+    PLANS.write(out, job.plan().withTopN(job.hitsPerOwner()));
+    return new PackedJob(job.plan().topN(), out.view().array(), 0, out.size());
+  }
+
+  /** The next job in a frame's bytes, which the reader is over. */
+  static PackedJob read(byte[] frame, ByteReader in) {
+    int mostHits = in.readSignedInt();
+    int start = in.skipBytes();
+    return new PackedJob(mostHits, frame, start, in.position());
+  }
+
+  /** What an owner runs for the next job. */
+  static Plan readPlan(ByteReader in) {
+    in.readSignedInt();
+    in.readCount(1);
+    return PLANS.read(in);
+  }
+
+  void writeTo(ByteWriter out) {
+    out.writeSigned(mostHits);
+    out.writeUnsigned(end - start);
+    out.writeRaw(bytes, start, end - start);
+  }
+
+  int mostHits() {
+    return mostHits;
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof PackedJob job
+        && job.mostHits == mostHits
+        && Arrays.equals(bytes, start, end, job.bytes, job.start, job.end);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+}

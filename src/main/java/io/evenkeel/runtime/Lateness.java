@@ -1,0 +1,238 @@
+package io.evenkeel.runtime;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+
+/**
+ * A node's one judgement of its peers, shared by searches, reads and forwarding. Thread-safe.
+ *
+ * <ul>
+ *   <li>A request is <em>overdue</em> once it has taken much longer than others like it. It may
+ *       then be made again elsewhere, within one budget, and the first answer stands.
+ *   <li>A peer is <em>late</em> while it owes an overdue request or ignores a ping. New work goes
+ *       to others, if they can take it.
+ *   <li>A peer is <em>lost</em> once it has ignored pings for the whole {@link #patienceNanos}.
+ *       Nobody waits for it any more.
+ * </ul>
+ *
+ * Silence is counted in this node's own timer periods, so its own pause makes nobody look lost.
+ */
+public final class Lateness {
+  /** No request is overdue sooner, for each hop that it makes. */
+  public static final long GRACE_NANOS = Duration.ofMillis(25).toNanos();
+
+  private static final Duration PING_PERIOD = Duration.ofMillis(100);
+
+  /**
+   * A peer that answers pings is tried again after this, as the request may just have been lost.
+   */
+  private static final int FORGIVEN_PERIODS = 10;
+
+  /** Pings end when nobody has asked about the peer for this long. */
+  private static final int FORGOTTEN_PERIODS = 100;
+
+  private static final double LEAST_PATIENCE_SECONDS = 1.5;
+
+  /** About as long as starved servers may take to evict one another. */
+  private static final double MOST_PATIENCE_SECONDS = 8;
+
+  /** What a false alarm adds to the patience, and a second takes away. */
+  private static final double PATIENCE_STEP_SECONDS = 0.3;
+
+  sealed interface Signal extends Message {}
+
+  /** Answered on the network's thread, to tell a busy peer from a frozen one. */
+  record Ping(Address peer, boolean forwardable) implements Signal {}
+
+  record Pong(Address peer) implements Signal {}
+
+  /** An overdue request. It keeps its peer late until it is settled. */
+  public final class Debt {
+    private final Doubt doubt;
+    private int periodsLeft;
+
+    private Debt(Doubt doubt, int periods) {
+      periodsLeft = periods;
+      this.doubt = doubt;
+    }
+
+    public void settle() {
+      synchronized (Lateness.this) {
+        doubt.debts.remove(this);
+      }
+    }
+  }
+
+  /** A peer that is being pinged. */
+  private static final class Doubt {
+    final Ping ping;
+    final List<Debt> debts = new ArrayList<>();
+    boolean owesPong = true;
+    int silentPeriods;
+    int unwantedPeriods;
+
+    Doubt(Ping ping) {
+      this.ping = ping;
+    }
+  }
+
+  private final Network network;
+  private final Loop loop;
+  private final RetryBudget budget;
+  private final Map<Address, Doubt> doubts = new ConcurrentHashMap<>();
+  private double raisedPatienceSeconds;
+  private long raisedAtNanos;
+
+  Lateness(Network network, Loop loop) {
+    this.network = network;
+    this.loop = loop;
+    budget = new RetryBudget(loop);
+    raisedAtNanos = loop.nowNanos();
+    network.listen(Signal.class, Runnable::run, this::receive);
+  }
+
+  /** How long a request may take before it is overdue, if others like it take the usual time. */
+  public static long allowanceNanos(long usualNanos, int hops) {
+    return hops * GRACE_NANOS + 2 * usualNanos;
+  }
+
+  public RetryBudget budget() {
+    return budget;
+  }
+
+  public boolean isLate(Address peer) {
+    return is(peer, doubt -> doubt.silentPeriods > 0 || !doubt.debts.isEmpty());
+  }
+
+  /** Whether it is late for ignoring a ping, and not just for work that it owes. */
+  public boolean isSilent(Address peer) {
+    return is(peer, doubt -> doubt.silentPeriods > 0);
+  }
+
+  public boolean isLost(Address peer) {
+    return is(peer, this::hasOutlastedPatience);
+  }
+
+  private boolean is(Address peer, Predicate<Doubt> test) {
+    Doubt doubt = doubts.get(peer);
+    if (doubt == null) {
+      return false;
+    }
+    synchronized (this) {
+      doubt.unwantedPeriods = 0;
+      return test.test(doubt);
+    }
+  }
+
+  /**
+   * How long to wait for what nobody else can give. On starved machines live peers miss pings, and
+   * their leases lapse and return, so it grows with each peer that was silent and then answered.
+   */
+  public synchronized long patienceNanos() {
+    return (long) (patienceSeconds() * 1e9);
+  }
+
+  /**
+   * Pings the peer until it answers, and at most once a period.
+   *
+   * @param forwardable whether the pings may go through a forwarder, as the request did
+   */
+  public void doubt(Address peer, boolean forwardable) {
+    if (!doubts.containsKey(peer)) {
+      var _ = doubtOf(peer, forwardable);
+    }
+  }
+
+  /** Notes an overdue request. */
+  public Debt overdue(Address peer, boolean forwardable) {
+    return owe(doubtOf(peer, forwardable), FORGIVEN_PERIODS);
+  }
+
+  /** Notes a peer that answered worse than another in its place. It is late for a few seconds. */
+  public void blame(Address peer) {
+    var _ = owe(doubtOf(peer, false), FORGOTTEN_PERIODS / 2);
+  }
+
+  private synchronized Debt owe(Doubt doubt, int periods) {
+    doubt.debts.add(new Debt(doubt, periods));
+    return doubt.debts.getLast();
+  }
+
+  /** Notes a connection that was refused or broke. The peer is late until it answers a ping. */
+  public void unreachable(Address peer, boolean forwardable) {
+    Doubt doubt = doubtOf(peer, forwardable);
+    synchronized (this) {
+      doubt.owesPong = true;
+      doubt.silentPeriods = Math.max(1, doubt.silentPeriods);
+    }
+  }
+
+  /** Pings are sent without the lock, because forwarding asks about other peers. */
+  private Doubt doubtOf(Address peer, boolean forwardable) {
+    var fresh = new Doubt(new Ping(peer, forwardable));
+    Doubt held = doubts.putIfAbsent(peer, fresh);
+    if (held != null) {
+      return held;
+    }
+    ping(fresh);
+    return fresh;
+  }
+
+  private void ping(Doubt doubt) {
+    network.send(doubt.ping.peer, doubt.ping);
+    loop.schedule(
+        PING_PERIOD,
+        () -> {
+          if (outlastsPeriod(doubt)) {
+            ping(doubt);
+          }
+        });
+  }
+
+  private synchronized boolean outlastsPeriod(Doubt doubt) {
+    doubt.silentPeriods += doubt.owesPong ? 1 : 0;
+    doubt.debts.removeIf(debt -> --debt.periodsLeft == 0);
+    boolean cleared = !doubt.owesPong && doubt.debts.isEmpty();
+    if (cleared || ++doubt.unwantedPeriods > FORGOTTEN_PERIODS) {
+      doubts.remove(doubt.ping.peer);
+      return false;
+    }
+    doubt.owesPong = true;
+    return true;
+  }
+
+  private void receive(Address from, Signal signal) {
+    switch (signal) {
+      case Ping ping -> network.send(from, new Pong(ping.peer));
+      case Pong pong -> heard(pong.peer);
+    }
+  }
+
+  private synchronized void heard(Address peer) {
+    Doubt doubt = doubts.get(peer);
+    if (doubt != null) {
+      if (doubt.silentPeriods > 0 && !hasOutlastedPatience(doubt)) {
+        raisedPatienceSeconds = patienceSeconds() + PATIENCE_STEP_SECONDS;
+        raisedAtNanos = loop.nowNanos();
+      }
+      doubt.owesPong = false;
+      doubt.silentPeriods = 0;
+    }
+  }
+
+  private boolean hasOutlastedPatience(Doubt doubt) {
+    return doubt.silentPeriods * PING_PERIOD.toNanos() >= patienceNanos();
+  }
+
+  private double patienceSeconds() {
+    double sinceSeconds = (loop.nowNanos() - raisedAtNanos) / 1e9;
+    return Math.clamp(
+        raisedPatienceSeconds - PATIENCE_STEP_SECONDS * sinceSeconds,
+        LEAST_PATIENCE_SECONDS,
+        MOST_PATIENCE_SECONDS);
+  }
+}
