@@ -129,7 +129,7 @@ final class Simulation {
       busyUntilNanos = now;
       now = anyWaiting() ? now : end;
       for (GroupRun group : groups) {
-        if (now == end && !anyLeft(group) || random.nextBoolean()) {
+        if ((now == end && !anyLeft(group)) || random.nextBoolean()) {
           group.landWrites();
         }
       }

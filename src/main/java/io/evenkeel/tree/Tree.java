@@ -20,7 +20,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,7 +84,8 @@ public final class Tree {
 
   /** Puts the question to the {@link #root} alone, in the same way. */
   public <A> CompletableFuture<Gathered<A>> askRoot(Question<A> question, Duration timeout) {
-    return gather(question, Stream.ofNullable(root()).toList(), timeout);
+    ServerInfo root = root();
+    return gather(question, root == null ? List.of() : List.of(root), timeout);
   }
 
   @SuppressWarnings("unchecked") // The question's declaration names its answer type.

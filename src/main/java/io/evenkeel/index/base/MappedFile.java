@@ -34,6 +34,7 @@ final class MappedFile {
   }
 
   /** Checking it also reads in every page, so that no search waits for one. */
+  @SuppressWarnings("MustBeClosedChecker") // The file that it returns closes the arena.
   static MappedFile open(Path path, FoldPace pace) throws IOException {
     Arena arena = Arena.ofShared();
     try (var channel = FileChannel.open(path)) {

@@ -75,7 +75,7 @@ final class PhraseCounter implements PhraseIndex.Counter {
   }
 
   private static long hinted(long start, long end, int detail) {
-    return start + (((end - start) * (detail & Entry.HINT_MASK) >>> Entry.HINT_BITS) & -2L);
+    return start + ((((end - start) * (detail & Entry.HINT_MASK)) >>> Entry.HINT_BITS) & -2L);
   }
 
   private int count(int slot, int detail) {
@@ -91,7 +91,7 @@ final class PhraseCounter implements PhraseIndex.Counter {
       for (equal = Memory.LITTLE_ENDIAN ? equal : Long.reverse(equal);
           equal != 0;
           equal &= equal - 1) {
-        long phrase = at + 2 * ((Long.numberOfTrailingZeros(equal) >>> 4) - sought);
+        long phrase = at + 2L * ((Long.numberOfTrailingZeros(equal) >>> 4) - sought);
         if (has(phrase, anchorFrom, anchorTo, start, end)) {
           anchorsLeft--;
           found += has(phrase, 0, length, start, end) && isCompleted(phrase, end) ? 1 : 0;

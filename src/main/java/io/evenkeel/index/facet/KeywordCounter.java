@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * the numbers of the <em>lead</em>, the base that has most keywords. The few that it lacks are
  * <em>strays</em>. One thread reuses it.
  */
+@SuppressWarnings("ReferenceEquality") // Identity is what is meant.
 public final class KeywordCounter {
   /** A keyword that the lead lacks, and the number of the next one that it has. */
   private record Stray(FacetValue value, int before, int count) {}

@@ -11,6 +11,7 @@ import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
 
 /** A set of listings, as a list of slots for each segment that has some. */
+@SuppressWarnings("ReferenceEquality") // Identity is what is meant.
 public final class Matches {
   /** One segment's slots are those from {@code from} up to {@code to}. */
   record Part(Segment segment, int from, int to) {}

@@ -6,7 +6,6 @@ import io.evenkeel.query.plan.Node;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.function.IntConsumer;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
@@ -19,7 +18,7 @@ public final class LuceneLeaves {
   private final IntConsumer spend;
 
   /** A query may hold an automaton, which is dear to build, so all segments share it. */
-  private final Map<Node, Query> matching = new IdentityHashMap<>();
+  private final IdentityHashMap<Node, Query> matching = new IdentityHashMap<>();
 
   /** {@code spend} hears of work as it is done, in steps of about 50 ns, and may throw. */
   public LuceneLeaves(IntConsumer spend) {

@@ -7,6 +7,7 @@ import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
 
 /** Finds where terms stand in a listing. It reads its tokens once for all the words of a phrase. */
+@SuppressWarnings("ReferenceEquality") // Identity is what is meant.
 final class Positions {
   private final TokenBuffer buffer = new TokenBuffer();
   private @Nullable TermField field;

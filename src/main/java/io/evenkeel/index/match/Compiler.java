@@ -15,6 +15,7 @@ import org.apache.lucene.search.Scorer;
 import org.jspecify.annotations.Nullable;
 
 /** Binds one search's queries to one segment after another. */
+@SuppressWarnings("ReferenceEquality") // Identity is what is meant.
 public final class Compiler {
   /** A longer list of terms is first gathered into one bitmap, by Lucene. */
   private static final int MOST_LISTED_TERMS = 64;

@@ -3,6 +3,7 @@ package io.evenkeel.index.match;
 import io.evenkeel.index.segment.Slots;
 
 /** The slots that a clause does not match. */
+@SuppressWarnings("ReferenceEquality") // Identity is what is meant.
 final class Not extends Clause {
   private final Clause excluded;
   private final Slots matched;

@@ -4,6 +4,7 @@ import io.evenkeel.index.segment.Slots;
 import java.util.List;
 
 /** The sum of the scores of clauses that all match. As in Lucene, it is added up in doubles. */
+@SuppressWarnings("ReferenceEquality") // Identity is what is meant.
 final class Sum extends Scoring {
   /** Keeps a ceiling above a sum that is rounded upwards. */
   static final float SLACK = 1.00001f;

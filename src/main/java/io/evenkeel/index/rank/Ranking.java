@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * each run it looks first at the matches that are likely to be best, and then only at those that
  * could still beat the last hit.
  */
+@SuppressWarnings("ReferenceEquality") // Identity is what is meant.
 public final class Ranking {
   private static final List<SortKey> BY_SCORE = List.of(new SortKey.Score(true));
 

@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Function;
 
 /** A fold on a thread of its own. Its sources go on being searched, and losing listings. */
+@SuppressWarnings("ReferenceEquality") // Identity is what is meant.
 final class FoldJob {
   private static final Executor THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("fold-", 0).daemon().factory());

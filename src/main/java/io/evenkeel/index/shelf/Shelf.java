@@ -114,7 +114,7 @@ public final class Shelf implements AutoCloseable {
     return change(
         live -> {
           IntPredicate test = tests.apply(live.segment());
-          return test == NO_SLOT ? live : live.without(test);
+          return NO_SLOT.equals(test) ? live : live.without(test);
         },
         true);
   }
@@ -151,7 +151,7 @@ public final class Shelf implements AutoCloseable {
         && sealedDeltas().isEmpty()) {
       seal(nowNanos);
     }
-    return startFolds() | !done.isEmpty();
+    return startFolds() || !done.isEmpty();
   }
 
   private void seal(long nowNanos) {
@@ -198,7 +198,10 @@ public final class Shelf implements AutoCloseable {
     LiveSegment folded =
         fold.finish(
             source ->
-                sealed.stream().filter(now -> now.segment() == source).findAny().orElseThrow());
+                sealed.stream()
+                    .filter(now -> now.segment().equals(source))
+                    .findAny()
+                    .orElseThrow());
     sealed.stream().filter(live -> fold.reads(live.segment())).toList().forEach(this::drop);
     sealed.add(folded);
     sortSealed();

@@ -245,7 +245,7 @@ public final class ShareCounter {
 
   /** Replaces one served listing by another. Either may be absent. Returns the words gained. */
   private long[] count(int group, @Nullable Listing before, @Nullable Listing after) {
-    if (before != null && after != null
+    if ((before != null && after != null)
         ? before.seqNo() == after.seqNo()
         : Objects.equals(before, after)) {
       return new long[0];

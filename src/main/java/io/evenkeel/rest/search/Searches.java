@@ -121,6 +121,7 @@ public final class Searches {
       super(null, null, false, false);
     }
 
+    @SuppressWarnings("DoNotCallSuggester") // It is called to give up a parse.
     static void raise() {
       throw new SlowToParse();
     }
