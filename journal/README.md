@@ -35,6 +35,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Two indexes, or one with a mask](serving-and-standby.md)
 - [Confirming hits cheaply](confirming-hits.md)
 - [Highlighting](highlighting.md)
+- [Collapsing, and hits inside aggregations](collapsing-and-inner-hits.md)
 - [Pacing frames](frame-pacing.md)
 - [Asking each server for few hits](few-hits-per-server.md)
 - [Hedging on and off](hedging.md)

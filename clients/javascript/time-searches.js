@@ -88,6 +88,21 @@ const rows = {
   'date_range agg': () => facet({ date_range: { field: 'posted', ranges: [{ to: '2026-05-01' }, { from: '2026-05-01' }] } }),
   'filters agg': () => facet({ filters: { filters: { remote: { term: { remote: true } }, paid: { exists: { field: 'salary' } } } } }),
   'stats agg': () => facet({ stats: { field: 'salary' } }),
+  'terms agg, missing and exclude': () => facet({ terms: { field: 'employer', missing: 'none', exclude: [any().employer] } }),
+  'terms agg, min_doc_count 0': () => facet({ terms: { field: 'category', min_doc_count: 0 } }),
+  'global agg': () => facet({ global: {}, aggs: { all: { terms: { field: 'category' } } } }),
+  histogram: () => facet({ histogram: { field: 'salary', interval: 10000 } }),
+  date_histogram: () => facet({ date_histogram: { field: 'posted', calendar_interval: 'day', time_zone: 'Europe/Paris' } }),
+  cardinality: () => facet({ cardinality: { field: 'employer' } }),
+  top_hits: () => facet({ terms: { field: 'category' }, aggs: { best: { top_hits: { size: 1 } } } }),
+  collapse: () => matching({ collapse: { field: 'employer' } }),
+  'collapse, inner_hits': () => matching({ collapse: { field: 'employer', inner_hits: { name: 'more', size: 2 } } }),
+  min_score: () => matching({ min_score: 1 }),
+  field_value_factor: () =>
+    where({ function_score: { query: match(), field_value_factor: { field: 'salary', modifier: 'log1p', missing: 1 } } }),
+  '`_name`': () => where({ match: { description: { query: text(2), _name: 'words' } } }),
+  case_insensitive: () => where({ term: { employer: { value: any().employer.toUpperCase(), case_insensitive: true } } }),
+  'sort by two distances': () => matching({ sort: [{ _geo_distance: { location: [any().location, any().location] } }] }),
 };
 
 /** The nanoseconds that each thread has run for, apart from the JIT compiler's. */

@@ -6,12 +6,14 @@ import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Selection;
 import io.evenkeel.index.segment.ShownSegment;
+import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -21,16 +23,10 @@ public final class Recheck {
 
   /** The hit that an index of just this listing would give, or null if it would give none. */
   public static @Nullable Hit hit(Schema schema, Plan plan, Listing listing) {
-    byte[] source = listing.source();
-    if (source == null) {
+    if (listing.source() == null) {
       return null;
     }
-    var delta = new Delta();
-    delta.add(0, listing, schema.analyse(source, listing.mappingVersion()));
-    Segment segment = delta.view();
-    var owner = new Selection.Owners(Long.MAX_VALUE, Set.of(listing.owner().server()));
-    var shown =
-        new ShownSegment(LiveSegment.of(segment), segment.sight(new Selection(Map.of(0, owner))));
+
     var hitOnly =
         new Plan(
             plan.query(),
@@ -40,7 +36,28 @@ public final class Recheck {
             1,
             plan.scored(),
             List.of());
-    List<Hit> hits = Kernel.search(List.of(shown), hitOnly).hits();
+    List<Hit> hits = Kernel.search(alone(schema, listing), hitOnly).hits();
     return hits.isEmpty() ? null : hits.getFirst();
+  }
+
+  /** The names of the queries that a listing matches. It must have its whole source. */
+  public static List<String> matching(Schema schema, Map<String, Node> named, Listing listing) {
+    List<ShownSegment> index = alone(schema, listing);
+    return named.entrySet().stream()
+        .filter(query -> Kernel.search(index, Plan.of(query.getValue(), 0)).total() > 0)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private static List<ShownSegment> alone(Schema schema, Listing listing) {
+    var delta = new Delta();
+    delta.add(
+        0,
+        listing,
+        schema.analyse(Objects.requireNonNull(listing.source()), listing.mappingVersion()));
+    Segment segment = delta.view();
+    var owner = new Selection.Owners(Long.MAX_VALUE, Set.of(listing.owner().server()));
+    return List.of(
+        new ShownSegment(LiveSegment.of(segment), segment.sight(new Selection(Map.of(0, owner)))));
   }
 }

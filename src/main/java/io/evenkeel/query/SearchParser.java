@@ -9,6 +9,7 @@ import io.evenkeel.query.parse.ParseContext;
 import io.evenkeel.query.parse.QueryParser;
 import io.evenkeel.query.parse.SortField;
 import io.evenkeel.query.parse.SortParser;
+import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.query.plan.Plan;
@@ -24,7 +25,10 @@ import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.schema.value.Units;
 import java.time.DateTimeException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -50,6 +54,11 @@ public record SearchParser(
     Runnable beforeAutomaton) {
   /** The most that {@code from + size} may be. */
   public static final int MAX_WINDOW = 10_000;
+
+  /** The same for a {@code top_hits} or {@code inner_hits}. */
+  private static final int MAX_INNER_WINDOW = 100;
+
+  private static final int MAX_INNER_LISTS = 10;
 
   /** The longest body of a search. */
   public static final int MAX_BODY_BYTES = 1 << 20;
@@ -130,9 +139,62 @@ public record SearchParser(
 
   private SearchRequest request(
       ParseContext context, Options options, @Nullable SourceFilter sourceInUrl) {
+    JsonNode queryJson = options.get("query");
+    Node query =
+        context.withMinScore(
+            queryJson == null
+                ? Nodes.constant(Node.ALL, 1)
+                : new QueryParser(context).parse(queryJson, 1),
+            options);
+    JsonNode postFilterJson = options.get("post_filter");
+    Node postFilter =
+        postFilterJson == null ? null : new QueryParser(context).filter(postFilterJson);
+    Map<String, Node> named = context.named().isEmpty() ? Map.of() : new HashMap<>(context.named());
+    SearchRequest page = hits(context, options, query, 10, MAX_WINDOW);
+    List<SearchRequest> topHits = new ArrayList<>(0);
+    var parser =
+        new AggregationParser(
+            context,
+            query,
+            (own, scoring) -> {
+              topHits.add(hits(context, own, scoring, 3, MAX_INNER_WINDOW));
+              return topHits.getLast().plan();
+            });
+    Aggregations aggregations = parser.parse(options);
+    Plan plan = page.plan();
+    List<SortValue> after = after(options, page.sortFields(), page.from());
+    Collapse collapse = null;
+    if (options.has("collapse")) {
+      var whole =
+          new Plan(
+              plan.query(), postFilter, plan.sort(), after, plan.topN(), plan.scored(), List.of());
+      collapse = collapse(context, options.object("collapse"), query, whole, parser);
+      plan = Plan.of(Nodes.unscored(query), 0);
+      after = List.of();
+    }
+    List<AggPlan> aggs = parser.plans(aggregations);
+    boolean preview = AggregationParser.mostBuckets(aggs) > AggPlan.MAX_BUCKETS;
+    return new SearchRequest(
+        new Plan(plan.query(), postFilter, plan.sort(), after, plan.topN(), plan.scored(), aggs),
+        page.from(),
+        page.size(),
+        sourceInUrl == null ? page.source() : sourceInUrl,
+        page.shown(),
+        page.sortFields(),
+        page.highlighter(),
+        aggregations,
+        timeout(options.text("timeout", "-1")),
+        preview || collapse != null || !named.isEmpty() || context.filtersByScore()
+            ? new Extras(schema, topHits, collapse, named, preview)
+            : null);
+  }
+
+  /** Reads what a search shares with the lists of hits inside it: which to show, and how. */
+  private SearchRequest hits(
+      ParseContext context, Options options, Node query, int usualSize, int maxWindow) {
     int from = options.integer("from", 0, 0, Integer.MAX_VALUE);
-    int size = options.integer("size", 10, 0, Integer.MAX_VALUE);
-    checkWindow((long) from + size);
+    int size = options.integer("size", usualSize, 0, Integer.MAX_VALUE);
+    checkWindow((long) from + size, maxWindow);
     List<SortField> sort = new SortParser(context).parse(options.list("sort"));
     List<SortKey> keys = sort.stream().map(SortField::key).toList();
     boolean wantsScores =
@@ -140,34 +202,60 @@ public record SearchParser(
             || keys.isEmpty()
             || keys.stream().anyMatch(SortKey.Score.class::isInstance);
     boolean scored = wantsScores && size > 0;
-    JsonNode queryJson = options.get("query");
-    Node query =
-        queryJson == null
-            ? Nodes.constant(Node.ALL, 1)
-            : new QueryParser(context).parse(queryJson, 1);
-    JsonNode postFilter = options.get("post_filter");
-    Aggregations aggregations = new AggregationParser(context).parse(options);
-    var plan =
+    JsonNode highlight = options.get("highlight");
+    return new SearchRequest(
         new Plan(
             scored ? query : Nodes.unscored(query),
-            postFilter == null ? null : new QueryParser(context).filter(postFilter),
+            null,
             keys,
-            after(options, sort, from),
+            List.of(),
             size == 0 ? 0 : from + size,
             scored,
-            aggregations.plans());
-    JsonNode highlight = options.get("highlight");
-    SourceFilter source = SourceFilter.parse(options.get("_source"));
-    return new SearchRequest(
-        plan,
+            List.of()),
         from,
         size,
-        sourceInUrl == null ? source : sourceInUrl,
+        SourceFilter.parse(options.get("_source")),
         shown(options),
         sort,
         highlight == null ? null : new Highlighter(schema, highlight, query),
-        aggregations,
-        timeout(options.text("timeout", "-1")));
+        Aggregations.NONE,
+        null,
+        null);
+  }
+
+  private Collapse collapse(
+      ParseContext context,
+      Options options,
+      Node query,
+      Plan plan,
+      AggregationParser aggregations) {
+    String field = options.text("field");
+    SortField group = Collapse.groupBy(context, field);
+    options.get("max_concurrent_group_searches"); // Only tunes OpenSearch.
+    Map<String, SearchRequest> inner = new LinkedHashMap<>();
+    long shown = 0;
+    for (JsonNode json : options.list("inner_hits")) {
+      Options own = ParseContext.options(json, "inner_hits");
+      own.allowOnly("ignore_unmapped", "false");
+      SearchRequest list = hits(context, own, query, 3, MAX_INNER_WINDOW);
+      if (inner.put(own.text("name"), list) != null || inner.size() > MAX_INNER_LISTS) {
+        throw options.error(
+            "takes up to " + MAX_INNER_LISTS + " [inner_hits], with different names");
+      }
+      own.finish();
+      shown += (long) plan.topN() * list.plan().topN();
+    }
+    checkHitsShown(shown);
+    options.finish();
+    return new Collapse(field, group, aggregations.hide(Collapse.firstOfEach(plan, group)), inner);
+  }
+
+  static void checkHitsShown(long hits) {
+    if (hits > MAX_WINDOW) {
+      throw ApiException.badRequest(
+          "[top_hits] and [inner_hits] are limited to %d hits in all, but would have %d"
+              .formatted(MAX_WINDOW, hits));
+    }
   }
 
   private static @Nullable Duration timeout(String text) {
@@ -211,11 +299,11 @@ public record SearchParser(
         .toList();
   }
 
-  private static void checkWindow(long window) {
-    if (window > MAX_WINDOW) {
+  private static void checkWindow(long window, int most) {
+    if (window > most) {
       throw ApiException.badRequest(
           "Result window is too large, from + size must be less than or equal to: [%d] but was [%d]. Use [search_after] to page deeper."
-              .formatted(MAX_WINDOW, window));
+              .formatted(most, window));
     }
   }
 

@@ -3,14 +3,19 @@ package io.evenkeel.query;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.query.aggs.Aggregations;
+import io.evenkeel.query.aggs.Rendering;
 import io.evenkeel.query.parse.SortField;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.render.Highlighter;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
+import io.evenkeel.schema.json.StrictJson;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +36,8 @@ public record SearchRequest(
     List<SortField> sortFields,
     @Nullable Highlighter highlighter,
     Aggregations aggregations,
-    @Nullable Duration timeout) {
+    @Nullable Duration timeout,
+    @Nullable Extras extras) {
   /** Optional parts of a response: {@code hits.total}, and each hit's version and sequence. */
   public record Shown(boolean total, boolean version, boolean seqNoAndTerm) {}
 
@@ -42,18 +48,37 @@ public record SearchRequest(
     }
     json.writeArrayFieldStart("sort");
     for (int i = 0; i < Math.min(count, sortFields.size()); i++) {
-      JsonNode value = sortFields.get(i).writer().apply(hit.sort().get(i));
-      if (value.isTextual() || value.isNull()) {
-        json.writeString(value.textValue());
-      } else if (value.isIntegralNumber()) {
-        json.writeNumber(value.longValue());
-      } else if (value.isFloat()) {
-        json.writeNumber(value.floatValue());
-      } else {
-        json.writeNumber(value.doubleValue());
-      }
+      writeValue(sortFields.get(i).writer().apply(hit.sort().get(i)), json);
     }
     json.writeEndArray();
+  }
+
+  static void writeValue(JsonNode value, JsonGenerator json) throws IOException {
+    if (value.isTextual() || value.isNull()) {
+      json.writeString(value.textValue());
+    } else if (value.isIntegralNumber()) {
+      json.writeNumber(value.longValue());
+    } else if (value.isFloat()) {
+      json.writeNumber(value.floatValue());
+    } else {
+      json.writeNumber(value.doubleValue());
+    }
+  }
+
+  /** Whether the weights of its terms can change the answer. */
+  public boolean needsStatistics() {
+    return plan.scored() || extras != null;
+  }
+
+  /** A search for only the total and the aggregations' results of another plan. */
+  public SearchRequest withoutHits(Plan other) {
+    return new SearchRequest(
+        other, 0, 0, source, shown, List.of(), null, Aggregations.NONE, timeout, null);
+  }
+
+  /** Whether showing a hit takes all of its source. */
+  public boolean needsWholeListings() {
+    return highlighter != null || (extras != null && !extras.named().isEmpty());
   }
 
   /** {@code source} is the listing's whole source. */
@@ -71,12 +96,36 @@ public record SearchRequest(
     json.writeEndObject();
   }
 
-  public void writeAggregations(Partial merged, boolean typedKeys, JsonGenerator json)
+  public void writeAggregations(
+      Partial merged, boolean typedKeys, Rendering.Hits hits, JsonGenerator json)
       throws IOException {
     if (!aggregations.isEmpty()) {
       json.writeObjectFieldStart("aggregations");
-      aggregations.write(merged.aggs(), typedKeys, json);
+      aggregations.write(merged.aggs(), new Rendering(merged.aggs(), typedKeys, hits), json);
       json.writeEndObject();
     }
+  }
+
+  /**
+   * The hits that the aggregations will show. It writes them to nowhere, and so also refuses an
+   * answer with too many buckets before any of it is sent.
+   */
+  public List<Hit> previewAggregations(Partial merged) {
+    List<Hit> shownHits = new ArrayList<>();
+    if (extras != null && extras.needsPreview()) {
+      try (JsonGenerator json =
+          StrictJson.MAPPER.createGenerator(OutputStream.nullOutputStream())) {
+        json.writeStartObject();
+        writeAggregations(
+            merged,
+            false,
+            (number, found) -> shownHits.addAll(found.from(extras.topHits().get(number).from())),
+            json);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    SearchParser.checkHitsShown(shownHits.size());
+    return shownHits;
   }
 }

@@ -132,10 +132,12 @@ final class MappingParser {
 
   private FieldType text(Options options) {
     options.allowOnly("norms", "true");
-    options.allowOnly("index_options", "positions");
+    if (!options.text("index_options", "").equals("offsets")) {
+      options.allowOnly("index_options", "positions");
+    }
     options.allowOnly("fielddata", "false");
     options.allowOnly("similarity", "BM25");
-    // Term vectors only speed up OpenSearch's highlighter.
+    // Term vectors, like offsets in the index, only speed up OpenSearch's highlighter.
     String vectors = options.text("term_vector", "no");
     if (!vectors.matches("no|yes|with_offsets|with_positions(_offsets)?(_payloads)?")) {
       throw options.unsupported("term_vector", vectors);

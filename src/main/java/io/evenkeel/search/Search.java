@@ -105,7 +105,8 @@ final class Search {
         asked(owners.size()),
         named(owners),
         true,
-        -1);
+        -1,
+        SearchResult.Inner.NONE);
   }
 
   /** A server that was asked for by name counts even if it owns nothing. */
@@ -200,7 +201,7 @@ final class Search {
     Duration timeout =
         page.unconfirmedServers().isEmpty() ? CONFIRM_TIMEOUT : CONFIRM_TIMEOUT.dividedBy(20);
     boolean whole =
-        request.highlighter() != null
+        request.needsWholeListings()
             || page.needsWholeListings()
             || request.source().equals(SourceFilter.ALL);
     List<String> ids = new ArrayList<>(hits.size());
@@ -283,6 +284,7 @@ final class Search {
         Math.max(asked(answer.owners()), missing.size()),
         named(missing),
         false,
-        answer.coverage().slowest());
+        answer.coverage().slowest(),
+        SearchResult.Inner.NONE);
   }
 }

@@ -2,10 +2,12 @@ package io.evenkeel.search;
 
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.store.Listing;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The answer to a search.
@@ -27,7 +29,18 @@ public record SearchResult(
     int servers,
     List<ServerInfo> missing,
     boolean timedOut,
-    int slowest) {
+    int slowest,
+    Inner inner) {
+
+  /**
+   * What it takes to show the hits that lie within aggregations and collapsed hits.
+   *
+   * @param listings those that were confirmed, whole and by id. A hit without one is not shown
+   * @param ofGroups by the id of a collapsed hit, a result for each of its lists of inner hits
+   */
+  public record Inner(Map<String, Listing> listings, Map<String, List<AggPartial>> ofGroups) {
+    public static final Inner NONE = new Inner(Map.of(), Map.of());
+  }
 
   /**
    * A hit with the current version of its listing.

@@ -108,7 +108,14 @@ public final class SearchService {
     }
     BiFunction<SearchRequest, Statistics, CompletableFuture<SearchResult>> start =
         (parsed, used) ->
-            new Search(track.parts, index, parsed, used.version(), onlyServers, caller).start();
+            ExtraHits.search(
+                track.parts,
+                index,
+                parsed,
+                each ->
+                    new Search(track.parts, index, each, used.version(), onlyServers, caller)
+                        .start(),
+                caller);
     return Futures.attempt(
             () -> {
               var other = otherStatistics(index, request, newest, none);
@@ -137,6 +144,6 @@ public final class SearchService {
     if (pinned != 0 && pinned != newest.version()) {
       return statistics.pinned(index.id(), pinned);
     }
-    return none.wanted() && request.plan().scored() ? statistics.first(index.id()) : null;
+    return none.wanted() && request.needsStatistics() ? statistics.first(index.id()) : null;
   }
 }

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -130,6 +131,13 @@ final class PlainScan {
     return switch (key) {
       case SortKey.Score _ -> SortValue.ofDouble(score);
       case SortKey.Id _ -> SortValue.of(id);
+      case SortKey.Distances k ->
+          SortValue.of(
+              pick(
+                      k.each().stream()
+                          .<Long>map(one -> sortValue(one, id, sample, score).number()),
+                      k.each().getFirst().useMax())
+                  .orElseThrow());
       case SortKey.Numeric k ->
           SortValue.of(
               pick(sample.numbers().get(k.field()).stream(), k.useMax()).orElse(k.missing()));
@@ -168,13 +176,40 @@ final class PlainScan {
               .map(range -> new Node.NumberRange(p.field(), range.min(), range.max()))
               .map(f -> bucket(samples, s -> matches(f, s), p.subs()))
               .toList();
-      case AggPlan.Terms p -> terms(p, samples);
+      case AggPlan.Terms p -> terms(p, samples, s -> keys(p.field(), null, s));
+      case AggPlan.ChosenTerms p ->
+          terms(
+              p.terms(),
+              samples,
+              s ->
+                  keys(p.terms().field(), p.missing(), s).stream()
+                      .filter(key -> !p.exclude().listed().contains(key))
+                      .toList());
+      case AggPlan.Histogram p ->
+          terms(
+              new AggPlan.Terms(
+                  p.field(), true, Integer.MAX_VALUE, AggPlan.Order.KEY_ASCENDING, p.subs()),
+              samples,
+              s ->
+                  keys(p.field(), Objects.toString(p.missing(), null), s).stream()
+                      .map(key -> String.valueOf(p.rounding().keyOf(Long.parseLong(key))))
+                      .distinct()
+                      .toList());
+      case AggPlan.Distinct p ->
+          samples.stream()
+              .flatMap(s -> keys(p.field(), p.missing(), s).stream())
+              .distinct()
+              .count();
+      case AggPlan.Global _, AggPlan.TopHits _ ->
+          throw new IllegalArgumentException("not a function of a bucket's values");
     };
   }
 
-  private static Object terms(AggPlan.Terms plan, List<Sample> samples) {
+  private static Object terms(
+      AggPlan.Terms plan, List<Sample> samples, Function<Sample, List<String>> keys) {
     Map<String, Long> counts = new TreeMap<>();
-    samples.forEach(s -> keys(plan, s).forEach(key -> counts.merge(key, 1L, Long::sum)));
+    samples.forEach(s -> keys.apply(s).forEach(key -> counts.merge(key, 1L, Long::sum)));
+
     Comparator<String> byKey =
         plan.numeric() ? Comparator.comparing(Long::valueOf) : Comparator.naturalOrder();
     Comparator<String> byCount = Comparator.comparing(counts::get);
@@ -187,16 +222,19 @@ final class PlainScan {
         };
     Map<String, Object> buckets = new TreeMap<>();
     for (String key : counts.keySet().stream().sorted(order).limit(plan.limit()).toList()) {
-      buckets.put(key, bucket(samples, s -> keys(plan, s).contains(key), plan.subs()));
+      buckets.put(key, bucket(samples, s -> keys.apply(s).contains(key), plan.subs()));
       counts.remove(key);
     }
     var rest = counts.values().stream().mapToLong(Long::longValue).summaryStatistics();
     return List.of(buckets, rest.getSum(), Math.max(0, rest.getMax()));
   }
 
-  private static List<String> keys(AggPlan.Terms plan, Sample sample) {
-    List<?> values = (plan.numeric() ? sample.numbers() : sample.terms()).get(plan.field());
-    return values.stream().map(Object::toString).distinct().toList();
+  private static List<String> keys(String field, String missing, Sample sample) {
+    List<?> values =
+        (Sample.NUMBERS.contains(field) ? sample.numbers() : sample.terms()).get(field);
+    return values.isEmpty() && missing != null
+        ? List.of(missing)
+        : values.stream().map(Object::toString).distinct().toList();
   }
 
   private static Object bucket(List<Sample> all, Predicate<Sample> member, List<AggPlan> subs) {
@@ -211,7 +249,8 @@ final class PlainScan {
 
   private static Object comparable(AggPartial result) {
     return switch (result) {
-      case AggPartial.Stats stats -> stats;
+      case AggPartial.Stats _, AggPartial.TopHits _ -> result;
+      case AggPartial.Distinct distinct -> distinct.count();
       case AggPartial.Buckets b ->
           IntStream.range(0, b.counts().length)
               .mapToObj(i -> comparable(b.counts(), b.subs(), i))

@@ -3,7 +3,12 @@ package io.evenkeel.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.evenkeel.query.plan.AggPlan;
+import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.SortKey;
+import io.evenkeel.query.plan.SortValue;
+import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.store.Listing;
@@ -11,6 +16,7 @@ import io.evenkeel.wire.Hashes;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -105,6 +111,46 @@ class PlanAnswersTest {
     assertThat(PlainScan.comparable(answer.aggs()))
         .as("%s", plan)
         .isEqualTo(PlainScan.aggregate(plan.aggs(), matched));
+    checkMinScore(server, shares, plan.query(), scores);
+    if (plan.topN() > 0
+        && plan.after().isEmpty()
+        && plan.sort().size() > 1
+        && !(plan.sort().getLast() instanceof SortKey.Score)) {
+      checkCollapsed(server, shares, plan, hits);
+    }
+  }
+
+  private static void checkMinScore(
+      IndexedServer server, List<Share> shares, Node query, Map<String, Float> scores) {
+    float median = scores.values().stream().sorted().skip(scores.size() / 2).findFirst().orElse(1f);
+    assertThat(server.search(shares, Plan.of(new Node.MinScore(query, median), 0)).total())
+        .as("%s", query)
+        .isEqualTo(scores.values().stream().filter(score -> score >= median).count());
+  }
+
+  /** Collapses the plan's hits by its last sort key. */
+  private static void checkCollapsed(
+      IndexedServer server, List<Share> shares, Plan plan, List<Hit> hits) {
+    var outer =
+        new Plan(
+            plan.query(),
+            null,
+            List.of(),
+            List.of(),
+            0,
+            false,
+            List.of(new AggPlan.TopHits(plan, true)));
+    Set<SortValue> groups = new HashSet<>();
+    assertThat(
+            server.search(shares, outer).aggs().stream()
+                .flatMap(found -> ((AggPartial.TopHits) found).hits().stream()))
+        .as("%s", plan)
+        .containsExactlyElementsOf(
+            hits.stream()
+                .sorted(Hit.order(plan))
+                .filter(hit -> groups.add(hit.sort().getLast()))
+                .limit(plan.topN())
+                .toList());
   }
 
   /** The index's own scores decide the expected order, as the scan rounds at other points. */

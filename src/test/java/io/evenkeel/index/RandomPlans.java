@@ -6,11 +6,13 @@ import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.Rescoring;
+import io.evenkeel.query.plan.Rounding;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.plan.SortValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 
 /** Random plans over the fields of a {@link Sample}. */
 final class RandomPlans {
@@ -177,7 +179,28 @@ final class RandomPlans {
     List<AggPlan> subs = some(depth, () -> aggregation(0));
     AggPlan.Order order = oneOf(List.of(AggPlan.Order.values()));
     int limit = oneIn(2) ? 1 + random.nextInt(6) : 50;
-    return switch (random.nextInt(8)) {
+    boolean numeric = oneIn(2);
+    String field = oneOf(numeric ? Sample.NUMBERS : Sample.KEYWORDS);
+    Supplier<String> key =
+        () -> numeric ? String.valueOf(Sample.number(random)) : Sample.keyword(random);
+    String missing = oneIn(2) ? null : key.get();
+    return switch (random.nextInt(11)) {
+      case 8 ->
+          new AggPlan.ChosenTerms(
+              new AggPlan.Terms(field, numeric, limit, order, subs),
+              missing,
+              null,
+              new AggPlan.Keys(some(2, key), null));
+      case 9 -> new AggPlan.Distinct(field, numeric, 100_000, missing);
+      case 10 ->
+          new AggPlan.Histogram(
+              oneOf(Sample.NUMBERS),
+              oneIn(2)
+                  ? new Rounding.ByWidth(false, 300, 7)
+                  : new Rounding.ByTime(Rounding.Unit.FIXED, 300, "Z", 7),
+              new AggPlan.Range(Long.MIN_VALUE, Long.MAX_VALUE),
+              oneIn(2) ? null : Sample.number(random),
+              subs);
       case 0 -> new AggPlan.Stats(oneOf(Sample.NUMBERS), false);
       case 1 -> new AggPlan.Filters(children(2, 2), subs);
       case 2 -> new AggPlan.Terms(oneOf(Sample.NUMBERS), true, limit, order, subs);
@@ -193,7 +216,12 @@ final class RandomPlans {
       case 0 -> new SortKey.Score(!oneIn(4));
       case 1 -> new SortKey.Id(descending);
       case 2 -> new SortKey.Keyword(oneOf(Sample.KEYWORDS), descending, oneIn(2), oneIn(2));
-      case 3 -> new SortKey.Distance(oneOf(Sample.POINTS), descending, oneIn(2), at[0], at[1]);
+      case 3 -> {
+        var one = new SortKey.Distance(oneOf(Sample.POINTS), descending, oneIn(2), at[0], at[1]);
+        double[] too = Sample.point(random);
+        var other = new SortKey.Distance(one.field(), descending, one.useMax(), too[0], too[1]);
+        yield oneIn(2) ? one : new SortKey.Distances(List.of(one, other));
+      }
       default ->
           new SortKey.Numeric(
               oneOf(Sample.NUMBERS),
@@ -208,7 +236,8 @@ final class RandomPlans {
       case SortKey.Score _ -> SortValue.ofDouble(random.nextInt(6) * 0.5);
       case SortKey.Id _ -> SortValue.of("id" + random.nextInt(500));
       case SortKey.Keyword k -> oneIn(5) ? k.missing() : SortValue.of(Sample.keyword(random));
-      case SortKey.Distance _ -> SortValue.ofDouble(random.nextDouble(100_000));
+      case SortKey.Distance _, SortKey.Distances _ ->
+          SortValue.ofDouble(random.nextDouble(100_000));
       case SortKey.Numeric k -> SortValue.of(oneIn(8) ? k.missing() : Sample.number(random));
     };
   }

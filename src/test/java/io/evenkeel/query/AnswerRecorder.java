@@ -9,8 +9,8 @@ import java.net.http.HttpResponse;
 import java.util.List;
 
 /**
- * Prints {@code answers.jsonl}: a real OpenSearch's answer to each of the fixture's searches. Its
- * argument is the URL of an index that does not exist yet, which it creates and then deletes.
+ * Prints a real OpenSearch's answer to each search of a file. Its arguments are the URL of an index
+ * that does not exist yet, which it creates and then deletes, and the file's name.
  */
 final class AnswerRecorder {
   private static final HttpClient HTTP = HttpClient.newHttpClient();
@@ -26,7 +26,7 @@ final class AnswerRecorder {
         require(send("PUT", index + "/_doc/" + id, listings.get(id)));
       }
       require(send("POST", index + "/_refresh", ""));
-      for (String search : Fixture.searches()) {
+      for (String search : Fixture.searches(args[1])) {
         JsonNode response =
             send("POST", index + "/_search?typed_keys=true", Fixture.complete(search));
         System.out.println(Fixture.essence(response));

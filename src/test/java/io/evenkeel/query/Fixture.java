@@ -1,6 +1,7 @@
 package io.evenkeel.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -10,6 +11,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.Arguments;
 
 /** A small index, and searches on it, that cover the search language. */
 final class Fixture {
@@ -33,7 +37,20 @@ final class Fixture {
   }
 
   static List<String> searches() {
-    return read("searches.txt").lines().filter(line -> !line.startsWith("#")).toList();
+    return searches("searches.txt");
+  }
+
+  static List<String> searches(String file) {
+    return read(file).lines().filter(line -> !line.startsWith("#")).toList();
+  }
+
+  /** Each search of a file, with OpenSearch's answer from another. */
+  static Stream<Arguments> withAnswers(String searchesFile, String answersFile) {
+    List<String> searches = searches(searchesFile);
+    List<String> answers = read(answersFile).lines().toList();
+    assertThat(answers).hasSameSizeAs(searches);
+    return IntStream.range(0, searches.size())
+        .mapToObj(i -> Arguments.of(searches.get(i), answers.get(i)));
   }
 
   static ObjectNode json(String text) {
@@ -52,9 +69,20 @@ final class Fixture {
     if (response.has("status")) {
       return essence.set("status", response.get("status"));
     }
+    response.findParents("_ignored").forEach(hit -> ((ObjectNode) hit).remove("_ignored"));
     essence.set("total", response.at("/hits/total/value"));
     for (JsonNode hit : response.at("/hits/hits")) {
-      ObjectNode kept = ((ObjectNode) hit).retain("_id", "_score", "sort", "_source", "highlight");
+      ObjectNode kept =
+          ((ObjectNode) hit)
+              .retain(
+                  "_id",
+                  "_score",
+                  "sort",
+                  "_source",
+                  "highlight",
+                  "fields",
+                  "inner_hits",
+                  "matched_queries");
       if (kept.has("sort")) {
         essence
             .withArrayProperty("sorted")

@@ -32,20 +32,19 @@ class OpenSearchAnswersTest {
   }
 
   static Stream<Arguments> searches() {
-    List<String> searches = Fixture.searches();
-    List<String> answers = Fixture.read("answers.jsonl").lines().toList();
-    assertThat(answers).hasSameSizeAs(searches);
-    return IntStream.range(0, searches.size())
-        .mapToObj(i -> Arguments.of(searches.get(i), answers.get(i)));
+    return Fixture.withAnswers("searches.txt", "answers.jsonl");
   }
 
   @ParameterizedTest(name = "{0}")
   @MethodSource("searches")
   void answersAsOpenSearchDoes(String search, String recorded) throws IOException {
-    JsonNode response = threeServers.search(Fixture.complete(search));
+    assertSame(search, recorded, threeServers.search(Fixture.complete(search)));
+  }
+
+  static void assertSame(String search, String recorded, JsonNode response) {
     List<String> differences = new ArrayList<>();
     compare("", Fixture.json(recorded), Fixture.essence(response), differences);
-    assertThat(differences).as("%s %s", search, response.path("reason")).isEmpty();
+    assertThat(differences).as("%s %s", search, response.findPath("reason")).isEmpty();
   }
 
   @Test

@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,11 +54,18 @@ class SearchParserTest {
         Arguments.of(patterns(1, "wildcard", "*a" + "?".repeat(30)), "8 MiB of automata"),
         Arguments.of(patterns(1000, "prefix", "abcdefghij".repeat(49)), "8 MiB of automata"),
         Arguments.of(patterns(100, "fuzzy", "abcdefghij".repeat(9)), "8 MiB of automata"),
-        Arguments.of("{'collapse':{'field':'city'}}", "[collapse]"),
+        Arguments.of("{'rescore':{}}", "[rescore]"),
+        Arguments.of(
+            "{'collapse':{'field':'city'},'sort':'n','search_after':[3]}", "[search_after]"),
+        Arguments.of(
+            "{'size':999,'collapse':{'field':'city','inner_hits':{'name':'a','size':99}}}",
+            "10000 hits"),
         Arguments.of("{'query':{'regexp':{'city':'A.*'}}}", "[regexp]"),
-        Arguments.of("{'query':{'term':{'city':{'value':'a','_name':'b'}}}}", "[_name]"),
         Arguments.of("{'query':{'function_score':{'script_score':{}}}}", "[script_score]"),
-        Arguments.of("{'aggs':{'a':{'cardinality':{'field':'city'}}}}", "[cardinality]"),
+        Arguments.of("{'aggs':{'a':{'percentiles':{'field':'n'}}}}", "[percentiles]"),
+        Arguments.of("{'aggs':{'a':{'terms':{'field':'n','missing':1.5}}}}", "whole numbers"),
+        Arguments.of("{'aggs':{'a':{'terms':{'field':'n','include':'1.*'}}}}", "[include]"),
+        Arguments.of("{'aggs':{'a':{'global':{},'aggs':{'b':{'global':{}}}}}}", "[global]"),
         Arguments.of("{'highlight':{'type':'fvh','fields':{'body':{}}}}", "[fvh]"),
         Arguments.of("{'size':1,'size':2}", "Duplicate"),
         Arguments.of("{'aggs':{'a':{'sum':{'field':'_id'}}}}", "[_id]"),
@@ -81,8 +89,8 @@ class SearchParserTest {
             "{'query':{'simple_query_string':{'query':'" + "(".repeat(9000) + "'}}}", "brackets"),
         Arguments.of("{'query':{'ids':{'values':[" + "1,".repeat(65_536) + "1]}}}", "65536 values"),
         Arguments.of(
-            "{'aggs':{'a':{'terms':{'field':'city','size':999},'aggs':{'b':{'terms':{'field':'tags'}}}}}}",
-            "buckets"),
+            "{'aggs':{'a':{'terms':{'field':'city','include':'((a{999}){999}){999}'}}}}",
+            "repeats"),
         Arguments.of(" ".repeat(SearchParser.MAX_BODY_BYTES + 1), "bytes"));
   }
 
@@ -249,6 +257,19 @@ class SearchParserTest {
 
     assertThat(request.highlighter().highlight(source).get("all"))
         .containsExactly("<em>Staff</em> <em>nurse</em> needed now, no nights. New staff welcome");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {"'field':'salary' | [missing]", "'field':'n','factor':-1 | negative"})
+  void aFieldThatGivesNoScoreFailsTheSearch(String options, String cause) throws IOException {
+    var cluster = new SmallCluster(Fixture.schema(), Fixture.listings(), 1);
+
+    String body = "{'query':{'function_score':{'field_value_factor':{" + options + "}}}}";
+
+    assertThat(cluster.search(body.replace('\'', '"')).path("reason").asText()).contains(cause);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.evenkeel.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -80,16 +81,14 @@ final class SmallCluster {
 
   /** The response to a search, or an object with only a {@code status} if it is refused. */
   JsonNode search(String body) throws IOException {
-    SearchRequest request;
-    try {
-      request = parse(body);
+    var out = new StringWriter();
+    try (JsonGenerator json = StrictJson.MAPPER.createGenerator(out)) {
+      SearchRequest request = parse(body);
+      write(request, run(request.plan()), json);
     } catch (ApiException e) {
       return StrictJson.newObject().put("status", e.status()).put("reason", e.reason());
     }
-    var out = new StringWriter();
-    try (JsonGenerator json = StrictJson.MAPPER.createGenerator(out)) {
-      write(request, run(request.plan()), json);
-    }
+
     return Fixture.json(out.toString());
   }
 
@@ -113,7 +112,8 @@ final class SmallCluster {
     }
     json.writeEndArray();
     json.writeEndObject();
-    request.writeAggregations(merged, true, json);
+    request.writeAggregations(
+        merged, true, (_, _) -> fail("only a real cluster shows these hits"), json);
     json.writeEndObject();
   }
 

@@ -4,37 +4,74 @@ import com.carrotsearch.hppc.LongIntHashMap;
 import io.evenkeel.index.match.Compiler;
 import io.evenkeel.index.match.Scratch;
 import io.evenkeel.index.segment.NumberField;
+import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.query.result.FacetValue;
 import io.evenkeel.schema.LuceneLayout;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Works out one search's aggregations, and writes them. */
 public final class Facets {
+  private final List<ShownSegment> segments;
   private final Compiler compiler;
   private final Scratch scratch;
   private final KeywordCounter keywords;
   private final AnswerWriter out;
+  private final Map<AggPlan.ChosenTerms, KeyChoice> choices = new IdentityHashMap<>(0);
+  private @Nullable Matches everything;
+  private long bucketsMade;
 
-  public Facets(Compiler compiler, Scratch scratch, KeywordCounter keywords, AnswerWriter out) {
+  public Facets(
+      List<ShownSegment> segments,
+      Compiler compiler,
+      Scratch scratch,
+      KeywordCounter keywords,
+      AnswerWriter out) {
+    this.segments = segments;
     this.compiler = compiler;
     this.scratch = scratch;
     this.keywords = keywords;
     this.out = out;
   }
 
-  /** Writes a result for each plan, or none at all if there are no matches. */
-  public void write(List<AggPlan> plans, Matches matches) {
-    for (int i = 0; i < plans.size() && matches.size() > 0; i++) {
+  /** Writes a result for each of a search's plans, or none at all if none has a listing. */
+  public void writeAll(List<AggPlan> plans, Matches matches) {
+    if (matches.size() > 0 || plans.stream().anyMatch(AggPlan.Global.class::isInstance)) {
+      write(plans, matches);
+    }
+  }
+
+  private void write(List<AggPlan> plans, Matches matches) {
+    for (int i = 0; i < plans.size(); i++) {
+
       scratch.budget.spend(1 + matches.size() / Long.SIZE);
       switch (plans.get(i)) {
-        case AggPlan.Terms terms -> terms(terms, matches);
+        case AggPlan.Terms terms -> terms(terms, count(terms, matches), null, matches);
+        case AggPlan.ChosenTerms chosen -> chosenTerms(chosen, matches);
+        case AggPlan.Histogram histogram -> histogram(histogram, matches);
+        case AggPlan.Global global -> global(global);
+        case AggPlan.Distinct distinct ->
+            out.write(
+                DistinctValues.of(
+                    distinct,
+                    matches,
+                    lacking(distinct.field(), distinct.missing(), matches) > 0,
+                    scratch));
+        case AggPlan.TopHits hits -> {
+          AggPartial.TopHits found = BucketHits.of(hits, matches, segments, compiler, scratch);
+          made(found.hits().size());
+          out.write(found);
+        }
         case AggPlan.Ranges ranges -> ranges(ranges, matches);
         case AggPlan.Filters filters -> filters(filters.filters(), filters.subs(), matches);
         case AggPlan.Stats stats -> stats(stats, matches);
@@ -43,6 +80,7 @@ public final class Facets {
   }
 
   private void filters(List<Node> filters, List<AggPlan> subs, Matches matches) {
+    made(filters.size());
     out.buckets(filters.size(), !subs.isEmpty());
     for (Node filter : filters) {
       var mark = scratch.mark();
@@ -55,37 +93,90 @@ public final class Facets {
 
   private void nest(List<AggPlan> subs, Matches bucket) {
     if (!subs.isEmpty()) {
-      write(subs, bucket);
+      write(bucket.size() == 0 ? List.of() : subs, bucket);
       out.endBucket();
     }
   }
 
   private void ranges(AggPlan.Ranges plan, Matches matches) {
     if (plan.subs().isEmpty()) {
+      made(plan.ranges().size());
       out.buckets(plan.ranges().size(), false);
       for (int count : RangeCounter.count(plan, matches, scratch)) {
         out.bucket(count);
       }
     } else {
       filters(
-          plan.ranges().stream()
-              .map(
-                  r ->
-                      r.min() > r.max()
-                          ? Node.NONE
-                          : new Node.NumberRange(plan.field(), r.min(), r.max()))
-              .toList(),
+          plan.ranges().stream().map(r -> r.filter(plan.field(), null)).toList(),
           plan.subs(),
           matches);
     }
   }
 
-  private void terms(AggPlan.Terms plan, Matches matches) {
-    TermBuckets buckets =
-        plan.numeric()
-            ? countNumbers(plan.field(), matches)
-            : keywords.count(plan.field(), matches);
+  private void made(int moreBuckets) {
+    bucketsMade += moreBuckets;
+    AggPlan.checkBuckets(bucketsMade);
+  }
+
+  private void global(AggPlan.Global plan) {
+    everything = everything == null ? Matches.all(segments) : everything;
+    out.buckets(1, !plan.subs().isEmpty());
+    out.bucket(everything.size());
+    nest(plan.subs(), everything);
+  }
+
+  private void histogram(AggPlan.Histogram plan, Matches matches) {
+    var bars =
+        HistogramCounter.count(
+            plan, matches, lacking(plan.field(), plan.missing(), matches), scratch);
+    made(bars.size());
+    out.terms(bars.size(), 0, 0, !plan.subs().isEmpty());
+    for (HistogramCounter.Bar bar : bars) {
+      out.term(FacetValue.of(Long.toString(bar.key())), bar.count());
+      if (!plan.subs().isEmpty()) {
+        var mark = scratch.mark();
+        nest(
+            plan.subs(),
+            matches.passing(bar.numbers().filter(plan.field(), plan.missing()), compiler, scratch));
+        scratch.release(mark);
+      }
+    }
+  }
+
+  /** How many matches have no value in a field, if the plan has a {@code missing} for them. */
+  private int lacking(String field, @Nullable Object missing, Matches matches) {
+    if (missing == null) {
+      return 0;
+    }
+    var mark = scratch.mark();
+    int having = matches.passing(new Node.Exists(field), compiler, scratch).size();
+    scratch.release(mark);
+    return matches.size() - having;
+  }
+
+  private void chosenTerms(AggPlan.ChosenTerms plan, Matches matches) {
+    int lacking = lacking(plan.terms().field(), plan.missing(), matches);
+    TermBuckets all = count(plan.terms(), matches);
+    scratch.budget.spend(all.size());
+    terms(
+        plan.terms(),
+        choices.computeIfAbsent(plan, KeyChoice::new).apply(all, lacking),
+        plan.missing(),
+        matches);
+  }
+
+  private TermBuckets count(AggPlan.Terms plan, Matches matches) {
+    return plan.numeric()
+        ? countNumbers(plan.field(), matches)
+        : keywords.count(plan.field(), matches);
+  }
+
+  /** The bucket whose key is {@code missing} has the listings without a value too. */
+  private void terms(
+      AggPlan.Terms plan, TermBuckets buckets, @Nullable String missing, Matches matches) {
+
     TermBuckets.Kept kept = buckets.limit(plan);
+    made(kept.size());
     out.terms(kept.size(), kept.otherCount(), kept.errorBound(), !plan.subs().isEmpty());
     if (plan.subs().isEmpty()) {
       for (int i = 0; i < kept.size(); i++) {
@@ -98,7 +189,10 @@ public final class Facets {
     Arrays.setAll(values, buckets::value);
     for (FacetValue value : values) {
       var mark = scratch.mark();
-      Matches bucket = matches.passing(filter(plan, value.toString()), compiler, scratch);
+      Node having = filter(plan, value.toString());
+      Node members =
+          value.toString().equals(missing) ? Nodes.orLacking(having, plan.field()) : having;
+      Matches bucket = matches.passing(members, compiler, scratch);
       out.term(value, bucket.size());
       nest(plan.subs(), bucket);
       scratch.release(mark);
@@ -142,12 +236,12 @@ public final class Facets {
             summary.getCount(), summary.getMin(), summary.getMax(), summary.getSum()));
   }
 
-  private interface NumberSink {
+  interface NumberSink {
     /** {@code repeated} says that the same listing has just given the same number. */
     void accept(long number, boolean repeated);
   }
 
-  private static void forEachNumber(String name, Matches matches, NumberSink sink) {
+  static void forEachNumber(String name, Matches matches, NumberSink sink) {
     for (Matches.Part part : matches.parts()) {
       NumberField field = part.segment().numbers(name);
       int[] slots = matches.slots();

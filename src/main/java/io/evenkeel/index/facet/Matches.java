@@ -4,6 +4,7 @@ import io.evenkeel.index.match.Clause;
 import io.evenkeel.index.match.Compiler;
 import io.evenkeel.index.match.Scratch;
 import io.evenkeel.index.segment.Segment;
+import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.query.plan.Node;
 import java.util.ArrayList;
@@ -23,7 +24,24 @@ public final class Matches {
   private int size;
   private int listed;
 
-  private record Piece(Segment segment, int run, Slots slots) {}
+  /** The slots in one run. */
+  record Piece(Segment segment, int run, Slots slots) {}
+
+  /** Every listing that a search sees. */
+  static Matches all(List<ShownSegment> segments) {
+    var all = new Matches();
+    var room = new Slots();
+    for (ShownSegment shown : segments) {
+      for (long runs = shown.runs(); runs != 0; runs &= runs - 1) {
+        int run = Long.numberOfTrailingZeros(runs);
+        Slots slots = shown.run(run, room);
+        if (!slots.isEmpty()) {
+          all.addCopy(shown.segment(), run, slots, slots.count());
+        }
+      }
+    }
+    return all;
+  }
 
   public void clear() {
     parts.clear();
@@ -63,6 +81,11 @@ public final class Matches {
       }
     }
     return parts;
+  }
+
+  /** In order of segment and then of run. */
+  List<Piece> pieces() {
+    return pieces;
   }
 
   /** What {@link #parts} point into. */

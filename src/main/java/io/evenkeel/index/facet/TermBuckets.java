@@ -25,6 +25,10 @@ final class TermBuckets {
     this.values = values;
   }
 
+  int size() {
+    return size;
+  }
+
   FacetValue value(int bucket) {
     return values.apply(keys[bucket]);
   }

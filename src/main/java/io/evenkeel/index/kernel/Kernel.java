@@ -61,7 +61,7 @@ public final class Kernel {
       ranking.write(out);
     }
     if (!plan.aggs().isEmpty()) {
-      new Facets(compiler, scratch, keywords, out).write(plan.aggs(), matches);
+      new Facets(segments, compiler, scratch, keywords, out).writeAll(plan.aggs(), matches);
     }
   }
 

@@ -30,7 +30,8 @@ public final class LuceneLeaves {
     return !(leaf instanceof Node.TermSet
         || leaf instanceof Node.TermRange
         || leaf instanceof Node.Prefix
-        || leaf instanceof Node.Wildcard);
+        || leaf instanceof Node.Wildcard
+        || leaf instanceof Node.Caseless);
   }
 
   /** Null if nothing matches. Its documents are the segment's slots, dead ones included. */

@@ -69,6 +69,8 @@ public final class Compiler {
       case Node.NumberSet n -> numbers(n.field(), in, f -> anyNumber(f, n.values(), in));
       case Node.Box n -> numbers(n.field(), in, f -> ValueClause.within(f, n));
       case Node.FunctionScore n -> scored ? rescored(n, in) : compile(n.query(), in, false);
+      case Node.MinScore n ->
+          new MinScoreClause(compile(n.query(), in, true), n.least(), scored, scratch);
       default -> byLucene(node, in, scored);
     };
   }

@@ -85,6 +85,14 @@ final class FunctionClause extends Scoring {
   private static IntToDoubleFunction function(Formula formula, Segment segment) {
     return switch (formula) {
       case Formula.One _ -> _ -> 1;
+      case Formula.FieldValue f -> {
+        NumberField field = segment.numbers(f.field());
+        yield slot ->
+            f.of(
+                field == null || field.start(slot) == field.end(slot)
+                    ? f.missing()
+                    : LuceneLayout.toDouble(field.value(field.start(slot)), f.floating()));
+      }
       case Formula.NumberDecay f ->
           decay(
               segment.numbers(f.field()),

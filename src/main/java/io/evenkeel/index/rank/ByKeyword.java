@@ -37,6 +37,11 @@ final class ByKeyword extends Measure {
     return field == null || number < 0 ? null : field.term(number, bytes).utf8ToString();
   }
 
+  @Override
+  long identity(int slot) {
+    return field == null ? TermField.NO_TERM : pick(field, slot);
+  }
+
   /** The number of the slot's keyword that counts, or {@link TermField#NO_TERM}. */
   private int pick(TermField terms, int slot) {
     IntsRef keywords = terms.tokens(slot, scratch.tokens);

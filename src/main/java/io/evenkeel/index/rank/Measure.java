@@ -16,6 +16,7 @@ abstract class Measure {
       case SortKey.Score k -> new ByScore(k.descending(), query);
       case SortKey.Numeric k -> new ByNumber(k, segment.numbers(k.field()), scratch);
       case SortKey.Distance k -> new ByDistance(k, segment.numbers(k.field()), scratch);
+      case SortKey.Distances k -> new ByDistances(k, segment, scratch);
       case SortKey.Keyword k -> new ByKeyword(k, segment.terms(k.field()), scratch);
       case SortKey.Id k ->
           new ByKeyword(
@@ -31,6 +32,11 @@ abstract class Measure {
   /** The {@link SortValue#text} of a slot. */
   @Nullable String text(int slot) {
     return null;
+  }
+
+  /** A number that two slots of the segment share only if their values are equal. */
+  long identity(int slot) {
+    return number(slot, 0);
   }
 
   /** Writes {@link #number} for each slot. */

@@ -36,12 +36,17 @@ public final class Ranking {
 
   /** The plan must ask for hits. */
   public Ranking(Plan plan, Scratch scratch) {
+    this(plan, false, scratch);
+  }
+
+  /** If {@code collapsed}, it keeps only the first hit for each value of the last sort key. */
+  public Ranking(Plan plan, boolean collapsed, Scratch scratch) {
     this.plan = plan;
     this.scratch = scratch;
     keys = plan.sort().isEmpty() ? BY_SCORE : plan.sort();
     flip = keys.getFirst().descending() ? -1 : 0;
     after = plan.after().isEmpty() ? null : plan.after().getFirst();
-    top = new TopRows(plan, keys);
+    top = new TopRows(plan, keys, collapsed);
   }
 
   /** Considers some slots of one run, which the query has just matched. It may change the set. */

@@ -9,6 +9,7 @@ import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.query.result.AnswerWriter;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
@@ -21,11 +22,13 @@ final class TopRows {
   private final Plan plan;
   private final boolean decidedByRank;
   private final long flip;
+  private final @Nullable Groups groups;
   private Row[] heap;
   private int size;
   private @Nullable Row spare;
 
-  TopRows(Plan plan, List<SortKey> keys) {
+  TopRows(Plan plan, List<SortKey> keys, boolean collapsed) {
+    groups = collapsed ? new Groups() : null;
     this.plan = plan;
     SortKey first = keys.getFirst();
     decidedByRank =
@@ -57,10 +60,16 @@ final class TopRows {
     if (decidedByRank && isFull() && rank == heap[0].rank && tieBreak > heap[0].tieBreak) {
       return;
     }
+    if (groups != null && groups.isOutranked(source, slot, rank)) {
+      return;
+    }
     Row row = spare == null ? new Row(source) : spare;
     row.set(source, slot, score, rank, tieBreak);
     spare = row;
     if (!plan.after().isEmpty() && !isAfterCursor(row)) {
+      return;
+    }
+    if (groups != null && !admits(groups, row)) {
       return;
     }
     if (!isFull()) {
@@ -73,7 +82,7 @@ final class TopRows {
       heap[at] = row;
     } else if (compare(row, heap[0]) < 0) {
       spare = heap[0];
-      sink(row, size);
+      sink(row, 0, size);
     }
   }
 
@@ -82,10 +91,28 @@ final class TopRows {
         || plan.compare(row.values(), plan.after()) > 0;
   }
 
-  /** Puts a row in the place of the top one, in a heap that ends there. */
-  private void sink(Row row, int end) {
-    int at = 0;
-    for (int child = 1; child < end; child = 2 * at + 1) {
+  /**
+   * Whether the row is to be added as a new group's. It takes a worse one's place in its own group.
+   */
+  private boolean admits(Groups kept, Row row) {
+    if (isFull() && compare(row, heap[0]) > 0) {
+      return false;
+    }
+    Row rival = kept.rival(row);
+    if (rival == null) {
+      kept.replace(isFull() ? heap[0] : null, row);
+    } else if (compare(row, rival) < 0) {
+      kept.replace(rival, row);
+      sink(row, Arrays.asList(heap).indexOf(rival), size);
+      spare = rival;
+    }
+    return rival == null;
+  }
+
+  /** Puts a row in the place of a worse one, in a heap that ends there. */
+  private void sink(Row row, int place, int end) {
+    int at = place;
+    for (int child = 2 * at + 1; child < end; child = 2 * at + 1) {
       child += child + 1 < end && compare(heap[child + 1], heap[child]) > 0 ? 1 : 0;
       if (compare(heap[child], row) <= 0) {
         break;
@@ -126,7 +153,7 @@ final class TopRows {
     for (int end = size - 1; end > 0; end--) {
       Row last = heap[end];
       heap[end] = heap[0];
-      sink(last, end);
+      sink(last, 0, end);
     }
     for (int i = 0; i < size; i++) {
       Row row = heap[i];

@@ -14,5 +14,6 @@ interface Aggregation {
   String typeName();
 
   /** Writes the fields of its result. A null result means that no listing matched. */
-  void write(@Nullable AggPartial result, boolean typedKeys, JsonGenerator json) throws IOException;
+  void write(@Nullable AggPartial result, Rendering rendering, JsonGenerator json)
+      throws IOException;
 }

@@ -6,30 +6,83 @@ import io.evenkeel.query.parse.QueryParser;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Nodes;
+import io.evenkeel.query.plan.Plan;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.json.Options;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
 
 /** Reads the {@code aggs} of a search. */
 public final class AggregationParser {
   private static final int MAX_AGGREGATIONS = 100;
   private static final int MAX_DEPTH = 5;
-  private static final int MAX_BUCKETS = 65_535;
+
+  /** With more levels of {@code terms} than this, each server sends fewer values for each. */
+  private static final int MOST_EXACT_LEVELS = 2;
 
   private final ParseContext context;
+  private final BiFunction<Options, Node, Plan> hitLists;
+  private final List<AggPlan> hidden = new ArrayList<>(0);
+  private Node query;
   private int count;
+  private int hitListCount;
+  private int exactValues = TermsAggregation.EXACT_VALUES;
 
-  public AggregationParser(ParseContext context) {
+  /**
+   * For one search, whose scored query is given.
+   *
+   * @param hitLists reads the options of a {@code top_hits}, and plans it with a query for its
+   *     scores
+   */
+  public AggregationParser(
+      ParseContext context, Node query, BiFunction<Options, Node, Plan> hitLists) {
     this.context = context;
+    this.query = query;
+    this.hitLists = hitLists;
   }
 
   /** Reads the aggregations among a search's options. */
   public Aggregations parse(Options search) {
-    Aggregations aggregations = children(search, 0);
-    checkBuckets(aggregations.plans());
-    return aggregations;
+    JsonNode all = search.get(search.has("aggs") ? "aggs" : "aggregations");
+    if (all == null) {
+      return Aggregations.NONE;
+    }
+    exactValues = termsLevels(all) > MOST_EXACT_LEVELS ? 0 : exactValues;
+    return children(search, 0);
+  }
+
+  private static int termsLevels(JsonNode byName) {
+    int most = 0;
+    for (JsonNode each : byName) {
+      int below = termsLevels(each.path(each.has("aggs") ? "aggs" : "aggregations"));
+      most = Math.max(most, below + (each.has("terms") ? 1 : 0));
+    }
+    return most;
+  }
+
+  /** Has the servers run a plan whose result is not shown as it is, and returns a number for it. */
+  public int hide(AggPlan plan) {
+    hidden.add(plan);
+    return hidden.size() - 1;
+  }
+
+  /** What the servers are to run: the aggregations that were read, and then the hidden ones. */
+  public List<AggPlan> plans(Aggregations shown) {
+    return hidden.isEmpty()
+        ? shown.plans()
+        : Stream.concat(shown.plans().stream(), hidden.reversed().stream()).toList();
+  }
+
+  ParseContext context() {
+    return context;
+  }
+
+  /** How many of a {@code terms} aggregation's values each server sends at least. */
+  int exactValues() {
+    return exactValues;
   }
 
   private Aggregations children(Options parent, int depth) {
@@ -46,7 +99,15 @@ public final class AggregationParser {
       }
       Options options = names.object(name);
       JsonNode meta = options.get("meta");
+      Node outer = query;
+      if (options.has("global")) {
+        if (depth > 0) {
+          throw options.error("cannot be a [global] sub-aggregation");
+        }
+        query = Nodes.constant(Node.ALL, 1);
+      }
       Aggregations subs = children(options, depth + 1);
+      query = outer;
       String type = options.soleRemaining("aggregation type");
       all.add(new Aggregations.Named(name, aggregation(type, options.require(type), subs), meta));
     }
@@ -60,7 +121,10 @@ public final class AggregationParser {
     Options options = ParseContext.options(body, type);
     Aggregation aggregation =
         switch (type) {
-          case "terms" -> new TermsAggregation(context, options, subs);
+          case "terms" -> new TermsAggregation(this, options, subs);
+          case "histogram", "date_histogram" ->
+              new HistogramAggregation(context, type, options, subs);
+          case "global" -> FilterBuckets.global(subs);
           case "range", "date_range" -> RangeBuckets.parse(context, type, options, subs);
           case "filters" -> FilterBuckets.parse(new QueryParser(context), options, subs);
           case "missing" -> {
@@ -68,12 +132,14 @@ public final class AggregationParser {
             Node present = context.sortable(path) == null ? Node.NONE : new Node.Exists(path);
             yield FilterBuckets.single(type, Nodes.not(present), subs);
           }
-          case "min", "max", "avg", "sum", "stats" -> {
-            if (!subs.isEmpty()) {
-              throw options.error("cannot accept sub-aggregations");
-            }
-            yield MetricAggregation.parse(context, type, options);
-          }
+          case "min", "max", "avg", "sum", "stats" ->
+              MetricAggregation.parse(context, type, leaf(options, subs));
+          case "cardinality" -> CardinalityAggregation.parse(context, leaf(options, subs));
+          case "top_hits" ->
+              new TopHitsAggregation(
+                  hitListCount++,
+                  new AggPlan.TopHits(hitLists.apply(leaf(options, subs), query), false));
+
           default ->
               throw new ApiException(
                   400, "parsing_exception", "unknown or unsupported aggregation [" + type + "]");
@@ -82,29 +148,29 @@ public final class AggregationParser {
     return aggregation;
   }
 
-  /** The most buckets that one server may return, which is refused past the limit. */
-  private static long checkBuckets(List<AggPlan> plans) {
-    long total = 0;
+  private static Options leaf(Options options, Aggregations subs) {
+    if (!subs.isEmpty()) {
+      throw options.error("cannot accept sub-aggregations");
+    }
+    return options;
+  }
+
+  /**
+   * The most buckets that the plans can give, or more than the limit if only their results can
+   * tell.
+   */
+  public static double mostBuckets(List<AggPlan> plans) {
+    double total = 0;
     for (AggPlan plan : plans) {
       total +=
           switch (plan) {
-            case AggPlan.Terms terms -> terms.limit() * (1 + checkBuckets(terms.subs()));
-            case AggPlan.Ranges ranges ->
-                ranges.ranges().size() * (1 + checkBuckets(ranges.subs()));
+            case AggPlan.Terms terms -> terms.limit() * (1 + mostBuckets(terms.subs()));
+            case AggPlan.Ranges ranges -> ranges.ranges().size() * (1 + mostBuckets(ranges.subs()));
             case AggPlan.Filters filters ->
-                filters.filters().size() * (1 + checkBuckets(filters.subs()));
-            case AggPlan.Stats _ -> 0;
+                filters.filters().size() * (1 + mostBuckets(filters.subs()));
+            case AggPlan.Stats _, AggPlan.Distinct _ -> 0;
+            default -> AggPlan.MAX_BUCKETS + 1;
           };
-    }
-    if (total > MAX_BUCKETS) {
-      throw new ApiException(
-          400,
-          "too_many_buckets_exception",
-          "the aggregations may need "
-              + total
-              + " buckets, but the limit is "
-              + MAX_BUCKETS
-              + "; lower [size] or [shard_size]");
     }
     return total;
   }

@@ -13,6 +13,8 @@ public final class Aggregations {
   /** {@code meta} is echoed in the result. */
   record Named(String name, Aggregation aggregation, @Nullable JsonNode meta) {}
 
+  public static final Aggregations NONE = new Aggregations(List.of());
+
   private final List<Named> all;
 
   Aggregations(List<Named> all) {
@@ -28,26 +30,29 @@ public final class Aggregations {
   }
 
   /** Writes a field per aggregation. {@code results} is empty if no listing matched. */
-  public void write(List<AggPartial> results, boolean typedKeys, JsonGenerator json)
+  public void write(List<AggPartial> results, Rendering rendering, JsonGenerator json)
       throws IOException {
     for (int i = 0; i < all.size(); i++) {
       Named named = all.get(i);
       json.writeObjectFieldStart(
-          typedKeys ? named.aggregation().typeName() + "#" + named.name() : named.name());
+          rendering.typedKeys()
+              ? named.aggregation().typeName() + "#" + named.name()
+              : named.name());
       if (named.meta() != null) {
         json.writeFieldName("meta");
         json.writeRawValue(named.meta().toString());
       }
-      named.aggregation().write(results.isEmpty() ? null : results.get(i), typedKeys, json);
+      named.aggregation().write(results.isEmpty() ? null : results.get(i), rendering, json);
       json.writeEndObject();
     }
   }
 
   /** Writes a bucket's count and the results of these aggregations within it. */
   void writeBucket(
-      long count, List<List<AggPartial>> subs, int bucket, boolean typedKeys, JsonGenerator json)
+      long count, List<List<AggPartial>> subs, int bucket, Rendering rendering, JsonGenerator json)
       throws IOException {
+    rendering.countBucket();
     json.writeNumberField("doc_count", count);
-    write(subs.isEmpty() ? List.of() : subs.get(bucket), typedKeys, json);
+    write(subs.isEmpty() ? List.of() : subs.get(bucket), rendering, json);
   }
 }

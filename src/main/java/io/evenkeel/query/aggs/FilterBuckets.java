@@ -11,12 +11,22 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Reads the {@code filter} and {@code filters} aggregations. */
+/** Reads the {@code filter}, {@code filters} and {@code global} aggregations. */
 final class FilterBuckets {
   private FilterBuckets() {}
 
   static Aggregation single(String type, Node filter, Aggregations subs) {
     return of(type, FixedBuckets.Layout.SINGLE, Map.of("", filter), subs);
+  }
+
+  static Aggregation global(Aggregations subs) {
+    var label = new FixedBuckets.Label("", StrictJson.newObject());
+    return new FixedBuckets(
+        "global",
+        new AggPlan.Global(subs.plans()),
+        FixedBuckets.Layout.SINGLE,
+        List.of(label),
+        subs);
   }
 
   static Aggregation parse(QueryParser queries, Options options, Aggregations subs) {

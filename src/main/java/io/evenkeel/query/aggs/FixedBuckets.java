@@ -29,28 +29,28 @@ record FixedBuckets(
   record Label(String key, ObjectNode fields) {}
 
   @Override
-  public void write(@Nullable AggPartial result, boolean typedKeys, JsonGenerator json)
+  public void write(@Nullable AggPartial result, Rendering rendering, JsonGenerator json)
       throws IOException {
     var buckets =
         result == null
             ? new AggPartial.Buckets(new long[labels.size()], List.of())
             : (AggPartial.Buckets) result;
     switch (layout) {
-      case SINGLE -> subs.writeBucket(buckets.counts()[0], buckets.subs(), 0, typedKeys, json);
+      case SINGLE -> subs.writeBucket(buckets.counts()[0], buckets.subs(), 0, rendering, json);
       case KEYED -> {
         json.writeObjectFieldStart("buckets");
-        writeEach(buckets, typedKeys, json);
+        writeEach(buckets, rendering, json);
         json.writeEndObject();
       }
       case ARRAY -> {
         json.writeArrayFieldStart("buckets");
-        writeEach(buckets, typedKeys, json);
+        writeEach(buckets, rendering, json);
         json.writeEndArray();
       }
     }
   }
 
-  private void writeEach(AggPartial.Buckets buckets, boolean typedKeys, JsonGenerator json)
+  private void writeEach(AggPartial.Buckets buckets, Rendering rendering, JsonGenerator json)
       throws IOException {
     for (int i = 0; i < labels.size(); i++) {
       if (layout == Layout.KEYED) {
@@ -64,7 +64,7 @@ record FixedBuckets(
           json.writeStringField(field.getKey(), field.getValue().textValue());
         }
       }
-      subs.writeBucket(buckets.counts()[i], buckets.subs(), i, typedKeys, json);
+      subs.writeBucket(buckets.counts()[i], buckets.subs(), i, rendering, json);
       json.writeEndObject();
     }
   }

@@ -3,8 +3,9 @@ package io.evenkeel.query.aggs;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.evenkeel.query.parse.ParseContext;
 import io.evenkeel.query.plan.AggPlan;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.query.result.AggPartial;
-import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.value.DateMath;
@@ -13,25 +14,42 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code min}, {@code max}, {@code avg}, {@code sum} and {@code stats} aggregations. */
-record MetricAggregation(String typeName, AggPlan plan, @Nullable DateMath dates)
-    implements Aggregation {
+record MetricAggregation(String typeName, FacetField field) implements Aggregation {
   static Aggregation parse(ParseContext context, String type, Options options) {
-    String path = options.text("field");
-    return switch (context.sortable(path)) {
-      case null -> new MetricAggregation(type, new AggPlan.Stats(LuceneLayout.ABSENT, false), null);
-      case FieldType.Numeric numeric ->
-          new MetricAggregation(type, new AggPlan.Stats(path, numeric.kind().floating()), null);
-      case FieldType.Date date ->
-          new MetricAggregation(
-              type, new AggPlan.Stats(path, false), context.dates(date.format(), options));
-      case FieldType other -> throw AggregationParser.wrongType(path, other, type);
-    };
+    return new MetricAggregation(type, FacetField.of(context, options, type));
+  }
+
+  /** With {@code missing}, a second bucket counts the listings that lack a value. */
+  @Override
+  public AggPlan plan() {
+    var stats = new AggPlan.Stats(field.name(), field.isFloating());
+    return field.missing() == null
+        ? stats
+        : new AggPlan.Filters(
+            List.of(Node.ALL, Nodes.not(new Node.Exists(field.name()))), List.of(stats));
+  }
+
+  private AggPartial.Stats stats(@Nullable AggPartial result) {
+    Long missing = field.missingNumber();
+    if (missing == null || !(result instanceof AggPartial.Buckets buckets)) {
+      return result == null ? AggPartial.Stats.EMPTY : (AggPartial.Stats) result;
+    }
+    var present =
+        buckets.counts()[0] == 0
+            ? AggPartial.Stats.EMPTY
+            : (AggPartial.Stats) buckets.subs().getFirst().getFirst();
+    long lacking = buckets.counts()[1];
+    double value = LuceneLayout.toDouble(missing, field.isFloating());
+    return lacking == 0
+        ? present
+        : present.plus(new AggPartial.Stats(lacking, value, value, value * (double) lacking));
   }
 
   @Override
-  public void write(@Nullable AggPartial result, boolean typedKeys, JsonGenerator json)
+  public void write(@Nullable AggPartial result, Rendering rendering, JsonGenerator json)
       throws IOException {
-    var stats = result == null ? AggPartial.Stats.EMPTY : (AggPartial.Stats) result;
+    AggPartial.Stats stats = stats(result);
+
     if (!typeName.equals("stats")) {
       write("value", typeName, stats, json);
       return;
@@ -56,6 +74,7 @@ record MetricAggregation(String typeName, AggPlan plan, @Nullable DateMath dates
           default -> stats.sum();
         };
     json.writeNumberField(name, value);
+    DateMath dates = field.dates();
     if (dates != null && stats.count() > 0) {
       json.writeStringField(name + "_as_string", dates.print((long) value));
     }

@@ -7,12 +7,10 @@ import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
-import io.evenkeel.schema.value.DateFormat;
 import io.evenkeel.schema.value.DateMath;
 import io.evenkeel.schema.value.NumberKind;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -31,18 +29,11 @@ final class RangeBuckets {
   }
 
   static Aggregation parse(ParseContext context, String type, Options options, Aggregations subs) {
-    String path = options.text("field");
-    FieldType fallback =
-        type.equals("range")
-            ? new FieldType.Numeric(NumberKind.LONG, true)
-            : new FieldType.Date(DateFormat.DEFAULT);
-    RangeBuckets reader =
-        switch (Objects.requireNonNullElse(context.sortable(path), fallback)) {
-          case FieldType.Numeric numeric -> new RangeBuckets(numeric.kind(), null);
-          case FieldType.Date date ->
-              new RangeBuckets(NumberKind.LONG, context.dates(date.format(), options));
-          case FieldType other -> throw AggregationParser.wrongType(path, other, type);
-        };
+    var field = FacetField.of(context, options, type);
+    NumberKind kind =
+        field.type() instanceof FieldType.Numeric numeric ? numeric.kind() : NumberKind.LONG;
+    var reader = new RangeBuckets(kind, field.dates());
+
     List<JsonNode> given = options.list("ranges");
     if (given.isEmpty() || given.size() > MAX_RANGES) {
       throw options.error("needs from 1 to " + MAX_RANGES + " [ranges]");
@@ -55,11 +46,18 @@ final class RangeBuckets {
     boolean keyed = options.flag("keyed", false);
     return new FixedBuckets(
         type,
-        new AggPlan.Ranges(
-            context.luceneName(path), ranges.stream().map(reader::stored).toList(), subs.plans()),
+        plan(field, ranges.stream().map(reader::stored).toList(), subs.plans()),
         keyed ? FixedBuckets.Layout.KEYED : FixedBuckets.Layout.ARRAY,
         ranges.stream().map(range -> reader.label(range, keyed)).toList(),
         subs);
+  }
+
+  private static AggPlan plan(FacetField field, List<AggPlan.Range> ranges, List<AggPlan> subs) {
+    Long missing = field.missingNumber();
+    return missing == null
+        ? new AggPlan.Ranges(field.name(), ranges, subs)
+        : new AggPlan.Filters(
+            ranges.stream().map(range -> range.filter(field.name(), missing)).toList(), subs);
   }
 
   private Range range(JsonNode json) {

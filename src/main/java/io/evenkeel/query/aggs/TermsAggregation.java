@@ -12,11 +12,14 @@ import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.value.DateMath;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code terms} aggregation. */
@@ -26,34 +29,71 @@ final class TermsAggregation implements Aggregation {
 
   private static final int MAX_SIZE = 10_000;
 
-  private final FieldType type;
-  private final @Nullable DateMath dates;
+  private static final int MAX_LISTED_KEYS = 65_536;
+
+  private final FacetField field;
   private final int size;
   private final int minCount;
   private final Aggregations subs;
+  private final AggPlan.@Nullable Keys include;
+  private final AggPlan.@Nullable Keys exclude;
   private final AggPlan.Terms plan;
 
-  TermsAggregation(ParseContext context, Options options, Aggregations subs) {
+  /**
+   * The number of the hidden plan that lists the index's first keys, if empty buckets are shown.
+   */
+  private final int everyKey;
+
+  TermsAggregation(AggregationParser parser, Options options, Aggregations subs) {
     this.subs = subs;
-    String path = options.text("field");
-    type = Objects.requireNonNullElse(context.sortable(path), new FieldType.Keyword(null, 0));
-    if (type instanceof FieldType.Geo) {
-      throw AggregationParser.wrongType(path, type, "terms");
-    }
-    dates = type instanceof FieldType.Date date ? context.dates(date.format(), options) : null;
+    field = FacetField.of(parser.context(), options, "terms");
     size = options.integer("size", 10, 1, MAX_SIZE);
-    minCount = options.integer("min_doc_count", 1, 1, Integer.MAX_VALUE);
+    minCount = options.integer("min_doc_count", 1, 0, Integer.MAX_VALUE);
+    include = keys(parser.context(), options, "include");
+    exclude = keys(parser.context(), options, "exclude");
     options.allowOnly("shard_min_doc_count", "0");
     options.allowOnly("show_term_doc_count_error", "false");
-    int limit =
-        options.integer("shard_size", Math.max(EXACT_VALUES, size * 3 / 2 + 10), 1, 2 * MAX_SIZE);
-    boolean numeric = !(type instanceof FieldType.Exact);
-    plan =
-        new AggPlan.Terms(
-            context.luceneName(path), numeric, Math.max(size, limit), order(options), subs.plans());
+    // These only tune OpenSearch.
+    options.get("execution_hint");
+    options.get("collect_mode");
+    AggPlan.Order order = order(options, AggPlan.Order.COUNT_DESCENDING);
+    // Empty buckets come first only in this order, and any key might be one.
+    boolean emptyFirst = minCount == 0 && order == AggPlan.Order.COUNT_ASCENDING;
+    int usual = emptyFirst ? MAX_SIZE : Math.max(parser.exactValues(), size * 3 / 2 + 10);
+    int limit = Math.max(size, options.integer("shard_size", usual, 1, 2 * MAX_SIZE));
+    plan = new AggPlan.Terms(field.name(), field.isNumeric(), limit, order, subs.plans());
+    everyKey = minCount > 0 ? -1 : parser.hide(firstKeys(emptyFirst ? limit : size));
   }
 
-  private static AggPlan.Order order(Options options) {
+  private AggPlan firstKeys(int count) {
+    var order =
+        plan.order() == AggPlan.Order.KEY_DESCENDING ? plan.order() : AggPlan.Order.KEY_ASCENDING;
+    return new AggPlan.Global(
+        List.of(chosen(new AggPlan.Terms(plan.field(), plan.numeric(), count, order, List.of()))));
+  }
+
+  private AggPlan.@Nullable Keys keys(ParseContext context, Options options, String option) {
+    JsonNode given = options.get(option);
+    if (given == null) {
+      return null;
+    } else if (given.isArray() && given.size() <= MAX_LISTED_KEYS) {
+      return new AggPlan.Keys(options.texts(option).stream().map(field::key).toList(), null);
+    } else if (given.isTextual() && field.type() instanceof FieldType.Keyword) {
+      return new AggPlan.Keys(List.of(), context.automata().count(given.textValue()));
+    }
+    throw options.error(
+        "does not support that [%s]: it takes up to %d values, or for a keyword a regular expression"
+            .formatted(option, MAX_LISTED_KEYS));
+  }
+
+  private AggPlan chosen(AggPlan.Terms terms) {
+    return field.missing() == null && include == null && exclude == null
+        ? terms
+        : new AggPlan.ChosenTerms(terms, field.missing(), include, exclude);
+  }
+
+  /** Reads {@code order}. */
+  static AggPlan.Order order(Options options, AggPlan.Order fallback) {
     List<String> keys = new ArrayList<>();
     for (JsonNode entry : options.list("order")) {
       Options order = ParseContext.options(entry, "order");
@@ -61,7 +101,8 @@ final class TermsAggregation implements Aggregation {
       keys.add(key + " " + order.text(key).toLowerCase(Locale.ROOT));
     }
     return switch (String.join(", ", keys)) {
-      case "", "_count desc", "_count desc, _key asc" -> AggPlan.Order.COUNT_DESCENDING;
+      case "" -> fallback;
+      case "_count desc", "_count desc, _key asc" -> AggPlan.Order.COUNT_DESCENDING;
       case "_count asc", "_count asc, _key asc" -> AggPlan.Order.COUNT_ASCENDING;
       case "_key asc" -> AggPlan.Order.KEY_ASCENDING;
       case "_key desc" -> AggPlan.Order.KEY_DESCENDING;
@@ -71,12 +112,12 @@ final class TermsAggregation implements Aggregation {
 
   @Override
   public AggPlan plan() {
-    return plan;
+    return chosen(plan);
   }
 
   @Override
   public String typeName() {
-    return switch (type) {
+    return switch (field.type()) {
       case FieldType.Keyword _ -> "sterms";
       case FieldType.Numeric numeric when numeric.kind().floating() -> "dterms";
       default -> "lterms";
@@ -84,12 +125,13 @@ final class TermsAggregation implements Aggregation {
   }
 
   @Override
-  public void write(@Nullable AggPartial result, boolean typedKeys, JsonGenerator json)
+  public void write(@Nullable AggPartial result, Rendering rendering, JsonGenerator json)
       throws IOException {
     var terms =
         result == null
             ? new AggPartial.Terms(List.of(), new long[0], List.of(), 0, 0)
             : (AggPartial.Terms) result;
+    terms = everyKey < 0 ? terms : withEmpty(terms, rendering.hidden(everyKey));
     long[] counts = terms.counts();
     List<Integer> shown = first(terms);
     long others = terms.otherCount();
@@ -105,10 +147,27 @@ final class TermsAggregation implements Aggregation {
     for (int bucket : shown) {
       json.writeStartObject();
       writeKey(terms.keys().get(bucket), json);
-      subs.writeBucket(counts[bucket], terms.subs(), bucket, typedKeys, json);
+      subs.writeBucket(counts[bucket], terms.subs(), bucket, rendering, json);
       json.writeEndObject();
     }
     json.writeEndArray();
+  }
+
+  /** Adds an empty bucket for each of the index's first keys that no match has. */
+  private static AggPartial.Terms withEmpty(AggPartial.Terms terms, @Nullable AggPartial global) {
+    if (!(global instanceof AggPartial.Buckets index) || index.counts()[0] == 0) {
+      return terms;
+    }
+    Set<String> keys = new LinkedHashSet<>(terms.keys());
+    keys.addAll(((AggPartial.Terms) index.subs().getFirst().getFirst()).keys());
+    List<List<AggPartial>> within = new ArrayList<>(terms.subs());
+    within.addAll(Collections.nCopies(keys.size() - within.size(), List.of()));
+    return new AggPartial.Terms(
+        List.copyOf(keys),
+        Arrays.copyOf(terms.counts(), keys.size()),
+        within,
+        terms.otherCount(),
+        terms.errorBound());
   }
 
   /** The buckets to show, in order. There are usually many more, which are not worth sorting. */
@@ -159,7 +218,7 @@ final class TermsAggregation implements Aggregation {
   }
 
   private void writeKey(String key, JsonGenerator json) throws IOException {
-    switch (type) {
+    switch (field.type()) {
       case FieldType.Keyword _ -> json.writeStringField("key", key);
       case FieldType.Bool _ -> {
         json.writeNumberField("key", key.equals("true") ? 1 : 0);
@@ -169,6 +228,7 @@ final class TermsAggregation implements Aggregation {
           json.writeNumberField("key", LuceneLayout.toDouble(Long.parseLong(key), true));
       default -> json.writeNumberField("key", Long.parseLong(key));
     }
+    DateMath dates = field.dates();
     if (dates != null) {
       json.writeStringField("key_as_string", dates.print(Long.parseLong(key)));
     }

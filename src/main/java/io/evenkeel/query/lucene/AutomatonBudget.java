@@ -36,6 +36,17 @@ public final class AutomatonBudget {
     }
   }
 
+  /** Counts a regular expression, and returns it. */
+  public String count(String regularExpression) {
+    beforeBuilding.run();
+    try {
+      add(Patterns.regularExpression(regularExpression).ramBytesUsed());
+      return regularExpression;
+    } catch (TooComplexToDeterminizeException _) {
+      throw tooComplex();
+    }
+  }
+
   /** Counts a fuzzy term, and returns it. Fields that are searched for the same one share it. */
   public NearTerms count(NearTerms near) {
     if (nearTerms.add(near)) {

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 
-/** The {@code function_score} query, with weights and decay functions. */
+/** The {@code function_score} query, with weights, decays and fields' values. */
 final class FunctionScores {
   private final ParseContext context;
   private final QueryParser queries;
@@ -26,6 +26,11 @@ final class FunctionScores {
   }
 
   Node parse(Options options, float outer) {
+    options.get("min_score"); // Read now, so that it is not taken for a function.
+    return context.withMinScore(rescored(options, outer), options);
+  }
+
+  private Node rescored(Options options, float outer) {
     float boost = ParseContext.boost(options, outer);
     JsonNode inner = options.get("query");
     Node query = inner == null ? Nodes.constant(Node.ALL, boost) : queries.parse(inner, boost);
@@ -54,6 +59,9 @@ final class FunctionScores {
   private Rescoring.Part part(Options options, Node filter) {
     context.countClause();
     float weight = nonNegative(options, "weight", 1);
+    if (options.has("field_value_factor")) {
+      return new Rescoring.Part(filter, fieldValue(options.object("field_value_factor")), weight);
+    }
     for (Rescoring.Shape shape : Rescoring.Shape.values()) {
       String key = shape.name().toLowerCase(Locale.ROOT);
       if (options.has(key)) {
@@ -61,6 +69,25 @@ final class FunctionScores {
       }
     }
     return new Rescoring.Part(filter, new Formula.One(), weight);
+  }
+
+  private Formula fieldValue(Options options) {
+    String path = options.text("field");
+    FieldType type = context.sortable(path);
+    if (type == null
+        ? !options.has("missing")
+        : !(type instanceof FieldType.Numeric || type instanceof FieldType.Date)) {
+      throw options.error("needs a number or date field, but [" + path + "] is none");
+    }
+    var formula =
+        new Formula.FieldValue(
+            context.luceneName(path),
+            type instanceof FieldType.Numeric numeric && numeric.kind().floating(),
+            (float) options.number("factor", 1),
+            options.choice("modifier", Rescoring.Modifier.NONE),
+            options.number("missing", Double.NaN));
+    options.finish();
+    return formula;
   }
 
   private Formula decay(Rescoring.Shape shape, Options outer) {

@@ -3,6 +3,7 @@ package io.evenkeel.query.parse;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.query.lucene.AutomatonBudget;
 import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.FieldType;
@@ -16,7 +17,9 @@ import io.evenkeel.schema.value.DateMath;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What one search is parsed against, and how much of its limits it has used. */
@@ -35,6 +38,8 @@ public final class ParseContext {
   private final AutomatonBudget automata;
   private final Weights weights;
   private final long nowMillis;
+  private Map<String, Node> named = Map.of();
+  private boolean filtersByScore;
   private int clauses;
 
   public ParseContext(
@@ -74,12 +79,17 @@ public final class ParseContext {
     return Math.abs(boost); // Lucene refuses negative zero.
   }
 
+  /** The index's name if that is what the field holds, or else null. */
+  public @Nullable String constantOf(String path) {
+    return path.equals(MetadataFields.INDEX) ? index : null;
+  }
+
   public Schema schema() {
     return schema;
   }
 
   /** Every node that Lucene turns into an automaton must be counted here. */
-  AutomatonBudget automata() {
+  public AutomatonBudget automata() {
     return automata;
   }
 
@@ -140,6 +150,32 @@ public final class ParseContext {
 
   DateMath dates(DateFormat mapped) {
     return new DateMath(mapped, ZoneOffset.UTC, () -> nowMillis);
+  }
+
+  /** Notes a query's {@code _name}, if it has one, and returns the query. */
+  Node named(@Nullable String name, Node query) {
+    if (name != null) {
+      named = named.isEmpty() ? new HashMap<>() : named;
+      named.put(name, Nodes.unscored(query));
+    }
+    return query;
+  }
+
+  /** The query, with the {@code min_score} among the options if there is one. */
+  public Node withMinScore(Node query, Options options) {
+    float least = (float) options.number("min_score", 0);
+    filtersByScore |= least > 0;
+    return least > 0 ? new Node.MinScore(query, least) : query;
+  }
+
+  /** Whether scores decide which listings match, and so matter even to a search that shows none. */
+  public boolean filtersByScore() {
+    return filtersByScore;
+  }
+
+  /** The queries read so far that have a {@code _name}. */
+  public Map<String, Node> named() {
+    return named;
   }
 
   /** Counts a clause against the limit. */

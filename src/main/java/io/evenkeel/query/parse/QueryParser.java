@@ -8,6 +8,7 @@ import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.apache.lucene.search.IndexSearcher;
@@ -15,6 +16,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one query of any type, and itself handles those that hold other queries. */
 public final class QueryParser {
+  private static final Set<String> ON_ONE_FIELD =
+      Set.of(
+          "term",
+          "fuzzy",
+          "prefix",
+          "wildcard",
+          "range",
+          "match",
+          "match_phrase",
+          "match_phrase_prefix",
+          "match_bool_prefix");
+
   private final ParseContext context;
   private final ValueQueries values;
   private int depth;
@@ -35,7 +48,9 @@ public final class QueryParser {
     String type = wrapper.soleRemaining("query type");
     Options options = ParseContext.options(wrapper.require(type), type);
     try {
-      Node node = parse(type, options, boost);
+      // A query on one field has its name among the field's options.
+      String name = ON_ONE_FIELD.contains(type) ? null : options.optionalText("_name");
+      Node node = context.named(name, parse(type, options, boost));
       options.finish();
       depth--;
       return node;
@@ -117,7 +132,7 @@ public final class QueryParser {
   }
 
   /** Reads {@code {field: {options}}}, or {@code {field: value}} as the option {@code shortKey}. */
-  private static Node onField(
+  private Node onField(
       String type,
       Options outer,
       @Nullable String shortKey,
@@ -127,7 +142,7 @@ public final class QueryParser {
     boolean whole = body.isObject() || shortKey == null;
     Options options =
         ParseContext.options(whole ? body : StrictJson.newObject().set(shortKey, body), type);
-    Node node = parser.apply(field, options);
+    Node node = context.named(options.optionalText("_name"), parser.apply(field, options));
     options.finish();
     return node;
   }

@@ -37,6 +37,7 @@ public final class SortParser {
   }
 
   private static final int MAX_KEYS = 16;
+  private static final int MAX_ORIGINS = 100;
 
   private final ParseContext context;
 
@@ -203,11 +204,20 @@ public final class SortParser {
     boolean ignoreUnmapped = options.flag("ignore_unmapped", false);
     String path = options.soleRemaining("field");
     JsonNode given = options.require(path);
-    GeoPoint from = GeoPoint.parse(given.isArray() && given.size() == 1 ? given.get(0) : given);
+    List<JsonNode> origins = GeoPoint.isPair(given) ? List.of(given) : StrictJson.oneOrMany(given);
+    if (origins.isEmpty() || origins.size() > MAX_ORIGINS) {
+      throw options.error("needs from 1 to " + MAX_ORIGINS + " origins");
+    }
     GeoQueries.isMapped(context, path, ignoreUnmapped);
+    List<SortKey.Distance> each = new ArrayList<>();
+    for (JsonNode origin : origins) {
+      GeoPoint from = GeoPoint.parse(origin);
+      each.add(
+          new SortKey.Distance(
+              context.luceneName(path), descending, useMax, from.latitude(), from.longitude()));
+    }
     return new SortField(
-        new SortKey.Distance(
-            context.luceneName(path), descending, useMax, from.latitude(), from.longitude()),
+        each.size() == 1 ? each.getFirst() : new SortKey.Distances(each),
         value -> DoubleNode.valueOf(value.asDouble() / unit),
         json -> {
           double distance = LuceneLayout.toDouble(stored(NumberKind.DOUBLE, json), true);

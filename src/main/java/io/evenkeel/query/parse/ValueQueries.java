@@ -15,6 +15,7 @@ import io.evenkeel.schema.value.NumberKind;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 
 /** Queries on values as they are indexed, without analysis. */
 final class ValueQueries {
@@ -28,11 +29,30 @@ final class ValueQueries {
   }
 
   Node term(String path, Options options, float outer) {
-    options.allowOnly("case_insensitive", "false");
+    boolean caseless = options.flag("case_insensitive", false);
     String value = options.text("value");
     float boost = ParseContext.boost(options, outer);
     Mapped.Leaf field = context.searchable(path);
-    return field == null ? Node.NONE : equalTo(field, value, boost);
+    if (field == null) {
+      return Node.NONE;
+    }
+    if (!caseless) {
+      return equalTo(field, value, boost);
+    }
+    boolean bool = field.type() instanceof FieldType.Bool;
+    return Nodes.constant(
+        bool ? anyOf(field, List.of(value)) : caseless(field, value, true, ""), boost);
+  }
+
+  /** The value, as it is or as a pattern, in either case and with a pattern after it. */
+  private Node caseless(Mapped.Leaf field, String value, boolean literal, String ending) {
+    if (field.path().equals(MetadataFields.INDEX)) {
+      return context.inIndex(List.of(value.toLowerCase(Locale.ROOT) + ending));
+    }
+    context.countAutomaton();
+    String start = pattern(field, value);
+    String pattern = (literal ? start.replaceAll("[*?\\\\]", "\\\\$0") : start) + ending;
+    return context.automata().count(new Node.Caseless(field.path(), pattern));
   }
 
   Node equalTo(Mapped.Leaf field, String value, float boost) {
@@ -134,10 +154,13 @@ final class ValueQueries {
   }
 
   Node prefix(String path, Options options) {
-    options.allowOnly("case_insensitive", "false");
+    boolean caseless = options.flag("case_insensitive", false);
     String value = options.text("value");
     Mapped.Leaf field = context.searchable(path);
-    return field == null ? Node.NONE : startingWith(field, value);
+    if (field == null) {
+      return Node.NONE;
+    }
+    return caseless ? caseless(field, value, true, "*") : startingWith(field, value);
   }
 
   Node startingWith(Mapped.Leaf field, String value) {
@@ -147,11 +170,13 @@ final class ValueQueries {
   }
 
   Node wildcard(String path, Options options) {
-    options.allowOnly("case_insensitive", "false");
+    boolean caseless = options.flag("case_insensitive", false);
     String value = options.text(options.has("wildcard") ? "wildcard" : "value");
     Mapped.Leaf field = context.searchable(path);
     if (field == null) {
       return Node.NONE;
+    } else if (caseless) {
+      return caseless(field, value, false, "");
     } else if (path.equals(MetadataFields.INDEX)) {
       return context.inIndex(List.of(value));
     }

@@ -1,6 +1,8 @@
 package io.evenkeel.query.plan;
 
+import io.evenkeel.runtime.ApiException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One aggregation over the listings that match a plan's query, its post filter aside. A listing
@@ -8,12 +10,77 @@ import java.util.List;
  * listings.
  */
 public sealed interface AggPlan {
+  /** The most buckets in a response, or in one server's answer. */
+  int MAX_BUCKETS = 65_535;
+
+  /** What runs on each bucket's listings. */
+  default List<AggPlan> subs() {
+    return List.of();
+  }
+
+  /** Refuses the search if it has made more buckets than that. */
+  static void checkBuckets(long made) {
+    if (made > MAX_BUCKETS) {
+      throw new ApiException(
+          400,
+          "too_many_buckets_exception",
+          "Trying to create too many buckets. Must be less than or equal to: [%d] but was [%d]. Lower [size] or [shard_size], or widen the interval."
+              .formatted(MAX_BUCKETS, made));
+    }
+  }
+
   /**
    * A bucket per value, answered by {@code AggPartial.Terms}. A server returns the first {@code
    * limit} in {@code order}. With {@code numeric}, a key is the stored number in decimal.
    */
   record Terms(String field, boolean numeric, int limit, Order order, List<AggPlan> subs)
       implements AggPlan {}
+
+  /**
+   * As {@link Terms}, over only the keys that {@code include} has and {@code exclude} lacks.
+   *
+   * @param missing the key of a listing without a value, or null to leave those out
+   */
+  record ChosenTerms(
+      Terms terms, @Nullable String missing, @Nullable Keys include, @Nullable Keys exclude)
+      implements AggPlan {
+    @Override
+    public List<AggPlan> subs() {
+      return terms.subs();
+    }
+  }
+
+  /** The keys that are listed, or that fit one of Lucene's regular expressions if there is one. */
+  record Keys(List<String> listed, @Nullable String pattern) {}
+
+  /**
+   * A bucket per rounded value, answered by {@code AggPartial.Terms} with keys in decimal.
+   *
+   * @param keys the only keys wanted
+   * @param missing the stored number of a listing without one, or null to leave those out
+   */
+  record Histogram(
+      String field, Rounding rounding, Range keys, @Nullable Long missing, List<AggPlan> subs)
+      implements AggPlan {}
+
+  /** One bucket of every listing, whatever the query, answered by {@code AggPartial.Buckets}. */
+  record Global(List<AggPlan> subs) implements AggPlan {}
+
+  /**
+   * A field's distinct values, answered by {@code AggPartial.Distinct} with that many hashes at
+   * most.
+   *
+   * @param missing the key of a listing without a value, as in {@link ChosenTerms}
+   */
+  record Distinct(String field, boolean numeric, int mostHashes, @Nullable String missing)
+      implements AggPlan {}
+
+  /**
+   * The hits of a plan among the listings, answered by {@code AggPartial.TopHits}.
+   *
+   * @param collapsed whether to keep only the first hit for each value of the last sort key
+   */
+  record TopHits(Plan plan, boolean collapsed) implements AggPlan {}
 
   /** A bucket per range, answered by {@code AggPartial.Buckets}. Ranges may overlap. */
   record Ranges(String field, List<Range> ranges, List<AggPlan> subs) implements AggPlan {}
@@ -28,7 +95,19 @@ public sealed interface AggPlan {
   record Stats(String field, boolean floating) implements AggPlan {}
 
   /** Stored numbers from {@code min} to {@code max}, both included; empty if {@code min > max}. */
-  record Range(long min, long max) {}
+  record Range(long min, long max) {
+    public boolean has(long number) {
+      return number >= min && number <= max;
+    }
+
+    /**
+     * The listings with a number in it, where one without any has {@code missing} if that is given.
+     */
+    public Node filter(String field, @Nullable Long missing) {
+      Node within = min > max ? Node.NONE : new Node.NumberRange(field, min, max);
+      return missing != null && has(missing) ? Nodes.orLacking(within, field) : within;
+    }
+  }
 
   /** The order of a terms aggregation's buckets. Equal counts go by ascending key. */
   enum Order {

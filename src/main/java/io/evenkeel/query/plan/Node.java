@@ -76,6 +76,9 @@ public sealed interface Node {
   /** Any term that fits a pattern with {@code *} and {@code ?}. */
   record Wildcard(String field, String pattern) implements Node {}
 
+  /** As {@link Wildcard}, with letters in either case. */
+  record Caseless(String field, String pattern) implements Node {}
+
   /** Any stored number from {@code min} to {@code max}, both included. */
   record NumberRange(String field, long min, long max) implements Node {}
 
@@ -114,4 +117,7 @@ public sealed interface Node {
 
   /** The query's listings, with scores changed by functions of their fields. */
   record FunctionScore(Node query, Rescoring rescoring) implements Node {}
+
+  /** The query's listings that score at least that much. */
+  record MinScore(Node query, float least) implements Node {}
 }

@@ -26,6 +26,11 @@ public final class Nodes {
     return bool(List.of(), List.of(), List.of(Node.ALL), List.of(node), 0);
   }
 
+  /** The filter's listings, and those with no value in the field. */
+  public static Node orLacking(Node filter, String field) {
+    return anyOf(List.of(filter, not(new Node.Exists(field))));
+  }
+
   public static Node termSet(String field, Collection<String> texts) {
     return texts.isEmpty() ? Node.NONE : new Node.TermSet(field, List.copyOf(new TreeSet<>(texts)));
   }

@@ -1,5 +1,6 @@
 package io.evenkeel.query.plan;
 
+import io.evenkeel.runtime.ApiException;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
 
@@ -17,6 +18,31 @@ public record Rescoring(
     /** Always 1, so that only the weight counts. */
     record One() implements Formula {}
 
+    /**
+     * The field's smallest value, times a factor and then modified.
+     *
+     * @param missing stands in for an absent value, or is NaN if one fails the search
+     */
+    record FieldValue(
+        String field, boolean floating, float factor, Modifier modifier, double missing)
+        implements Formula {
+      /** The function of a value, or of {@link #missing}. */
+      public double of(double value) {
+        double result = modifier.apply(value * factor);
+        if (Double.isNaN(value)) {
+          throw ApiException.badRequest(
+              "a listing has no value for ["
+                  + field
+                  + "], so [field_value_factor] needs [missing]");
+        } else if (!(result >= 0)) {
+          throw ApiException.badRequest(
+              "[field_value_factor] must not give negative scores, but gives %s for the value %s of [%s]"
+                  .formatted(result, value, field));
+        }
+        return result;
+      }
+    }
+
     /** Falls as the field's nearest value leaves the origin. 1 without a value. */
     record NumberDecay(String field, boolean floating, double origin, Curve curve)
         implements Formula {}
@@ -24,6 +50,35 @@ public record Rescoring(
     /** Falls with the metres to the field's nearest point. 1 without a point. */
     record DistanceDecay(String field, double latitude, double longitude, Curve curve)
         implements Formula {}
+  }
+
+  /** What is done to a field's value before it joins a score. */
+  public enum Modifier {
+    NONE,
+    LOG,
+    LOG1P,
+    LOG2P,
+    LN,
+    LN1P,
+    LN2P,
+    SQUARE,
+    SQRT,
+    RECIPROCAL;
+
+    public double apply(double value) {
+      return switch (this) {
+        case NONE -> value;
+        case LOG -> StrictMath.log10(value);
+        case LOG1P -> StrictMath.log10(value + 1);
+        case LOG2P -> StrictMath.log10(value + 2);
+        case LN -> StrictMath.log(value);
+        case LN1P -> StrictMath.log1p(value);
+        case LN2P -> StrictMath.log1p(value + 1);
+        case SQUARE -> value * value;
+        case SQRT -> Math.sqrt(value);
+        case RECIPROCAL -> 1 / value;
+      };
+    }
   }
 
   /** Is 1 up to {@code offset}, and {@code decay} at {@code offset + scale}. */

@@ -1,6 +1,7 @@
 package io.evenkeel.query.plan;
 
 import io.evenkeel.schema.LuceneLayout;
+import java.util.List;
 
 /**
  * One level of a hit order. Each key yields one {@link SortValue} per listing. Of a listing's
@@ -46,6 +47,16 @@ public sealed interface SortKey {
     /** Drops the last bits, so that a paging cursor survives conversion to miles and back. */
     public static double round(double meters) {
       return Double.longBitsToDouble((Double.doubleToLongBits(meters) + 8) & ~15L);
+    }
+  }
+
+  /**
+   * The least or, with their {@code useMax}, the greatest of distances that differ only in origin.
+   */
+  record Distances(List<Distance> each) implements SortKey {
+    @Override
+    public boolean descending() {
+      return each.getFirst().descending();
     }
   }
 

@@ -11,6 +11,7 @@ import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.analysis.TextReader;
 import io.evenkeel.schema.json.Glob;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ public final class Highlighter {
   private record Target(Analyzer analyzer, Sought sought, Fragments fragments) {}
 
   private final Schema schema;
+  private final Map<@Nullable String, Sought> soughtByField = new HashMap<>();
 
   /** Keeps only what gives values to the targets, which is quicker than to parse the rest. */
   private final SourceFilter sources;
@@ -73,7 +75,10 @@ public final class Highlighter {
     for (Mapped.Leaf field : schema.leaves()) {
       Analyzer analyzer = glob.matches(field.path()) ? analyzerOf(field.type()) : null;
       if (analyzer != null) {
-        var sought = new Sought(query, fragments.requireFieldMatch() ? field.path() : null);
+        Sought sought =
+            soughtByField.computeIfAbsent(
+                fragments.requireFieldMatch() ? field.path() : null,
+                path -> new Sought(query, path));
         boolean whole = field.type() instanceof FieldType.Keyword;
         targets.put(
             field.path(), new Target(analyzer, sought, whole ? fragments.uncut() : fragments));

@@ -84,6 +84,7 @@ final class Sought {
       case Node.DisMax n -> n.choices().forEach(this::add);
       case Node.Constant n -> add(n.filter());
       case Node.FunctionScore n -> add(n.query());
+      case Node.MinScore n -> add(n.query());
       case Node.AnyPhrase n -> n.spellings().forEach(this::add);
       case Node.Phrase n when isWanted(n.field()) -> addPhrase(n, false);
       case Node.PhrasePrefix(Node.Phrase n) when isWanted(n.field()) -> addPhrase(n, true);
@@ -93,6 +94,7 @@ final class Sought {
       case Node.Prefix n when isWanted(n.field()) -> alone.set(prefix(n.prefix()));
       case Node.Fuzzy n when isWanted(n.field()) -> addAutomaton(n);
       case Node.Wildcard n when isWanted(n.field()) -> addAutomaton(n);
+      case Node.Caseless n when isWanted(n.field()) -> addAutomaton(n);
       case Node.TermRange n when isWanted(n.field()) -> addAutomaton(n);
       default -> {}
     }

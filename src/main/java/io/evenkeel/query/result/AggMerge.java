@@ -31,14 +31,14 @@ final class AggMerge {
   }
 
   private static AggPartial one(AggPlan plan, List<AggPartial> parts) {
-    return switch (plan) {
-      case AggPlan.Terms terms -> terms(terms.subs(), parts);
-      case AggPlan.Ranges ranges -> buckets(ranges.ranges().size(), ranges.subs(), parts);
-      case AggPlan.Filters filters -> buckets(filters.filters().size(), filters.subs(), parts);
-      case AggPlan.Stats _ ->
+    return switch (parts.getFirst()) {
+      case AggPartial.Terms _ -> terms(plan.subs(), parts);
+      case AggPartial.Buckets first -> buckets(first.counts().length, plan.subs(), parts);
+      case AggPartial.Summary _ ->
           parts.stream()
-              .map(AggPartial.Stats.class::cast)
-              .reduce(AggPartial.Stats.EMPTY, AggPartial.Stats::plus);
+              .map(AggPartial.Summary.class::cast)
+              .reduce(AggPartial.Summary::plus)
+              .orElseThrow();
     };
   }
 

@@ -1,6 +1,14 @@
 package io.evenkeel.query.result;
 
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.SortKey;
+import io.evenkeel.query.plan.SortValue;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * One aggregation's result over some of the listings.
@@ -43,6 +51,73 @@ public sealed interface AggPartial {
       var other = (Stats) summary;
       return new Stats(
           count + other.count, Math.min(min, other.min), Math.max(max, other.max), sum + other.sum);
+    }
+  }
+
+  /**
+   * The smallest hashes of a set of values, in ascending order. Until there are {@code most}, they
+   * count the values exactly. Hashes are spread evenly, so from then on the last tells how many
+   * there must be, to within about one part in {@code sqrt(most)}.
+   */
+  record Distinct(long[] hashes, int most) implements Summary {
+    /** It takes the array over. */
+    public static Distinct of(long[] hashes, int most) {
+      Arrays.sort(hashes);
+      int kept = 0;
+      for (int i = 0; i < hashes.length && kept < most; i++) {
+        if (kept == 0 || hashes[i] != hashes[kept - 1]) {
+          hashes[kept++] = hashes[i];
+        }
+      }
+      return new Distinct(Arrays.copyOf(hashes, kept), most);
+    }
+
+    @Override
+    public Distinct plus(Summary summary) {
+      long[] others = ((Distinct) summary).hashes;
+      long[] both = Arrays.copyOf(hashes, hashes.length + others.length);
+      System.arraycopy(others, 0, both, hashes.length, others.length);
+      return of(both, most);
+    }
+
+    public long count() {
+      return hashes.length < most
+          ? hashes.length
+          : Math.max(most, Math.round((most - 1) / ((double) hashes[most - 1] / 0x1p64 + 0.5)));
+    }
+  }
+
+  /**
+   * The first hits of a bucket, as yet unconfirmed, and how many listings it has.
+   *
+   * @param most the plan's {@code topN}
+   * @param collapsed whether no two hits may have the same last sort value
+   */
+  record TopHits(List<SortKey> sort, int most, boolean collapsed, long total, List<Hit> hits)
+      implements Summary {
+    public static final TopHits NONE = new TopHits(List.of(), 0, false, 0, List.of());
+
+    @Override
+    public TopHits plus(Summary summary) {
+      var other = (TopHits) summary;
+      Set<SortValue> groups = new HashSet<>();
+      List<Hit> first =
+          Stream.concat(hits.stream(), other.hits.stream())
+              .sorted(Hit.order(new Plan(Node.NONE, null, sort, List.of(), most, false, List.of())))
+              .filter(hit -> !collapsed || groups.add(hit.sort().getLast()))
+              .limit(most)
+              .toList();
+      return new TopHits(sort, most, collapsed, total + other.total, first);
+    }
+
+    /** The best score of any hit, or NaN if there is none. */
+    public float maxScore() {
+      return (float) hits.stream().mapToDouble(Hit::score).max().orElse(Double.NaN);
+    }
+
+    /** The hits after those of earlier pages. */
+    public List<Hit> from(int skipped) {
+      return hits.subList(Math.min(skipped, hits.size()), hits.size());
     }
   }
 }

@@ -2,13 +2,20 @@ package io.evenkeel.rest.search;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.evenkeel.http.Params;
+import io.evenkeel.index.Recheck;
+import io.evenkeel.query.Collapse;
+import io.evenkeel.query.Extras;
 import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.result.AggPartial;
+import io.evenkeel.query.result.Hit;
 import io.evenkeel.rest.RawJson;
 import io.evenkeel.rest.Shards;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.store.Listing;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +62,9 @@ record Answer(String index, @Nullable SearchResult result, @Nullable Scrolled sc
       for (SearchResult.Shown shown : result.page()) {
         bytes += Objects.requireNonNull(shown.listing().source()).length;
       }
+      for (Listing listing : result.inner().listings().values()) {
+        bytes += Objects.requireNonNull(listing.source()).length;
+      }
     }
     return bytes;
   }
@@ -63,6 +73,7 @@ record Answer(String index, @Nullable SearchResult result, @Nullable Scrolled sc
   boolean isQuickToWrite() {
     return result == null
         || (result.request().highlighter() == null
+            && result.request().extras() == null
             && result.page().size() <= QUICK_HITS
             && sourceBytes() <= QUICK_BYTES);
   }
@@ -80,7 +91,7 @@ record Answer(String index, @Nullable SearchResult result, @Nullable Scrolled sc
     shards().write(json, index, true);
     json.writeObjectFieldStart("hits");
     if (result == null || result.request().shown().total()) {
-      writeTotal(json, style);
+      writeTotal(json, total(), style);
     } else if (style.totalAsNumber()) {
       json.writeNumberField("total", -1);
     }
@@ -88,13 +99,21 @@ record Answer(String index, @Nullable SearchResult result, @Nullable Scrolled sc
     json.writeArrayFieldStart("hits");
     if (result != null) {
       for (SearchResult.Shown shown : result.page()) {
-        writeHit(json, result.request(), shown);
+        writeHit(json, result, result.request(), shown, style);
       }
     }
     json.writeEndArray();
     json.writeEndObject();
     if (result != null) {
-      result.request().writeAggregations(result.merged(), style.typedKeys(), json);
+      Extras extras = result.request().extras();
+      List<SearchRequest> lists = extras == null ? List.of() : extras.topHits();
+      result
+          .request()
+          .writeAggregations(
+              result.merged(),
+              style.typedKeys(),
+              (number, found) -> writeList(json, result, lists.get(number), found, style),
+              json);
     }
   }
 
@@ -102,18 +121,46 @@ record Answer(String index, @Nullable SearchResult result, @Nullable Scrolled sc
     return result == null ? Shards.NONE : Shards.searched(result.servers(), result.missing());
   }
 
-  private void writeTotal(JsonGenerator json, Style style) throws IOException {
+  /** Writes the {@code hits} of a {@code top_hits} or an {@code inner_hits}. */
+  private void writeList(
+      JsonGenerator json,
+      SearchResult whole,
+      SearchRequest list,
+      AggPartial.TopHits found,
+      Style style)
+      throws IOException {
+    json.writeObjectFieldStart("hits");
+    writeTotal(json, found.total(), style);
+    writeScore(json, "max_score", found.maxScore());
+    json.writeArrayFieldStart("hits");
+    for (Hit hit : found.from(list.from())) {
+      Listing listing = whole.inner().listings().get(hit.id());
+      if (listing != null) {
+        writeHit(json, whole, list, new SearchResult.Shown(hit, listing, true), style);
+      }
+    }
+    json.writeEndArray();
+    json.writeEndObject();
+  }
+
+  private void writeTotal(JsonGenerator json, long total, Style style) throws IOException {
     if (style.totalAsNumber()) {
-      json.writeNumberField("total", total());
+      json.writeNumberField("total", total);
       return;
     }
     json.writeObjectFieldStart("total");
-    json.writeNumberField("value", total());
+    json.writeNumberField("value", total);
     json.writeStringField("relation", isComplete() ? "eq" : "gte");
     json.writeEndObject();
   }
 
-  private void writeHit(JsonGenerator json, SearchRequest request, SearchResult.Shown shown)
+  /** The request is that of the whole search, or of a list of hits within it. */
+  private void writeHit(
+      JsonGenerator json,
+      SearchResult whole,
+      SearchRequest request,
+      SearchResult.Shown shown,
+      Style style)
       throws IOException {
     Listing listing = shown.listing();
     byte[] source = Objects.requireNonNull(listing.source());
@@ -133,7 +180,49 @@ record Answer(String index, @Nullable SearchResult result, @Nullable Scrolled sc
     }
     request.writeHighlight(source, json);
     request.writeSort(
-        shown.hit(), scrolled == null ? request.sortFields().size() : scrolled.shownSorts(), json);
+        shown.hit(),
+        scrolled != null && request.equals(whole.request())
+            ? scrolled.shownSorts()
+            : request.sortFields().size(),
+        json);
+    if (whole.request().extras() instanceof Extras extras) {
+      writeMatchedQueries(json, extras, listing);
+    }
+    if (request.extras() instanceof Extras extras
+        && extras.collapse() instanceof Collapse collapse) {
+      writeGroup(json, whole, collapse, shown.hit(), style);
+    }
+    json.writeEndObject();
+  }
+
+  private static void writeMatchedQueries(JsonGenerator json, Extras extras, Listing listing)
+      throws IOException {
+    List<String> names =
+        extras.named().isEmpty()
+            ? List.of()
+            : Recheck.matching(extras.schema(), extras.named(), listing);
+    if (!names.isEmpty()) {
+      json.writeFieldName("matched_queries");
+      json.writeArray(names.toArray(String[]::new), 0, names.size());
+    }
+  }
+
+  private void writeGroup(
+      JsonGenerator json, SearchResult whole, Collapse collapse, Hit first, Style style)
+      throws IOException {
+    collapse.writeGroup(first, json);
+    if (collapse.innerHits().isEmpty()) {
+      return;
+    }
+    Iterator<AggPartial> results =
+        whole.inner().ofGroups().getOrDefault(first.id(), List.of()).iterator();
+    json.writeObjectFieldStart("inner_hits");
+    for (Map.Entry<String, SearchRequest> list : collapse.innerHits().entrySet()) {
+      json.writeObjectFieldStart(list.getKey());
+      var found = results.hasNext() ? (AggPartial.TopHits) results.next() : AggPartial.TopHits.NONE;
+      writeList(json, whole, list.getValue(), found, style);
+      json.writeEndObject();
+    }
     json.writeEndObject();
   }
 

@@ -6,12 +6,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.document.LatLonPoint;
 import org.apache.lucene.document.LongField;
+import org.apache.lucene.queries.function.FunctionMatchQuery;
 import org.apache.lucene.queries.function.FunctionScoreQuery;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.DoubleValuesSource;
 import org.apache.lucene.search.FieldExistsQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchAllDocsQuery;
@@ -33,6 +35,14 @@ public final class ReferenceQueries {
       case Node.Constant n -> constant(of(n.filter(), searcher), n.score());
       case Node.FunctionScore n ->
           new FunctionScoreQuery(of(n.query(), searcher), new RescoredValues(n.rescoring()));
+      case Node.MinScore n -> {
+        Query scoring = of(n.query(), searcher);
+        var enough =
+            new FunctionMatchQuery(
+                DoubleValuesSource.fromQuery(scoring).rewrite(searcher),
+                score -> score >= n.least());
+        yield new BooleanQuery.Builder().add(scoring, Occur.MUST).add(enough, Occur.FILTER).build();
+      }
       case Node.Term _,
           Node.Synonyms _,
           Node.Phrase _,

@@ -124,6 +124,14 @@ final class RescoredValues extends DoubleValuesSource {
   private static Values values(Formula formula, LeafReader reader) throws IOException {
     return switch (formula) {
       case Formula.One _ -> _ -> 1;
+      case Formula.FieldValue f -> {
+        SortedNumericDocValues values = DocValues.getSortedNumeric(reader, f.field());
+        yield doc ->
+            f.of(
+                values.advanceExact(doc)
+                    ? LuceneLayout.toDouble(values.nextValue(), f.floating())
+                    : f.missing());
+      }
       case Formula.NumberDecay f ->
           decay(
               DocValues.getSortedNumeric(reader, f.field()),

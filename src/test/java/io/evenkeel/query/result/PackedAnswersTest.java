@@ -226,7 +226,8 @@ class PackedAnswersTest {
   private static void add(Map<String, Long> sums, String path, List<AggPartial> results) {
     for (AggPartial result : results) {
       switch (result) {
-        case AggPartial.Stats stats -> sums.merge(path + "/sum", (long) stats.sum(), Long::sum);
+        case AggPartial.Summary stats ->
+            sums.merge(path + "/sum", (long) ((AggPartial.Stats) stats).sum(), Long::sum);
         case AggPartial.Buckets all ->
             add(sums, path + "/place", List.of("0", "1", "2"), all.counts(), all.subs());
         case AggPartial.Terms all -> {

@@ -1,0 +1,137 @@
+package io.evenkeel.query;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.evenkeel.query.aggs.Rendering;
+import io.evenkeel.query.parse.ParseContext;
+import io.evenkeel.query.parse.SortField;
+import io.evenkeel.query.parse.SortParser;
+import io.evenkeel.query.plan.AggPlan;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Nodes;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.SortKey;
+import io.evenkeel.query.plan.SortValue;
+import io.evenkeel.query.result.AggPartial;
+import io.evenkeel.query.result.Hit;
+import io.evenkeel.query.result.Partial;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.FieldType;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * A search for one hit for each value of a field. Those hits are the result of a hidden
+ * aggregation, so a search that does not collapse pays nothing for it. A hit's last sort value is
+ * its <em>group</em>.
+ *
+ * @param group sorts by the field
+ * @param hidden the number of that aggregation
+ * @param innerHits what to show from within each group, by name
+ */
+public record Collapse(
+    String field, SortField group, int hidden, Map<String, SearchRequest> innerHits) {
+  /** The stored number of the group of listings without one. */
+  private static final long NO_NUMBER = Long.MIN_VALUE;
+
+  static SortField groupBy(ParseContext context, String path) {
+    FieldType type = context.sortable(path);
+    if (!(type instanceof FieldType.Keyword || type instanceof FieldType.Numeric)) {
+      throw ApiException.badRequest(
+          "[collapse] needs a keyword or number field, but [" + path + "] is none");
+    }
+    SortField sort = new SortParser(context).parse(List.of(TextNode.valueOf(path))).getFirst();
+    return type instanceof FieldType.Keyword
+        ? sort
+        : new SortField(
+            new SortKey.Numeric(path, false, false, NO_NUMBER),
+            value ->
+                value.number() == NO_NUMBER ? NullNode.getInstance() : sort.writer().apply(value),
+            sort.reader());
+  }
+
+  /** The aggregation that finds a plan's first hit in each group. */
+  static AggPlan firstOfEach(Plan plan, SortField group) {
+    List<SortKey> sort =
+        new ArrayList<>(plan.sort().isEmpty() ? List.of(new SortKey.Score(true)) : plan.sort());
+    sort.add(group.key());
+    List<SortValue> after = new ArrayList<>(plan.after());
+    if (!after.isEmpty()) {
+      // A cursor on anything else could bring a group back with its second hit.
+      if (after.size() > 1 || !fieldOf(group.key()).equals(fieldOf(sort.getFirst()))) {
+        throw ApiException.badRequest(
+            "[collapse] works with [search_after] only when the search sorts by that field alone");
+      }
+      // Under the second key, the cursor stands after everything that ties under the first.
+      after.add(SortValue.of(Long.MAX_VALUE));
+    }
+    return new AggPlan.TopHits(
+        new Plan(
+            plan.query(), plan.postFilter(), sort, after, plan.topN(), plan.scored(), List.of()),
+        true);
+  }
+
+  private static String fieldOf(SortKey key) {
+    return switch (key) {
+      case SortKey.Keyword k -> k.field();
+      case SortKey.Numeric k -> k.field();
+      default -> "";
+    };
+  }
+
+  /** The first hit of each group, those of earlier pages included. */
+  public AggPartial.TopHits found(Partial merged) {
+    return Rendering.hidden(merged.aggs(), hidden) instanceof AggPartial.TopHits hits
+        ? hits
+        : AggPartial.TopHits.NONE;
+  }
+
+  /** The plan for the inner hits of some groups. Its one aggregation has a bucket for each. */
+  public Plan expansion(Plan search, List<Hit> firsts) {
+    List<Node> groups = firsts.stream().map(hit -> members(hit.sort().getLast())).toList();
+    List<AggPlan> lists =
+        innerHits.values().stream()
+            .<AggPlan>map(inner -> new AggPlan.TopHits(inner.plan(), false))
+            .toList();
+    Node narrowing = Objects.requireNonNullElse(search.postFilter(), Node.ALL);
+    Node query =
+        Nodes.bool(
+            List.of(),
+            List.of(),
+            List.of(search.query(), narrowing, Nodes.anyOf(groups)),
+            List.of(),
+            0);
+    return new Plan(
+        query, null, List.of(), List.of(), 0, false, List.of(new AggPlan.Filters(groups, lists)));
+  }
+
+  private Node members(SortValue value) {
+    String text = value.text();
+    if (text != null) {
+      return new Node.TermSet(field, List.of(text));
+    }
+    return group.key() instanceof SortKey.Keyword || value.number() == NO_NUMBER
+        ? Nodes.not(new Node.Exists(field))
+        : new Node.NumberRange(field, value.number(), value.number());
+  }
+
+  /**
+   * Writes a hit's {@code fields}, which hold its group unless that is of the listings without a
+   * value.
+   */
+  public void writeGroup(Hit hit, JsonGenerator json) throws IOException {
+    JsonNode value = group.writer().apply(hit.sort().getLast());
+    if (!value.isNull()) {
+      json.writeObjectFieldStart("fields");
+      json.writeArrayFieldStart(field);
+      SearchRequest.writeValue(value, json);
+      json.writeEndArray();
+      json.writeEndObject();
+    }
+  }
+}

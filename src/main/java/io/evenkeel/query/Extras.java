@@ -1,0 +1,22 @@
+package io.evenkeel.query;
+
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.schema.Schema;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts of a request that few searches have, and that take more than a page of hits to answer.
+ *
+ * @param topHits each {@code top_hits} aggregation as a search of its own, by its number
+ * @param named the queries that have a {@code _name}
+ * @param needsPreview whether the aggregations must be walked before they are written, to find
+ *     their hits or to count their buckets
+ */
+public record Extras(
+    Schema schema,
+    List<SearchRequest> topHits,
+    @Nullable Collapse collapse,
+    Map<String, Node> named,
+    boolean needsPreview) {}

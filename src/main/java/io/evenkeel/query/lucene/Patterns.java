@@ -1,0 +1,77 @@
+package io.evenkeel.query.lucene;
+
+import io.evenkeel.query.plan.Node;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.AutomatonQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.util.automaton.Automata;
+import org.apache.lucene.util.automaton.Automaton;
+import org.apache.lucene.util.automaton.ByteRunAutomaton;
+import org.apache.lucene.util.automaton.Operations;
+import org.apache.lucene.util.automaton.RegExp;
+import org.jspecify.annotations.Nullable;
+
+/** The automata of patterns that Lucene has no query for. */
+public final class Patterns {
+  /** The most characters that a regular expression may have, with its repeats written out. */
+  private static final int MAX_SIZE = 2000;
+
+  private Patterns() {}
+
+  /** As in OpenSearch, only ASCII letters match in either case. */
+  static Query caseless(Node.Caseless node) {
+    List<Automaton> parts = new ArrayList<>();
+    int[] pattern = node.pattern().codePoints().toArray();
+    for (int i = 0; i < pattern.length; i++) {
+      parts.add(
+          switch (pattern[i]) {
+            case '*' -> Automata.makeAnyString();
+            case '?' -> Automata.makeAnyChar();
+            default ->
+                eitherCase(
+                    pattern[i] == '\\' && i + 1 < pattern.length ? pattern[++i] : pattern[i]);
+          });
+    }
+    Automaton whole = parts.isEmpty() ? Automata.makeEmptyString() : Operations.concatenate(parts);
+    return new AutomatonQuery(new Term(node.field(), node.pattern()), determinized(whole));
+  }
+
+  private static Automaton eitherCase(int c) {
+    return c < 0x80 && Character.isLetter(c)
+        ? Automata.makeCharSet(new int[] {c, c ^ 0x20})
+        : Automata.makeChar(c);
+  }
+
+  /** What accepts the keywords that fit one of Lucene's regular expressions. */
+  public static ByteRunAutomaton regularExpression(String pattern) {
+    RegExp parsed = pattern.length() > MAX_SIZE ? null : new RegExp(pattern);
+    if (parsed == null || size(parsed) > MAX_SIZE) {
+      throw new IllegalArgumentException(
+          "a regular expression is limited to "
+              + MAX_SIZE
+              + " characters, with its repeats written out");
+    }
+    return new ByteRunAutomaton(determinized(parsed.toAutomaton()));
+  }
+
+  /** Lucene builds repeats and intersections in full before it applies any limit. */
+  private static double size(@Nullable RegExp part) {
+    if (part == null) {
+      return 0;
+    }
+    double first = size(part.exp1);
+    double second = size(part.exp2);
+    return switch (part.kind) {
+      case REGEXP_REPEAT_MIN, REGEXP_REPEAT_MINMAX -> first * Math.max(part.min + 1.0, part.max);
+      case REGEXP_INTERSECTION -> first * second;
+      case REGEXP_STRING -> Math.max(1, part.s.length());
+      default -> Math.max(1, first + second);
+    };
+  }
+
+  private static Automaton determinized(Automaton automaton) {
+    return Operations.determinize(automaton, Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
+  }
+}
