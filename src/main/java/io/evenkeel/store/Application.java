@@ -10,11 +10,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a run of committed entries into one batch for the disk, and the changes that it makes. */
+/** Turns a run of committed entries into one batch for the disk, and the changes that it makes. It reads the listings that are replaced, so it runs on the disk's thread. */
 final class Application {
   private final RecordStore store;
   private final int group;
-  private final List<Disk.Step> steps = new ArrayList<>();
+  private final List<Entry> entries;
+private final List<List<Change>> changes = new ArrayList<>();
+private final List<Disk.Step> steps = new ArrayList<>();
   private final Map<String, Change> latest = new HashMap<>();
   private final TreeMap<Integer, Long> shares;
   private LogPoint applied;
@@ -22,8 +24,8 @@ final class Application {
   private long moved;
 
   /** The store must show exactly that state. */
-  Application(RecordStore store, int group, GroupState state) {
-    this.store = store;
+  Application(RecordStore store, int group, GroupState state, List<Entry> entries) { this.store = store;
+this.entries = entries;
     this.group = group;
     applied = state.applied();
     marks = state.marks();
@@ -31,7 +33,18 @@ final class Application {
     shares = new TreeMap<>(state.shares());
   }
 
-  List<Change> add(Entry entry) {
+  List<Disk.Step> batch() {
+    entries.forEach(this::add);
+    steps.add(RecordStore.put(Keys.of(group, Keys.STATE), RecordStore.STATE.encode(state())));
+    return steps;
+  }
+
+  /** Each entry's, once the batch is made. */
+  List<List<Change>> changes() {
+    return changes;
+  }
+
+  private void add(Entry entry) {
     if (entry.marks().indexId() != marks.indexId()) {
       discardListings();
     }
@@ -42,16 +55,15 @@ final class Application {
       byte[] key = Keys.receipt(group, receipt.request());
       steps.add(RecordStore.put(key, RecordStore.RECEIPT.encode(receipt)));
     }
-    return entry.edits().stream().map(this::apply).toList();
+    var made = new ArrayList<Change>(entry.edits().size());
+    for (Edit edit : entry.edits()) {
+      made.add(apply(edit));
+    }
+    changes.add(made);
   }
 
   GroupState state() {
     return new GroupState(applied, marks, moved, Collections.unmodifiableMap(shares));
-  }
-
-  List<Disk.Step> finish() {
-    steps.add(RecordStore.put(Keys.of(group, Keys.STATE), RecordStore.STATE.encode(state())));
-    return steps;
   }
 
   private void discardListings() {
@@ -78,7 +90,7 @@ final class Application {
       steps.add(RecordStore.delete(key));
     } else {
       count(after, 1);
-      steps.add(RecordStore.put(key, RecordStore.LISTING.encode(after)));
+      steps.add(RecordStore.put(key, RecordStore.encode(RecordStore.LISTING, after, after.bytes())));
       if (after.deleted()) {
         steps.add(RecordStore.put(Keys.tombstone(group, after), edit.id().getBytes(UTF_8)));
       } else if (edit instanceof Edit.Reown) {

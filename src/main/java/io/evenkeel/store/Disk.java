@@ -1,5 +1,6 @@
 package io.evenkeel.store;
 
+import java.util.function.Supplier;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -44,13 +45,25 @@ public interface Disk extends AutoCloseable {
   /** Opens a cursor from one key up to, and not including, another. */
   Cursor cursor(Table table, byte[] from, byte[] to);
 
-  /** Writes without blocking, and runs the task on some thread once reads show the batch. */
-  void write(List<Step> batch, Runnable whenVisible);
+  /**
+   * Makes a batch and writes it, both on the disk's own thread.
+   *
+   * @param batch may read the disk, which shows every batch whose task has run
+   * @param sync whether the task waits until the batch would survive a power loss, or only until
+   *     reads show it
+   * @param done runs on some thread
+   */
+  void submit(Supplier<List<Step>> batch, boolean sync, Runnable done);
 
-  /** Writes without blocking, and runs the task once the batch would survive a power loss. */
-  void writeAndSync(List<Step> batch, Runnable whenDurable);
+  default void write(List<Step> batch, Runnable whenVisible) {
+    submit(() -> batch, false, whenVisible);
+  }
 
-  /** Fails the disk as damaged, because what it holds makes no sense. Returns what to throw. */
+  default void writeAndSync(List<Step> batch, Runnable whenDurable) {
+    submit(() -> batch, true, whenDurable);
+  }
+
+/** Fails the disk as damaged, because what it holds makes no sense. Returns what to throw. */
   StoreException condemn(String why);
 
   /** Completes when a read or write fails. No write is finished after that. */

@@ -13,9 +13,8 @@ public record Entry(LogPoint point, Marks marks, List<Edit> edits, @Nullable Rec
   public long bytes() {
     long bytes = 128;
     for (Edit edit : edits) {
-      byte[] source = edit instanceof Edit.Write write ? write.listing().source() : null;
-      bytes += 72L + edit.id().length() + (source == null ? 0 : source.length);
-    }
+      bytes += edit instanceof Edit.Write write ? write.listing().bytes() : 72L + edit.id().length();
+}
     return bytes;
   }
 }

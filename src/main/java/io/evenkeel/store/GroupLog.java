@@ -206,32 +206,37 @@ public final class GroupLog {
       throw new IllegalStateException(
           "group " + group + " committed " + committed + " and cannot take " + entry.point());
     }
-    var steps = new ArrayList<Disk.Step>(2);
-    if (position <= last().position()) {
-      steps.add(truncateFrom(position));
+    boolean replaces = position <= last().position();
+    if (replaces) {
+      truncateFrom(position);
     }
     hold(entry);
-    byte[] bytes = RecordStore.encode(RecordStore.ENTRY, entry, entry.bytes());
-    steps.add(new Disk.Step.Put(Disk.Table.LOG, Keys.entry(group, position), bytes));
     int truncationsThen = truncations;
-    store.disk().writeAndSync(steps, onLoop(() -> synced(position, truncationsThen)));
+    store.disk().submit(() -> batchFor(entry, replaces), true, onLoop(() -> synced(position, truncationsThen)));
   }
 
-  private void synced(long position, int truncationsThen) {
+  private List<Disk.Step> batchFor(Entry entry, boolean replaces) {
+    byte[] key = Keys.entry(group, entry.position());
+    var put = new Disk.Step.Put(Disk.Table.LOG, key, RecordStore.encode(RecordStore.ENTRY, entry, entry.bytes()));
+    return replaces
+        ? List.of(new Disk.Step.DeleteRange(Disk.Table.LOG, key, Keys.group(group + 1)), put)
+        : List.of(put);
+  }
+
+private void synced(long position, int truncationsThen) {
     if (truncations == truncationsThen) {
       durable = position;
       observer.advanced();
     }
   }
 
-  private Disk.Step truncateFrom(long position) {
+  private void truncateFrom(long position) {
     while (last().position() >= position) {
       release(tail.removeLast(), false);
     }
     truncations++;
     durable = Math.min(durable, position - 1);
-    return new Disk.Step.DeleteRange(
-        Disk.Table.LOG, Keys.entry(group, position), Keys.group(group + 1));
+    
   }
 
   public void commit(long position) {
@@ -243,34 +248,30 @@ public final class GroupLog {
     if (applying || closed || committed == applied()) {
       return;
     }
-    var application = new Application(store, group, state);
-    var changes = new ArrayList<List<Change>>();
+    var entries = new ArrayList<Entry>();
     long bytes = 0;
     for (Entry entry : tail.subList(0, (int) (committed - applied()))) {
       if (entry.marks().mapVersion() > mapVersion || bytes > APPLIED_AT_ONCE_BYTES) {
         break;
       }
-      changes.add(application.add(entry));
+      entries.add(entry);
       bytes += entry.bytes();
       if (stop != null && stop.position == entry.position()) {
         break;
       }
     }
-    if (!changes.isEmpty()) {
+    if (!entries.isEmpty()) {
       applying = true;
       bytesAfterNextStart += bytes;
-      Runnable done = onLoop(() -> finish(application.state(), changes));
-      if (application.state().applied().epoch() == state.applied().epoch()) {
-        store.disk().write(application.finish(), done);
-      } else {
-        // Knowing that this epoch has committed spares a recovery the wait for old leases.
-        store.disk().writeAndSync(application.finish(), done);
-      }
+      var application = new Application(store, group, state, entries);
+      // Knowing that an epoch has committed spares a recovery the wait for old leases.
+      boolean sync = entries.getLast().point().epoch() != state.applied().epoch();
+      store.disk().submit(application::batch, sync, onLoop(() -> finish(application.state(), application.changes())));
     }
   }
 
   private void finish(GroupState newState, List<List<Change>> changes) {
-    long position = applied();
+long position = applied();
     List<Entry> done = tail.subList(0, changes.size());
     done.forEach(entry -> release(entry, true));
     done.clear();

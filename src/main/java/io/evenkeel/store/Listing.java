@@ -31,6 +31,11 @@ public record Listing(
     return source == null;
   }
 
+  /** Roughly its encoded size. */
+  public long bytes() {
+    return 72L + id.length() + (source == null ? 0 : source.length);
+  }
+
   /** This listing, which must not be a tombstone, with only part of its source. */
   public Listing cutTo(Excerpt excerpt) {
     return new Listing(

@@ -14,13 +14,19 @@ import org.jspecify.annotations.Nullable;
 final class Receipts {
   private record Kept(RequestId request, long sinceNanos) {}
 
-  private static final int FORGOTTEN_AT_ONCE = 2000;
+  private static final int FORGOTTEN_AT_ONCE = 8000;
 
   private final RecordStore store;
   private final int group;
   private final Clock clock;
   private final Map<RequestId, Receipt> logged = new HashMap<>();
   private final ArrayDeque<Kept> stored = new ArrayDeque<>();
+
+  /**
+   * For each router with a stored receipt, a number that none of them is above. A router numbers
+   * its requests in order, so only a repeated or overtaken one costs a read.
+   */
+  private final Map<Long, Kept> highest = new HashMap<>();
 
   Receipts(RecordStore store, int group, Clock clock) {
     this.store = store;
@@ -32,19 +38,29 @@ final class Receipts {
     try (var cursor = store.cursor(Keys.of(group, Keys.RECEIPT), Keys.group(group + 1))) {
       for (Disk.Row row; (row = cursor.next()) != null; ) {
         var request = new RequestId(Keys.number(row.key(), 0), Keys.number(row.key(), 1));
-        stored.add(new Kept(request, clock.nowNanos()));
+        keep(request);
       }
+    }
+  }
+
+  private void keep(RequestId request) {
+    var kept = new Kept(request, clock.nowNanos());
+    stored.add(kept);
+    Kept bound = highest.put(request.router(), kept);
+    if (bound != null && bound.request.number() > request.number()) {
+      highest.put(request.router(), new Kept(bound.request, kept.sinceNanos));
     }
   }
 
   @Nullable Receipt find(RequestId request) {
     Receipt receipt = logged.get(request);
-    return receipt != null
+    Kept bound = highest.get(request.router());
+    return receipt != null || bound == null || request.number() > bound.request.number()
         ? receipt
         : store.read(Keys.receipt(group, request), RecordStore.RECEIPT);
   }
 
-  void logged(Entry entry) {
+void logged(Entry entry) {
     Receipt receipt = entry.receipt();
     if (receipt != null) {
       logged.put(receipt.request(), receipt);
@@ -57,20 +73,23 @@ final class Receipts {
     if (receipt != null) {
       logged.remove(receipt.request());
       if (applied) {
-        stored.add(new Kept(receipt.request(), clock.nowNanos()));
+        keep(receipt.request());
       }
     }
   }
 
+  /** Lets some grow a quarter older than that, so that one write forgets many. */
   void forgetOlderThan(long ageNanos) {
-    var steps = new ArrayList<Disk.Step>();
+    if (stored.isEmpty() || clock.nowNanos() - stored.getFirst().sinceNanos <= ageNanos + ageNanos / 4) {
+      return;
+    }
+    highest.values().removeIf(bound -> clock.nowNanos() - bound.sinceNanos > ageNanos);
+var steps = new ArrayList<Disk.Step>();
     while (!stored.isEmpty()
         && clock.nowNanos() - stored.getFirst().sinceNanos > ageNanos
         && steps.size() < FORGOTTEN_AT_ONCE) {
       steps.add(RecordStore.delete(Keys.receipt(group, stored.removeFirst().request)));
     }
-    if (!steps.isEmpty()) {
-      store.disk().write(steps, () -> {});
-    }
+    store.disk().write(steps, () -> {});
   }
 }

@@ -1,5 +1,6 @@
 package io.evenkeel.store;
 
+import java.util.function.Supplier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,7 +56,7 @@ public final class RocksDisk implements Disk {
     janitor = new RocksJanitor(db, tables, mark, this::failed);
     writer = new RocksWriter(db, tables, mark, janitor::recordsDropped, this::failed);
     // Opening has synced all that it replayed. An empty write brings the mark up to that.
-    writer.add(List.of(), true, () -> {});
+    writer.add(List::of, true, () -> {});
   }
 
   /**
@@ -94,16 +95,11 @@ public final class RocksDisk implements Disk {
   }
 
   @Override
-  public void write(List<Step> batch, Runnable whenVisible) {
-    writer.add(batch, false, whenVisible);
+  public void submit(Supplier<List<Step>> batch, boolean sync, Runnable done) {
+    writer.add(batch, sync, done);
   }
 
-  @Override
-  public void writeAndSync(List<Step> batch, Runnable whenDurable) {
-    writer.add(batch, true, whenDurable);
-  }
-
-  @Override
+@Override
   public CompletableFuture<StoreException> failure() {
     return failure;
   }

@@ -1,30 +1,27 @@
 package io.evenkeel.store;
 
+import io.evenkeel.runtime.Workers;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
- * Writes batches on one thread and syncs on another, so that a batch which needs no sync never
- * waits for one. Each thread takes all that is waiting, so one fsync serves every group.
+ * Writes batches in order, and syncs them. At most one thread writes and one syncs, and each takes
+ * all that is waiting, so one fsync serves every group and a batch that needs no sync never waits
+ * for one. On a quiet server the thread that wrote a batch syncs it too, which saves waking another.
  */
 final class RocksWriter implements AutoCloseable {
-  private record Job(List<Disk.Step> steps, boolean sync, Runnable done) {}
-
-  private interface Work {
-    void run(List<Job> jobs) throws RocksDBException, IOException;
-  }
+  private record Job(Supplier<List<Disk.Step>> steps, boolean sync, Runnable done) {}
 
   private static final long BATCH_BYTES = 256 << 10;
-  private static final Job END = new Job(List.of(), true, () -> {});
 
   private final RocksDB db;
   private final RocksTables tables;
@@ -32,9 +29,16 @@ final class RocksWriter implements AutoCloseable {
   private final Consumer<Exception> onFailure;
   private final Runnable onRecordsDropped;
   private final WriteOptions unsynced = new WriteOptions();
-  private final BlockingQueue<Job> toWrite = new LinkedBlockingQueue<>();
-  private final BlockingQueue<Job> toSync = new LinkedBlockingQueue<>();
-  private final CompletableFuture<Void> ended;
+  private final Workers threads = new Workers("store", 2, Duration.ofMinutes(1));
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
+
+  // Guarded by this. While jobs wait to be written or synced, a thread has that duty.
+  private List<Job> toWrite = new ArrayList<>();
+  private List<Job> toSync = new ArrayList<>();
+  private boolean writing;
+  private boolean syncing;
+  private boolean closed;
+  private boolean failed;
 
   // Kept between writes, so that its memory is neither mapped anew nor out of the CPU's cache.
   private WriteBatch batch = new WriteBatch();
@@ -45,73 +49,93 @@ final class RocksWriter implements AutoCloseable {
       SyncMark mark,
       Runnable onRecordsDropped,
       Consumer<Exception> onFailure) {
-    this.onRecordsDropped = onRecordsDropped;
     this.db = db;
     this.tables = tables;
     this.mark = mark;
+    this.onRecordsDropped = onRecordsDropped;
     this.onFailure = onFailure;
-    ended =
-        CompletableFuture.allOf(
-            start("store-write", toWrite, this::write).thenRun(() -> toSync.add(END)),
-            start("store-sync", toSync, this::sync));
   }
 
-  void add(List<Disk.Step> steps, boolean sync, Runnable done) {
-    toWrite.add(new Job(steps, sync, done));
-  }
-
-  private CompletableFuture<Void> start(String name, BlockingQueue<Job> queue, Work work) {
-    var finished = new CompletableFuture<Void>();
-    Runnable body =
-        () -> {
-          try {
-            drain(queue, work);
-          } catch (RocksDBException | IOException e) {
-            onFailure.accept(e);
-          } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-          } finally {
-            finished.complete(null);
-          }
-        };
-    Thread.ofPlatform().name(name).daemon().start(body);
-    return finished;
-  }
-
-  private static void drain(BlockingQueue<Job> queue, Work work)
-      throws InterruptedException, RocksDBException, IOException {
-    for (boolean last = false; !last; ) {
-      var jobs = new ArrayList<Job>();
-      jobs.add(queue.take());
-      queue.drainTo(jobs);
-      work.run(jobs);
-      last = jobs.contains(END);
-    }
-  }
-
-  private void write(List<Job> jobs) throws RocksDBException {
-    boolean dropped = false;
-    for (Job job : jobs) {
-      for (Disk.Step step : job.steps) {
-        add(step);
-        dropped |=
-            step instanceof Disk.Step.DeleteRange range && range.table() == Disk.Table.RECORDS;
-      }
-      if (batch.getDataSize() > BATCH_BYTES) {
-        flushBatch();
+  synchronized void add(Supplier<List<Disk.Step>> steps, boolean sync, Runnable done) {
+    if (!closed && !failed) {
+      toWrite.add(new Job(steps, sync, done));
+      if (!writing) {
+        writing = true;
+        threads.execute(this::writeAll);
       }
     }
-    flushBatch();
-    if (dropped) {
-      onRecordsDropped.run();
+  }
+
+  private void writeAll() {
+    boolean owesSync = false;
+    for (List<Job> jobs; !(jobs = takeToWrite()).isEmpty(); ) {
+      if (owesSync) {
+        threads.execute(this::syncAll);
+      }
+      owesSync = write(jobs) && passOn(jobs);
     }
+    if (owesSync) {
+      syncAll();
+    }
+  }
+
+  /** Taking nothing ends the caller's duty. */
+  private synchronized List<Job> takeToWrite() {
+    List<Job> jobs = failed ? List.of() : toWrite;
+    toWrite = new ArrayList<>();
+    writing = !jobs.isEmpty();
+    endIfIdle();
+    return jobs;
+  }
+
+  private synchronized List<Job> takeToSync() {
+    List<Job> jobs = failed ? List.of() : toSync;
+    toSync = new ArrayList<>();
+    syncing = !jobs.isEmpty();
+    endIfIdle();
+    return jobs;
+  }
+
+  /** Queues the written jobs that need a sync, and says whether the caller must see to it. */
+  private synchronized boolean passOn(List<Job> jobs) {
     for (Job job : jobs) {
       if (job.sync) {
         toSync.add(job);
-      } else {
+      }
+    }
+    boolean starts = !syncing && !toSync.isEmpty();
+    syncing |= starts;
+    return starts;
+  }
+
+  /** Says whether it succeeded. */
+  private boolean write(List<Job> jobs) {
+    try {
+      boolean dropped = false;
+      for (Job job : jobs) {
+        for (Disk.Step step : job.steps.get()) {
+          add(step);
+          dropped |=
+              step instanceof Disk.Step.DeleteRange range && range.table() == Disk.Table.RECORDS;
+        }
+        if (batch.getDataSize() > BATCH_BYTES) {
+          flushBatch();
+        }
+      }
+      flushBatch();
+      if (dropped) {
+        onRecordsDropped.run();
+      }
+    } catch (RocksDBException | StoreException e) {
+      fail(e);
+      return false;
+    }
+    for (Job job : jobs) {
+      if (!job.sync) {
         job.done.run();
       }
     }
+    return true;
   }
 
   private void flushBatch() throws RocksDBException {
@@ -133,18 +157,42 @@ final class RocksWriter implements AutoCloseable {
     }
   }
 
-  private void sync(List<Job> jobs) throws RocksDBException, IOException {
-    long written = db.getLatestSequenceNumber();
-    db.syncWal();
-    mark.write(written);
-    jobs.forEach(job -> job.done.run());
+  private void syncAll() {
+    for (List<Job> jobs; !(jobs = takeToSync()).isEmpty(); ) {
+      try {
+        long written = db.getLatestSequenceNumber();
+        db.syncWal();
+        mark.write(written);
+        jobs.forEach(job -> job.done.run());
+      } catch (RocksDBException | IOException e) {
+        fail(e);
+      }
+    }
+  }
+
+  private void fail(Exception cause) {
+    synchronized (this) {
+      failed = true;
+    }
+    onFailure.accept(cause);
+  }
+
+  private synchronized void endIfIdle() {
+    if (closed && !writing && !syncing) {
+      ended.complete(null);
+    }
   }
 
   /** Finishes and syncs what was added before. */
   @Override
   public void close() {
-    toWrite.add(END);
+    synchronized (this) {
+      add(List::of, true, () -> {});
+      closed = true;
+      endIfIdle();
+    }
     ended.join();
+    threads.close();
     batch.close();
     unsynced.close();
   }

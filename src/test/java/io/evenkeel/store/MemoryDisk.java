@@ -1,5 +1,6 @@
 package io.evenkeel.store;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.runtime.Loop;
@@ -137,17 +138,22 @@ public final class MemoryDisk {
     }
 
     @Override
-    public void write(List<Step> batch, Runnable whenVisible) {
+    public void submit(Supplier<List<Step>> steps, boolean sync, Runnable done) {
       toWrite.add(
           () -> {
+            List<Step> batch = steps.get();
             apply(batch, visible);
             unsynced.add(batch);
-            whenVisible.run();
+            if (sync) {
+              syncSoon(done);
+            } else {
+              done.run();
+            }
           });
       after(Duration.ofNanos(200_000), this::writeNext);
     }
 
-    private void writeNext() {
+private void writeNext() {
       if (failing) {
         failure.complete(new StoreException("no space left on the simulated disk", null));
       } else {
@@ -155,19 +161,14 @@ public final class MemoryDisk {
       }
     }
 
-    @Override
-    public void writeAndSync(List<Step> batch, Runnable whenDurable) {
-      write(
-          batch,
-          () -> {
-            toSync.add(whenDurable);
-            if (toSync.size() == 1) {
-              after(syncTime, this::sync);
-            }
-          });
+    private void syncSoon(Runnable whenDurable) {
+      toSync.add(whenDurable);
+      if (toSync.size() == 1) {
+        after(syncTime, this::sync);
+      }
     }
 
-    private void sync() {
+private void sync() {
       if (stalled) {
         after(Duration.ofMillis(100), this::sync);
         return;
