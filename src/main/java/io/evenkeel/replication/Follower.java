@@ -25,7 +25,9 @@ final class Follower {
     this.member = member;
   }
 
-  void receive(Append append) {
+  boolean reportsSearchable() { return wantsSearchable; }
+
+void receive(Append append) {
     GroupLog log = member.log();
     long position = append.previous().position();
     if (position > log.last().position()) {
@@ -73,7 +75,8 @@ final class Follower {
     log.apply(member.host.map.version());
     consider(append.pledge());
     wantsSearchable = append.wantsSearchable();
-    if (wantsSearchable && !member.inSync() && member.searchable() < log.applied()) {
+    member.watchIndex();
+if (wantsSearchable && !member.inSync() && member.searchable() < log.applied()) {
       member.host.index.hurry();
     }
     boolean repeated = entries.isEmpty() && log.applied() == log.committed();

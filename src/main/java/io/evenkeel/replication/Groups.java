@@ -18,10 +18,10 @@ final class Groups {
   /** A map can be old just after a start, so data that it disowns is kept this long. */
   private static final long DISCARD_DELAY = 30 * Timing.SECOND;
 
-  /** While all is well, a group with nothing under way is looked at on every fifth tick only. */
-  private static final int QUIET_TICKS = 5;
+  /** While all is well, a group with nothing under way is looked at this seldom. */
+  private static final long QUIET_ROUND = Timing.SECOND;
 
-  private final Host host;
+private final Host host;
   private final Map<Integer, Member> members;
 
   /** Groups that an earlier run left on the disk, and that this one has not opened. */
@@ -29,14 +29,15 @@ final class Groups {
 
   private final Map<Integer, Long> unwantedSince = new HashMap<>();
   private final StallWatch indexWatch;
-  private long indexSteps;
-  private long ticks;
+  private long roundNanos; private long renewedNanos;
   private boolean mapChanged;
 
   Groups(Host host, Map<Integer, Member> members) {
     this.host = host;
     this.members = members;
     indexWatch = new StallWatch(host.loop, Timing.INDEX_STALL);
+roundNanos = host.now();
+renewedNanos = roundNanos;
   }
 
   void adopt(ClusterMap map) {
@@ -82,35 +83,41 @@ final class Groups {
     return found;
   }
 
-  void indexProgressed() {
-    indexSteps++;
-  }
-
-  void tick() {
-    boolean diskStuck = false;
+  /** Says whether all is well, with nothing under way. */
+boolean tick() {
+boolean diskStuck = false;
     boolean holding = false;
     for (Member member : members.values()) {
       diskStuck |= member.diskStuck();
       holding |= member.releases().released() < member.log().applied();
     }
     // A slow index only slows writes. One that has stopped altogether takes the server out.
-    boolean indexStuck = indexWatch.stalled(holding, indexSteps);
+    boolean indexStuck = indexWatch.stalled(holding, host.indexWaits.steps());
     host.neighbours.ailing(diskStuck || indexStuck);
-    boolean round = ++ticks % QUIET_TICKS == 0 || mapChanged || !host.neighbours.allWell();
+    long now = host.now();
+    boolean troubled = mapChanged || !host.neighbours.allWell();
+    boolean round = troubled || now - roundNanos >= QUIET_ROUND;
+    boolean renew = now - renewedNanos >= Timing.HEARTBEAT;
+    roundNanos = round ? now : roundNanos;
+    renewedNanos = renew ? now : renewedNanos;
     mapChanged = false;
+    boolean quiet = !troubled;
     for (Member member : members.values()) {
-      if (!round && !member.busy()) {
+      if (member.busy()) {
+        quiet = false;
+      } else if (!round) {
+        if (renew) {
+          member.renew();
+        }
         continue;
       }
-      member.tick();
+member.tick();
       if (!unwanted(member)) {
         unwantedSince.remove(member.id);
       } else if (host.now() - unwantedSince.computeIfAbsent(member.id, _ -> host.now())
           > DISCARD_DELAY) {
-        discard(member);
-      }
-    }
-  }
+        discard(member); } }
+return quiet; }
 
   /** Even an old copy is kept until the group has all of its members again. */
   private boolean unwanted(Member member) {

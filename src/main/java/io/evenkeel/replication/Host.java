@@ -18,6 +18,7 @@ final class Host {
   final IndexProgress index;
   final Neighbours neighbours;
   final CopyBudget copies;
+final IndexWaits indexWaits;
 
   /** The map that this server acts on, which can trail the newest that it has. */
   volatile ClusterMap map = ClusterMap.EMPTY;
@@ -28,6 +29,7 @@ final class Host {
     this.loop = loop;
     store = parts.store();
     index = parts.index();
+indexWaits = new IndexWaits(loop);
     neighbours = new Neighbours(self, loop, parts.network(), parts.headroom());
     copies = new CopyBudget(loop, parts.limits().copyBytesPerSecond());
   }

@@ -95,19 +95,29 @@ final class Leader {
     return needed;
   }
 
-  /** Whether the in-sync set is on two machines. With fewer, nothing is committed. */
-  boolean writable() {
-    return host.map.machinesOf(member.group().inSyncServers()) >= 2;
+  boolean writable() { return member.writable(); }
+
+  /** Whether a follower has yet to release an entry, or moves are under way. */
+  boolean busy() {
+    for (Link link : needed) {
+      if (link.released < log.last().position()) {
+        return true;
+      }
+    }
+    return moves.underWay();
   }
 
   /** Whether a write admitted now is likely to be committed, which saves it an unknown outcome. */
   boolean admits() {
-    return writable()
-        && member.group().inSync().stream()
-            .anyMatch(peer -> !peer.equals(host.self) && answers(peer));
+    for (Replica peer : member.group().inSync()) {
+      if (!peer.equals(host.self) && answers(peer)) {
+        return writable();
+      }
+    }
+    return false;
   }
 
-  private boolean answers(Replica peer) {
+private boolean answers(Replica peer) {
     return !host.ended(peer)
         && host.neighbours.health(peer) != Health.STOPPED
         && host.neighbours.silenceNanos(peer, /* paired= */ false) < Timing.SILENCE;

@@ -41,8 +41,13 @@ final class Member implements GroupLog.Observer {
   private final Recovery recovery;
   private final CopyReceiver copy;
   private final StallWatch syncs;
+private final Runnable advanceAgain = this::advanced;
 
   private Group group;
+  // Worked out when the map or the pledge changes, because every write asks.
+  private List<Replica> peers = List.of();
+  private boolean writable;
+
   private GroupLog log;
   private Releases releases;
   private Witnesses witnesses;
@@ -52,6 +57,8 @@ final class Member implements GroupLog.Observer {
 
   /** Whether the scrub has found this copy wrong, and the member has yet to leave the set. */
   private boolean unsound;
+
+private boolean closed;
 
   private volatile @Nullable Standing standing;
 
@@ -67,8 +74,7 @@ final class Member implements GroupLog.Observer {
     evictions = new Evictions(this);
     recovery = new Recovery(this);
     copy = new CopyReceiver(this);
-    follower = new Follower(this);
-    use(stored);
+    follower = new Follower(this); bind(null); use(stored);
   }
 
   /** Opens what the store holds of the group, or empties it. */
@@ -121,17 +127,26 @@ final class Member implements GroupLog.Observer {
 
   /** The other replicas that commits and leases need: those in sync, and a pledged joiner. */
   List<Replica> peers() {
-    var peers = new ArrayList<>(group.inSync());
-    if (pledge != null) {
-      peers.add(pledge.joiner());
-    }
-    peers.remove(host.self);
     return peers;
   }
 
-  /** Binds this member to a joiner until the epoch ends. */
-  void take(Pledge taken) {
+  /** Whether the in-sync set is on two machines. With fewer, nothing is committed. */
+  boolean writable() {
+    return writable;
+  }
+
+  private void bind(@Nullable Pledge taken) {
     pledge = taken;
+    var needed = new ArrayList<>(group.inSync());
+    if (taken != null) {
+      needed.add(taken.joiner());
+    }
+    needed.remove(host.self);
+    peers = List.copyOf(needed);
+  }
+
+/** Binds this member to a joiner until the epoch ends. */
+  void take(Pledge taken) { bind(taken);
     if (taken.joiner().equals(host.self)) {
       releases.owe(taken.floor());
     }
@@ -143,13 +158,13 @@ final class Member implements GroupLog.Observer {
     Group previous = group;
 
     group = next;
-    settling.observe(next);
+    writable = host.map.machinesOf(next.inSyncServers()) >= 2;
+settling.observe(next);
     boolean newEpoch = next.epoch() != previous.epoch();
     if (newEpoch) {
       fence.moved(previous, pledge == null ? null : pledge.joiner(), next);
       witnesses.moved(previous, next);
-      pledge = null;
-      follower = new Follower(this);
+      bind(null); follower = new Follower(this);
       LOG.debug("Group {} is at epoch {} with {}", id, next.epoch(), next.inSyncServers());
     }
     if (unsound && !next.inSync().contains(host.self)) {
@@ -240,8 +255,7 @@ final class Member implements GroupLog.Observer {
 
   /** Stops using the log, whose data is about to be replaced. */
   void suspend() {
-    standing = null;
-    pledge = null;
+    standing = null; bind(null);
     log.close();
   }
 
@@ -276,8 +290,23 @@ final class Member implements GroupLog.Observer {
         || pledge != null
         || group.inSync().size() < group.members().size()
         || log.state().applied().epoch() != group.epoch()
-        || (leader != null && leader.moves().underWay());
+        || releases.released() < log.last().position()
+        || (leader != null && leader.busy());
   }
+
+  /** All that a member which is not busy needs between ticks: its leases passed on to readers. */
+  void renew() {
+    publish();
+    if (leader != null && leader.established()) {
+      leader.moves().tick();
+    }
+  }
+
+  /** Advances again after the index's next step, if that could release or report something. */
+  void watchIndex() { if (standing == null
+        || releases.released() < log.applied()
+        || follower.reportsSearchable()
+        || (leader != null && leader.moves().underWay())) { host.indexWaits.afterNextStep(advanceAgain); } }
 
   /** Whether this server's disk has held the group up for too long. */
   boolean diskStuck() {
@@ -297,8 +326,7 @@ final class Member implements GroupLog.Observer {
   }
 
   @Override
-  public void advanced() {
-    if (copy.active()) {
+  public void advanced() { if (copy.active() || closed) {
       return;
     }
     if (log.state().applied().epoch() == group.epoch()) {
@@ -306,6 +334,7 @@ final class Member implements GroupLog.Observer {
       witnesses.established();
     }
     releases.update(log.applied());
+    watchIndex();
     if (leader != null) {
       leader.advance();
     } else {
@@ -314,8 +343,7 @@ final class Member implements GroupLog.Observer {
     log.apply(host.map.version());
   }
 
-  void close() {
-    resign();
+  void close() { closed = true; resign();
     copy.close();
     suspend();
   }

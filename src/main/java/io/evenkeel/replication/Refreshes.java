@@ -25,6 +25,7 @@ final class Refreshes {
   private final Host host;
   private final Collection<Member> members;
   private final List<Waiter> waiters = new ArrayList<>();
+private final Runnable checkAgain = this::check;
 
   Refreshes(Host host, Collection<Member> members) {
     this.host = host;
@@ -48,6 +49,7 @@ final class Refreshes {
             isMet(waiter)
                 ? waiter.done.complete(new Searchable(host.map.version()))
                 : host.now() - waiter.sinceNanos > TIMEOUT.toNanos());
+ if (!waiters.isEmpty()) { host.indexWaits.afterNextStep(checkAgain); }
   }
 
   private boolean isMet(Waiter waiter) {

@@ -1,5 +1,6 @@
 package io.evenkeel.replication;
 
+import java.time.Duration;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.map.ClusterMap;
@@ -81,7 +82,7 @@ public final class Replication implements ShareGuard, Mover {
   private final Admissions admissions;
   private final Refreshes refreshes;
   private final Queue<Heartbeat> heartbeats = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean progressDue = new AtomicBoolean();
+  
   private final CompletableFuture<StoreException> failure = new CompletableFuture<>();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
@@ -111,7 +112,7 @@ public final class Replication implements ShareGuard, Mover {
     parts.calls.serve(AskCommit.class, loop, reads::testify);
     parts.calls.serve(AwaitSearchable.class, loop, refreshes::await);
     new Scrub(host, members).start();
-    parts.index.onProgress(this::indexProgressed);
+    parts.index.onProgress(host.indexWaits::stepped);
     loop.execute(this::tick);
   }
 
@@ -213,25 +214,12 @@ public final class Replication implements ShareGuard, Mover {
     }
   }
 
-  private void indexProgressed() {
-    if (progressDue.compareAndSet(false, true)) {
-      loop.execute(
-          () -> {
-            progressDue.set(false);
-            groups.indexProgressed();
-            members.values().forEach(Member::advanced);
-            refreshes.check();
-          });
-    }
-  }
-
   private void tick() {
-    groups.tick();
+    boolean quiet = groups.tick() && parts.headroom.part() == 1;
     admissions.tick();
     refreshes.check();
-    long dueNanos = loop.nowNanos() + Timing.TICK.toNanos();
-    loop.schedule(
-        Timing.TICK,
+    Duration pause = quiet ? Timing.QUIET_TICK : Timing.TICK;
+long dueNanos = loop.nowNanos() + pause.toNanos(); loop.schedule(pause,
         () -> {
           parts.headroom.timerRan(loop.nowNanos() - dueNanos);
           tick();
