@@ -56,17 +56,25 @@ final class RocksWriter implements AutoCloseable {
     this.onFailure = onFailure;
   }
 
-  synchronized void add(Supplier<List<Disk.Step>> steps, boolean sync, Runnable done) {
-    if (!closed && !failed) {
-      toWrite.add(new Job(steps, sync, done));
-      if (!writing) {
-        writing = true;
-        threads.execute(this::writeAll);
-      }
+  void add(Supplier<List<Disk.Step>> steps, boolean sync, Runnable done) {
+    // The thread is woken outside the lock, or it would at once go to sleep on that.
+    if (queue(new Job(steps, sync, done))) {
+      threads.execute(this::writeAll);
     }
   }
 
-  private void writeAll() {
+  /** Says whether the caller must find a thread to write. */
+  private synchronized boolean queue(Job job) {
+    if (closed || failed) {
+      return false;
+    }
+    toWrite.add(job);
+    boolean starts = !writing;
+    writing = true;
+    return starts;
+  }
+
+private void writeAll() {
     boolean owesSync = false;
     for (List<Job> jobs; !(jobs = takeToWrite()).isEmpty(); ) {
       if (owesSync) {
