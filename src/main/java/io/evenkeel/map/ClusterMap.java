@@ -23,7 +23,7 @@ public record ClusterMap(
 
   public ClusterMap {
     servers = SharedList.copyOf(servers);
-    groups = SharedList.copyOf(groups);
+    groups = GroupList.copyOf(groups);
     pinnedWords = List.copyOf(pinnedWords);
   }
 
@@ -83,9 +83,12 @@ public record ClusterMap(
     return found;
   }
 
-  /** The groups that differ from an earlier version's, at a cost in step with their number. */
+  /**
+   * The groups that differ from an earlier version's, at a cost in step with their number. Those of
+   * which only the generation differs may be left out.
+   */
   public List<Group> groupsChangedSince(ClusterMap earlier) {
-    return SharedList.copyOf(groups).changedFrom(SharedList.copyOf(earlier.groups));
+    return GroupList.copyOf(groups).reshapedSince(GroupList.copyOf(earlier.groups));
   }
 
   /** The servers that differ from an earlier version's, at a cost in step with their number. */

@@ -1,6 +1,5 @@
 package io.evenkeel.map;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,14 +27,10 @@ public record MapDelta(
     if (before.version() != version - 1) {
       throw new IllegalArgumentException("delta " + version + " on map " + before.version());
     }
-    var changed = new ArrayList<>(groups);
-    for (int id : BitSet.valueOf(advanced).stream().toArray()) {
-      changed.add(before.group(id).withGeneration(before.group(id).generation() + 1));
-    }
     return new ClusterMap(
         version,
         SharedList.copyOf(before.servers()).with(servers, ServerInfo::id),
-        SharedList.copyOf(before.groups()).with(changed, Group::id),
+        GroupList.copyOf(before.groups()).with(groups, BitSet.valueOf(advanced)),
         indexChanged ? index : before.index(),
         pinnedWords == null ? before.pinnedWords() : pinnedWords);
   }

@@ -7,6 +7,7 @@ import io.evenkeel.runtime.Network;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Keeps a server's or router's copy of the map current, and passes it on. New versions are pushed
@@ -17,6 +18,13 @@ public final class MapFollower extends MapHistory {
   private static final Duration REFERRAL_PAUSE = Duration.ofMillis(20);
   private static final Duration FIRST_MAP_RETRY = Duration.ofMillis(250);
 
+  /** Up to this many servers may start at the same moment. Each further one adds a gap. */
+  private static final int STARTING_TOGETHER = 64;
+
+  /** About what a new connection costs a coordinator. */
+  private static final Duration STARTING_GAP = Duration.ofNanos(2_500_000);
+
+  private final CompletableFuture<Void> started = new CompletableFuture<>();
   private final Loop loop;
   private final Network network;
   private final MapFeed feed;
@@ -31,11 +39,29 @@ public final class MapFollower extends MapHistory {
     feed = new MapFeed(loop, network);
     upstreams = new Upstreams(cluster.coordinators(), seeds, loop, network.self(), this::current);
     nextPullNanos = loop.nowNanos();
+    network.listen(MapMessage.class, loop, this::receive);
+    network.onUnreachable(loop, upstreams::unreachable);
   }
 
   /** Starts to follow the map, from the coordinators at first. */
   public static MapFollower start(ClusterConfig cluster, Loop loop, Network network) {
     return start(cluster, List.of(), loop, network);
+  }
+
+  /**
+   * Starts a server's follower. In a large cluster it first waits for a random time, up to 5 s at
+   * 2,000 servers, so that servers which start together do not all dial the coordinators together.
+   */
+  public static MapFollower forServer(ClusterConfig cluster, Loop loop, Network network) {
+    long spreadNanos = STARTING_GAP.toNanos() * (cluster.initialServers() - STARTING_TOGETHER);
+    if (spreadNanos <= 0) {
+      return start(cluster, loop, network);
+    }
+    var follower = new MapFollower(cluster, List.of(), loop, network);
+    loop.execute(
+        () ->
+            loop.schedule(Duration.ofNanos(loop.random().nextLong(spreadNanos)), follower::watch));
+    return follower;
   }
 
   /** Starts a router's follower, which keeps a {@link SeedFile} in the folder. */
@@ -53,8 +79,7 @@ public final class MapFollower extends MapHistory {
   public static MapFollower start(
       ClusterConfig cluster, List<Address> seeds, Loop loop, Network network) {
     var follower = new MapFollower(cluster, seeds, loop, network);
-    network.listen(MapMessage.class, loop, follower::receive);
-    network.onUnreachable(loop, follower.upstreams::unreachable);
+
     loop.execute(follower::watch);
     return follower;
   }
@@ -74,8 +99,14 @@ public final class MapFollower extends MapHistory {
     renew();
   }
 
+  /** Completes on the loop, once this node may dial the coordinators. */
+  CompletableFuture<Void> started() {
+    return started;
+  }
+
   private void watch() {
     renew();
+    started.complete(null);
     loop.schedule(current().version() == 0 ? FIRST_MAP_RETRY : MapFeed.WATCH_PERIOD, this::watch);
   }
 

@@ -1,13 +1,13 @@
 package io.evenkeel.map;
 
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /** {@link ClusterMap#groupsOf} for one server, at a cost in step with the map's change. */
 public final class OwnGroups {
   private final int server;
-  private final SortedMap<Integer, Group> groups = new TreeMap<>();
+  private final SortedSet<Integer> groups = new TreeSet<>();
   private ClusterMap known = ClusterMap.EMPTY;
 
   public OwnGroups(int server) {
@@ -18,12 +18,12 @@ public final class OwnGroups {
   public List<Group> in(ClusterMap map) {
     for (Group group : map.groupsChangedSince(known)) {
       if (group.involves(server)) {
-        groups.put(group.id(), group);
+        groups.add(group.id());
       } else {
         groups.remove(group.id());
       }
     }
     known = map;
-    return List.copyOf(groups.values());
+    return groups.stream().map(map::group).toList();
   }
 }

@@ -62,10 +62,14 @@ public final class Registration {
         _ -> completedFuture(new Probe.Reply(self.bootId(), maps.current().version())));
     calls.serve(Probe.Fetch.class, loop, _ -> completedFuture(maps.current()));
     var registration = new Registration(self, holdsGroups, maps, coordinators, loop);
-    maps.subscribe(loop, registration::findSelf);
-    loop.execute(registration::check);
-    loop.every(CHECK_PERIOD, registration::check);
+    var _ = maps.started().thenRun(registration::begin);
     return registration.registered;
+  }
+
+  private void begin() {
+    maps.subscribe(loop, this::findSelf);
+    loop.execute(this::check);
+    loop.every(CHECK_PERIOD, this::check);
   }
 
   private void findSelf(ClusterMap map) {

@@ -39,6 +39,11 @@ final class Upstreams {
   private final List<Address> seeds;
   private final List<Slot> slots = new ArrayList<>();
 
+  // The live servers and this node's place among them, worked out when the servers change.
+  private ClusterMap ranked = ClusterMap.EMPTY;
+  private List<Address> live = List.of();
+  private int rank = -1;
+
   /** The seeds are servers to try while there is no map and the coordinators are silent. */
   Upstreams(
       List<Address> coordinators,
@@ -120,13 +125,16 @@ final class Upstreams {
   }
 
   private Choices choices(int failures) {
-    List<Address> live =
-        map.get().servers().stream().filter(ServerInfo::live).map(ServerInfo::address).toList();
-    int rank = live.indexOf(self);
+    ClusterMap now = map.get();
+    if (!now.serversChangedSince(ranked).isEmpty()) {
+      live = now.servers().stream().filter(ServerInfo::live).map(ServerInfo::address).toList();
+      rank = live.indexOf(self);
+    }
+    ranked = now;
     if (live.isEmpty()) {
       return new Choices(coordinators, seeds);
     }
-    if (rank < 0 && map.get().laidOut()) {
+    if (rank < 0 && now.laidOut()) {
       return new Choices(live, coordinators);
     }
     if (rank < ROOTS) {

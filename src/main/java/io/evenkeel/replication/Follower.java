@@ -25,9 +25,11 @@ final class Follower {
     this.member = member;
   }
 
-  boolean reportsSearchable() { return wantsSearchable; }
+  boolean reportsSearchable() {
+    return wantsSearchable;
+  }
 
-void receive(Append append) {
+  void receive(Append append) {
     GroupLog log = member.log();
     long position = append.previous().position();
     if (position > log.last().position()) {
@@ -76,7 +78,7 @@ void receive(Append append) {
     consider(append.pledge());
     wantsSearchable = append.wantsSearchable();
     member.watchIndex();
-if (wantsSearchable && !member.inSync() && member.searchable() < log.applied()) {
+    if (wantsSearchable && !member.inSync() && member.searchable() < log.applied()) {
       member.host.index.hurry();
     }
     boolean repeated = entries.isEmpty() && log.applied() == log.committed();

@@ -21,7 +21,7 @@ final class Groups {
   /** While all is well, a group with nothing under way is looked at this seldom. */
   private static final long QUIET_ROUND = Timing.SECOND;
 
-private final Host host;
+  private final Host host;
   private final Map<Integer, Member> members;
 
   /** Groups that an earlier run left on the disk, and that this one has not opened. */
@@ -29,15 +29,16 @@ private final Host host;
 
   private final Map<Integer, Long> unwantedSince = new HashMap<>();
   private final StallWatch indexWatch;
-  private long roundNanos; private long renewedNanos;
+  private long roundNanos;
+  private long renewedNanos;
   private boolean mapChanged;
 
   Groups(Host host, Map<Integer, Member> members) {
     this.host = host;
     this.members = members;
     indexWatch = new StallWatch(host.loop, Timing.INDEX_STALL);
-roundNanos = host.now();
-renewedNanos = roundNanos;
+    roundNanos = host.now();
+    renewedNanos = roundNanos;
   }
 
   void adopt(ClusterMap map) {
@@ -84,8 +85,8 @@ renewedNanos = roundNanos;
   }
 
   /** Says whether all is well, with nothing under way. */
-boolean tick() {
-boolean diskStuck = false;
+  boolean tick() {
+    boolean diskStuck = false;
     boolean holding = false;
     for (Member member : members.values()) {
       diskStuck |= member.diskStuck();
@@ -111,13 +112,16 @@ boolean diskStuck = false;
         }
         continue;
       }
-member.tick();
+      member.tick();
       if (!unwanted(member)) {
         unwantedSince.remove(member.id);
       } else if (host.now() - unwantedSince.computeIfAbsent(member.id, _ -> host.now())
           > DISCARD_DELAY) {
-        discard(member); } }
-return quiet; }
+        discard(member);
+      }
+    }
+    return quiet;
+  }
 
   /** Even an old copy is kept until the group has all of its members again. */
   private boolean unwanted(Member member) {

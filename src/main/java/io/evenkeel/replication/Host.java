@@ -18,7 +18,7 @@ final class Host {
   final IndexProgress index;
   final Neighbours neighbours;
   final CopyBudget copies;
-final IndexWaits indexWaits;
+  final IndexWaits indexWaits;
 
   /** The map that this server acts on, which can trail the newest that it has. */
   volatile ClusterMap map = ClusterMap.EMPTY;
@@ -29,7 +29,7 @@ final IndexWaits indexWaits;
     this.loop = loop;
     store = parts.store();
     index = parts.index();
-indexWaits = new IndexWaits(loop);
+    indexWaits = new IndexWaits(loop);
     neighbours = new Neighbours(self, loop, parts.network(), parts.headroom());
     copies = new CopyBudget(loop, parts.limits().copyBytesPerSecond());
   }

@@ -95,7 +95,9 @@ final class Leader {
     return needed;
   }
 
-  boolean writable() { return member.writable(); }
+  boolean writable() {
+    return member.writable();
+  }
 
   /** Whether a follower has yet to release an entry, or moves are under way. */
   boolean busy() {
@@ -117,7 +119,7 @@ final class Leader {
     return false;
   }
 
-private boolean answers(Replica peer) {
+  private boolean answers(Replica peer) {
     return !host.ended(peer)
         && host.neighbours.health(peer) != Health.STOPPED
         && host.neighbours.silenceNanos(peer, /* paired= */ false) < Timing.SILENCE;

@@ -41,7 +41,7 @@ final class Member implements GroupLog.Observer {
   private final Recovery recovery;
   private final CopyReceiver copy;
   private final StallWatch syncs;
-private final Runnable advanceAgain = this::advanced;
+  private final Runnable advanceAgain = this::advanced;
 
   private Group group;
   // Worked out when the map or the pledge changes, because every write asks.
@@ -58,7 +58,7 @@ private final Runnable advanceAgain = this::advanced;
   /** Whether the scrub has found this copy wrong, and the member has yet to leave the set. */
   private boolean unsound;
 
-private boolean closed;
+  private boolean closed;
 
   private volatile @Nullable Standing standing;
 
@@ -74,7 +74,9 @@ private boolean closed;
     evictions = new Evictions(this);
     recovery = new Recovery(this);
     copy = new CopyReceiver(this);
-    follower = new Follower(this); bind(null); use(stored);
+    follower = new Follower(this);
+    bind(null);
+    use(stored);
   }
 
   /** Opens what the store holds of the group, or empties it. */
@@ -145,8 +147,9 @@ private boolean closed;
     peers = List.copyOf(needed);
   }
 
-/** Binds this member to a joiner until the epoch ends. */
-  void take(Pledge taken) { bind(taken);
+  /** Binds this member to a joiner until the epoch ends. */
+  void take(Pledge taken) {
+    bind(taken);
     if (taken.joiner().equals(host.self)) {
       releases.owe(taken.floor());
     }
@@ -159,12 +162,13 @@ private boolean closed;
 
     group = next;
     writable = host.map.machinesOf(next.inSyncServers()) >= 2;
-settling.observe(next);
+    settling.observe(next);
     boolean newEpoch = next.epoch() != previous.epoch();
     if (newEpoch) {
       fence.moved(previous, pledge == null ? null : pledge.joiner(), next);
       witnesses.moved(previous, next);
-      bind(null); follower = new Follower(this);
+      bind(null);
+      follower = new Follower(this);
       LOG.debug("Group {} is at epoch {} with {}", id, next.epoch(), next.inSyncServers());
     }
     if (unsound && !next.inSync().contains(host.self)) {
@@ -255,7 +259,8 @@ settling.observe(next);
 
   /** Stops using the log, whose data is about to be replaced. */
   void suspend() {
-    standing = null; bind(null);
+    standing = null;
+    bind(null);
     log.close();
   }
 
@@ -303,10 +308,14 @@ settling.observe(next);
   }
 
   /** Advances again after the index's next step, if that could release or report something. */
-  void watchIndex() { if (standing == null
+  void watchIndex() {
+    if (standing == null
         || releases.released() < log.applied()
         || follower.reportsSearchable()
-        || (leader != null && leader.moves().underWay())) { host.indexWaits.afterNextStep(advanceAgain); } }
+        || (leader != null && leader.moves().underWay())) {
+      host.indexWaits.afterNextStep(advanceAgain);
+    }
+  }
 
   /** Whether this server's disk has held the group up for too long. */
   boolean diskStuck() {
@@ -326,7 +335,8 @@ settling.observe(next);
   }
 
   @Override
-  public void advanced() { if (copy.active() || closed) {
+  public void advanced() {
+    if (copy.active() || closed) {
       return;
     }
     if (log.state().applied().epoch() == group.epoch()) {
@@ -343,7 +353,9 @@ settling.observe(next);
     log.apply(host.map.version());
   }
 
-  void close() { closed = true; resign();
+  void close() {
+    closed = true;
+    resign();
     copy.close();
     suspend();
   }

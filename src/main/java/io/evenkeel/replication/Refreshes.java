@@ -25,7 +25,7 @@ final class Refreshes {
   private final Host host;
   private final Collection<Member> members;
   private final List<Waiter> waiters = new ArrayList<>();
-private final Runnable checkAgain = this::check;
+  private final Runnable checkAgain = this::check;
 
   Refreshes(Host host, Collection<Member> members) {
     this.host = host;
@@ -49,7 +49,9 @@ private final Runnable checkAgain = this::check;
             isMet(waiter)
                 ? waiter.done.complete(new Searchable(host.map.version()))
                 : host.now() - waiter.sinceNanos > TIMEOUT.toNanos());
- if (!waiters.isEmpty()) { host.indexWaits.afterNextStep(checkAgain); }
+    if (!waiters.isEmpty()) {
+      host.indexWaits.afterNextStep(checkAgain);
+    }
   }
 
   private boolean isMet(Waiter waiter) {

@@ -1,6 +1,5 @@
 package io.evenkeel.replication;
 
-import java.time.Duration;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.map.ClusterMap;
@@ -26,6 +25,7 @@ import io.evenkeel.store.IndexProgress;
 import io.evenkeel.store.RecordStore;
 import io.evenkeel.store.StoreException;
 import io.evenkeel.wire.Codec;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -33,7 +33,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,7 +81,7 @@ public final class Replication implements ShareGuard, Mover {
   private final Admissions admissions;
   private final Refreshes refreshes;
   private final Queue<Heartbeat> heartbeats = new ConcurrentLinkedQueue<>();
-  
+
   private final CompletableFuture<StoreException> failure = new CompletableFuture<>();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
@@ -219,7 +218,9 @@ public final class Replication implements ShareGuard, Mover {
     admissions.tick();
     refreshes.check();
     Duration pause = quiet ? Timing.QUIET_TICK : Timing.TICK;
-long dueNanos = loop.nowNanos() + pause.toNanos(); loop.schedule(pause,
+    long dueNanos = loop.nowNanos() + pause.toNanos();
+    loop.schedule(
+        pause,
         () -> {
           parts.headroom.timerRan(loop.nowNanos() - dueNanos);
           tick();

@@ -9,6 +9,7 @@ final class Timing {
   static final long SECOND = 1000 * MILLI;
 
   static final Duration TICK = Duration.ofMillis(50);
+
   /** The tick of a server on which nothing is under way. It divides the heartbeat's period too. */
   static final Duration QUIET_TICK = Duration.ofMillis(125);
 

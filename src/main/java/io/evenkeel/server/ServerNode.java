@@ -78,7 +78,7 @@ public final class ServerNode implements AutoCloseable {
     }
     loop = loop("replication");
     calls = new Calls(network, loop);
-    maps = MapFollower.start(cluster, loop, network);
+    maps = MapFollower.forServer(cluster, loop, network);
     coordinators = new RemoteCoordinators(cluster, maps, loop, calls);
   }
 

@@ -10,13 +10,16 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a run of committed entries into one batch for the disk, and the changes that it makes. It reads the listings that are replaced, so it runs on the disk's thread. */
+/**
+ * Turns a run of committed entries into one batch for the disk, and the changes that it makes. It
+ * reads the listings that are replaced, so it runs on the disk's thread.
+ */
 final class Application {
   private final RecordStore store;
   private final int group;
   private final List<Entry> entries;
-private final List<List<Change>> changes = new ArrayList<>();
-private final List<Disk.Step> steps = new ArrayList<>();
+  private final List<List<Change>> changes = new ArrayList<>();
+  private final List<Disk.Step> steps = new ArrayList<>();
   private final Map<String, Change> latest = new HashMap<>();
   private final TreeMap<Integer, Long> shares;
   private LogPoint applied;
@@ -24,8 +27,9 @@ private final List<Disk.Step> steps = new ArrayList<>();
   private long moved;
 
   /** The store must show exactly that state. */
-  Application(RecordStore store, int group, GroupState state, List<Entry> entries) { this.store = store;
-this.entries = entries;
+  Application(RecordStore store, int group, GroupState state, List<Entry> entries) {
+    this.store = store;
+    this.entries = entries;
     this.group = group;
     applied = state.applied();
     marks = state.marks();
@@ -90,7 +94,8 @@ this.entries = entries;
       steps.add(RecordStore.delete(key));
     } else {
       count(after, 1);
-      steps.add(RecordStore.put(key, RecordStore.encode(RecordStore.LISTING, after, after.bytes())));
+      steps.add(
+          RecordStore.put(key, RecordStore.encode(RecordStore.LISTING, after, after.bytes())));
       if (after.deleted()) {
         steps.add(RecordStore.put(Keys.tombstone(group, after), edit.id().getBytes(UTF_8)));
       } else if (edit instanceof Edit.Reown) {

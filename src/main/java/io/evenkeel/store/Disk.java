@@ -1,8 +1,8 @@
 package io.evenkeel.store;
 
-import java.util.function.Supplier;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +63,7 @@ public interface Disk extends AutoCloseable {
     submit(() -> batch, true, whenDurable);
   }
 
-/** Fails the disk as damaged, because what it holds makes no sense. Returns what to throw. */
+  /** Fails the disk as damaged, because what it holds makes no sense. Returns what to throw. */
   StoreException condemn(String why);
 
   /** Completes when a read or write fails. No write is finished after that. */

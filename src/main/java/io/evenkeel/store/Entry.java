@@ -13,8 +13,9 @@ public record Entry(LogPoint point, Marks marks, List<Edit> edits, @Nullable Rec
   public long bytes() {
     long bytes = 128;
     for (Edit edit : edits) {
-      bytes += edit instanceof Edit.Write write ? write.listing().bytes() : 72L + edit.id().length();
-}
+      bytes +=
+          edit instanceof Edit.Write write ? write.listing().bytes() : 72L + edit.id().length();
+    }
     return bytes;
   }
 }

@@ -212,18 +212,23 @@ public final class GroupLog {
     }
     hold(entry);
     int truncationsThen = truncations;
-    store.disk().submit(() -> batchFor(entry, replaces), true, onLoop(() -> synced(position, truncationsThen)));
+    store
+        .disk()
+        .submit(
+            () -> batchFor(entry, replaces), true, onLoop(() -> synced(position, truncationsThen)));
   }
 
   private List<Disk.Step> batchFor(Entry entry, boolean replaces) {
     byte[] key = Keys.entry(group, entry.position());
-    var put = new Disk.Step.Put(Disk.Table.LOG, key, RecordStore.encode(RecordStore.ENTRY, entry, entry.bytes()));
+    var put =
+        new Disk.Step.Put(
+            Disk.Table.LOG, key, RecordStore.encode(RecordStore.ENTRY, entry, entry.bytes()));
     return replaces
         ? List.of(new Disk.Step.DeleteRange(Disk.Table.LOG, key, Keys.group(group + 1)), put)
         : List.of(put);
   }
 
-private void synced(long position, int truncationsThen) {
+  private void synced(long position, int truncationsThen) {
     if (truncations == truncationsThen) {
       durable = position;
       observer.advanced();
@@ -236,7 +241,6 @@ private void synced(long position, int truncationsThen) {
     }
     truncations++;
     durable = Math.min(durable, position - 1);
-    
   }
 
   public void commit(long position) {
@@ -266,12 +270,17 @@ private void synced(long position, int truncationsThen) {
       var application = new Application(store, group, state, entries);
       // Knowing that an epoch has committed spares a recovery the wait for old leases.
       boolean sync = entries.getLast().point().epoch() != state.applied().epoch();
-      store.disk().submit(application::batch, sync, onLoop(() -> finish(application.state(), application.changes())));
+      store
+          .disk()
+          .submit(
+              application::batch,
+              sync,
+              onLoop(() -> finish(application.state(), application.changes())));
     }
   }
 
   private void finish(GroupState newState, List<List<Change>> changes) {
-long position = applied();
+    long position = applied();
     List<Entry> done = tail.subList(0, changes.size());
     done.forEach(entry -> release(entry, true));
     done.clear();

@@ -60,7 +60,7 @@ final class Receipts {
         : store.read(Keys.receipt(group, request), RecordStore.RECEIPT);
   }
 
-void logged(Entry entry) {
+  void logged(Entry entry) {
     Receipt receipt = entry.receipt();
     if (receipt != null) {
       logged.put(receipt.request(), receipt);
@@ -80,11 +80,12 @@ void logged(Entry entry) {
 
   /** Lets some grow a quarter older than that, so that one write forgets many. */
   void forgetOlderThan(long ageNanos) {
-    if (stored.isEmpty() || clock.nowNanos() - stored.getFirst().sinceNanos <= ageNanos + ageNanos / 4) {
+    if (stored.isEmpty()
+        || clock.nowNanos() - stored.getFirst().sinceNanos <= ageNanos + ageNanos / 4) {
       return;
     }
     highest.values().removeIf(bound -> clock.nowNanos() - bound.sinceNanos > ageNanos);
-var steps = new ArrayList<Disk.Step>();
+    var steps = new ArrayList<Disk.Step>();
     while (!stored.isEmpty()
         && clock.nowNanos() - stored.getFirst().sinceNanos > ageNanos
         && steps.size() < FORGOTTEN_AT_ONCE) {

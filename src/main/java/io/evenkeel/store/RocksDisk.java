@@ -1,6 +1,5 @@
 package io.evenkeel.store;
 
-import java.util.function.Supplier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
@@ -99,7 +99,7 @@ public final class RocksDisk implements Disk {
     writer.add(batch, sync, done);
   }
 
-@Override
+  @Override
   public CompletableFuture<StoreException> failure() {
     return failure;
   }

@@ -16,7 +16,8 @@ import org.rocksdb.WriteOptions;
 /**
  * Writes batches in order, and syncs them. At most one thread writes and one syncs, and each takes
  * all that is waiting, so one fsync serves every group and a batch that needs no sync never waits
- * for one. On a quiet server the thread that wrote a batch syncs it too, which saves waking another.
+ * for one. On a quiet server the thread that wrote a batch syncs it too, which saves waking
+ * another.
  */
 final class RocksWriter implements AutoCloseable {
   private record Job(Supplier<List<Disk.Step>> steps, boolean sync, Runnable done) {}
@@ -74,7 +75,7 @@ final class RocksWriter implements AutoCloseable {
     return starts;
   }
 
-private void writeAll() {
+  private void writeAll() {
     boolean owesSync = false;
     for (List<Job> jobs; !(jobs = takeToWrite()).isEmpty(); ) {
       if (owesSync) {

@@ -1,5 +1,7 @@
 package io.evenkeel.coordinator;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.coordinator.Rig.Follower;
@@ -12,6 +14,7 @@ import io.evenkeel.sim.SimCoordinators;
 import io.evenkeel.sim.SimNode;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -141,5 +144,27 @@ class MapSpreadTest {
 
   private static boolean has(Follower follower, String word) {
     return follower.maps().current().pinnedWords().contains(word);
+  }
+
+  @Test
+  void serversThatStartTogetherDialTheCoordinatorsAFewAtATime() {
+    int servers = 600;
+    var rig = new Rig(1, SimCoordinators.cluster(3, servers, 24, 3));
+    var tenthOfFirstDial = new HashMap<Address, Long>();
+    rig.world.filter(
+        (from, to, _) -> {
+          if (from.host().startsWith("server") && rig.cluster.coordinators().contains(to)) {
+            tenthOfFirstDial.putIfAbsent(from, rig.world.nowNanos() / 100_000_000);
+          }
+          return false;
+        });
+    IntStream.range(0, servers).forEach(rig::server);
+    rig.await("the layout", () -> rig.coordinators.map().laidOut());
+
+    assertThat(
+            tenthOfFirstDial.values().stream()
+                .collect(groupingBy(each -> each, counting()))
+                .values())
+        .allMatch(dials -> dials <= 70);
   }
 }

@@ -45,7 +45,10 @@ final class Rig {
 
   Follower follower(Address address, List<Address> seeds) {
     SimNode node = world.boot(address);
-    var maps = MapFollower.start(cluster, seeds, node, node);
+    return follower(node, MapFollower.start(cluster, seeds, node, node));
+  }
+
+  private Follower follower(SimNode node, MapFollower maps) {
     return new Follower(node, maps, new RemoteCoordinators(cluster, maps, node, node.calls()));
   }
 
@@ -55,7 +58,8 @@ final class Rig {
 
   Follower server(int i, boolean holdsGroups) {
     Command.RegisterServer self = Layout.exampleServer(i);
-    Follower server = follower(self.address(), List.of());
+    SimNode node = world.boot(self.address());
+    Follower server = follower(node, MapFollower.forServer(cluster, node, node));
     var _ =
         Registration.start(
             self,

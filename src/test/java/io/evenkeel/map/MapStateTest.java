@@ -281,4 +281,16 @@ class MapStateTest {
     reject(lost, Outcome.Reason.OUTDATED);
     assertThat(state.map().server(0).state()).isEqualTo(State.DOWN);
   }
+
+  @Test
+  void aNewGenerationShowsInItsOwnVersionOnlyAndReshapesNoGroup() {
+    var own = new OwnGroups(0);
+    ClusterMap before = state.map();
+    own.in(before);
+    accept(new Command.PublishGeneration(0, 1, 1));
+
+    assertThat(own.in(state.map()).getFirst().generation()).isEqualTo(1);
+    assertThat(before.group(0).generation()).isZero();
+    assertThat(state.map().groupsChangedSince(before)).isEmpty();
+  }
 }

@@ -1,6 +1,5 @@
 package io.evenkeel.store;
 
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.runtime.Loop;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -153,7 +153,7 @@ public final class MemoryDisk {
       after(Duration.ofNanos(200_000), this::writeNext);
     }
 
-private void writeNext() {
+    private void writeNext() {
       if (failing) {
         failure.complete(new StoreException("no space left on the simulated disk", null));
       } else {
@@ -168,7 +168,7 @@ private void writeNext() {
       }
     }
 
-private void sync() {
+    private void sync() {
       if (stalled) {
         after(Duration.ofMillis(100), this::sync);
         return;

@@ -41,7 +41,7 @@ final class ServerProcess {
     node = booted;
     run = null;
     bootId = cluster.random().nextLong();
-    maps = MapFollower.start(cluster.config, node, node.network());
+    maps = MapFollower.forServer(cluster.config, node, node.network());
     maps.subscribe(Runnable::run, cluster.maps::saw);
     var coordinators = new RemoteCoordinators(cluster.config, maps, node, node.calls());
     var self =
