@@ -9,6 +9,7 @@ import io.evenkeel.store.Disk;
 import io.evenkeel.store.GroupImage;
 import io.evenkeel.store.GroupState;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,11 @@ final class CopySender {
 
   private @Nullable GroupImage image;
   private @Nullable List<Disk.Row> untaken;
+
+  /** Whether another thread is using the image. */
+  private boolean reading;
+
+  private boolean closed;
   private int number;
   private long sentNanos;
   private long takenNanos;
@@ -83,14 +89,29 @@ final class CopySender {
   }
 
   private void sendNext() {
-    if (host.copies.allows() && pace.allows()) {
-      untaken = requireNonNull(image).next(host.parts.limits().copyPieceBytes());
-      long bytes = untaken.stream().mapToLong(row -> row.value().length).sum();
-      host.copies.spend(bytes);
-      pace.spend(isUrgent() ? 0 : (long) (bytes / host.neighbours.leastHeadroom(List.of(to))));
-      takenNanos = host.now();
-      send(untaken);
+    if (!reading && host.copies.allows() && pace.allows()) {
+      reading = true;
+      GroupImage source = requireNonNull(image);
+      long bytes = host.parts.limits().copyPieceBytes();
+      // A read that fails has failed the store, which ends this run.
+      var _ =
+          CompletableFuture.supplyAsync(() -> source.next(bytes), host.parts.readers())
+              .thenAcceptAsync(this::sendFirstTime, host.loop);
     }
+  }
+
+  private void sendFirstTime(List<Disk.Row> rows) {
+    reading = false;
+    if (closed) {
+      requireNonNull(image).close();
+      return;
+    }
+    untaken = rows;
+    long bytes = rows.stream().mapToLong(row -> row.value().length).sum();
+    host.copies.spend(bytes);
+    pace.spend(isUrgent() ? 0 : (long) (bytes / host.neighbours.leastHeadroom(List.of(to))));
+    takenNanos = host.now();
+    send(rows);
   }
 
   private void send(List<Disk.Row> rows) {
@@ -104,9 +125,12 @@ final class CopySender {
   }
 
   void close() {
+    closed = true;
     if (image != null) {
-      image.close();
       host.copies.finished();
+      if (!reading) {
+        image.close();
+      }
     }
   }
 }

@@ -43,7 +43,7 @@ public final class Replication implements ShareGuard, Mover {
    * What replication works with.
    *
    * @param loop should do little else, since heartbeats share it
-   * @param readers runs reads by id and scans, which can wait for the disk
+   * @param readers runs whatever can wait for the disk
    * @param headroom is told how late each of the loop's ticks runs
    */
   public record Parts(
@@ -104,7 +104,8 @@ public final class Replication implements ShareGuard, Mover {
     parts.network.listen(Heartbeat.class, Runnable::run, this::queue);
     parts.network.onUnreachable(loop, host.neighbours::unreachable);
     parts.network.listen(GroupMessage.class, loop, this::receive);
-    parts.network.listen(WriteAttempt.class, loop, admissions::receive);
+    parts.network.listen(
+        WriteAttempt.class, parts.readers, new ReadAhead(host, admissions)::receive);
     Codec.accept(Excerpt.Whole.class);
     parts.network.listen(ReadIds.class, Runnable::run, reads::receive);
     parts.calls.serve(ScanGroup.class, loop, reads::scan);

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides the writes of one part, in order, against everything logged before, and logs them. */
 final class Sequencer {
   /** Reading the listings that are replaced must not hold up the heartbeats. */
-  private static final int MOST_REPLACED_BYTES = 512 << 10;
+  static final int MOST_REPLACED_BYTES = 512 << 10;
 
   private final Member member;
   private final Leader leader;

@@ -77,7 +77,7 @@ final class RocksWriter implements AutoCloseable {
 
   private void writeAll() {
     boolean owesSync = false;
-    for (List<Job> jobs; !(jobs = takeToWrite()).isEmpty(); ) {
+    for (List<Job> jobs = takeToWrite(); !jobs.isEmpty(); jobs = takeToWrite()) {
       if (owesSync) {
         threads.execute(this::syncAll);
       }
@@ -167,7 +167,7 @@ final class RocksWriter implements AutoCloseable {
   }
 
   private void syncAll() {
-    for (List<Job> jobs; !(jobs = takeToSync()).isEmpty(); ) {
+    for (List<Job> jobs = takeToSync(); !jobs.isEmpty(); jobs = takeToSync()) {
       try {
         long written = db.getLatestSequenceNumber();
         db.syncWal();
