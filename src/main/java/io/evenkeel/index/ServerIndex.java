@@ -97,14 +97,6 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
     return lag.keepsUp(backlog, clock.nowNanos());
   }
 
-  @Override
-  public void hurry() {}
-
-  @Override
-  public boolean defersRefresh() {
-    return false;
-  }
-
   /** Has the indexer look at its clock. Returns whether it was folding when it last did. */
   boolean poke() {
     indexer.wake();

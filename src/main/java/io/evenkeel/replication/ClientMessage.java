@@ -105,7 +105,7 @@ sealed interface ClientMessage extends Message {
   }
 
   /** Asks for a reply once all that the server has applied is searchable there. */
-  record AwaitSearchable(boolean hurry) implements ClientMessage, Request<Searchable> {}
+  record AwaitSearchable() implements ClientMessage, Request<Searchable> {}
 
   /** The reply to {@link AwaitSearchable}, with the map that the server acts on. */
   record Searchable(long mapVersion) {}

@@ -36,11 +36,10 @@ public interface DocumentClient {
   /**
    * Waits until every acknowledged write to these ids is searchable at every in-sync member.
    *
-   * @param hurry refresh now ({@code refresh=true}), and not at the usual time ({@code wait_for})
    * @return the names of the servers that did not confirm in time; usually none
    */
-  CompletableFuture<List<String>> awaitSearchable(Collection<String> ids, boolean hurry);
+  CompletableFuture<List<String>> awaitSearchable(Collection<String> ids);
 
-  /** As {@link #awaitSearchable} in a hurry, for every id. */
+  /** As {@link #awaitSearchable}, for every id. */
   CompletableFuture<List<String>> refreshAll();
 }

@@ -78,9 +78,6 @@ final class Follower {
     consider(append.pledge());
     wantsSearchable = append.wantsSearchable();
     member.watchIndex();
-    if (wantsSearchable && !member.inSync() && member.searchable() < log.applied()) {
-      member.host.index.hurry();
-    }
     boolean repeated = entries.isEmpty() && log.applied() == log.committed();
     report(repeated);
   }

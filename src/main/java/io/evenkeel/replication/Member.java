@@ -179,7 +179,6 @@ final class Member implements GroupLog.Observer {
     if (standing == null && inSync() && Math.max(searchable(), 0) < releases.released()) {
       // A refresh may have passed this member over while it was only pledged.
       releases.owe(releases.released());
-      host.index.hurry();
     }
     takeRole(newEpoch);
     publish();

@@ -36,8 +36,8 @@ final class RefreshSender {
   }
 
   /** Gives the names of the servers that are still in sync and have not answered in time. */
-  CompletableFuture<List<String>> await(Collection<Integer> groups, boolean hurry) {
-    var wait = new Wait(groups, hurry, loop.nowNanos() + Refreshes.TIMEOUT.toNanos());
+  CompletableFuture<List<String>> await(Collection<Integer> groups) {
+    var wait = new Wait(groups, loop.nowNanos() + Refreshes.TIMEOUT.toNanos());
     loop.execute(wait::check);
     return wait.done;
   }
@@ -45,16 +45,16 @@ final class RefreshSender {
   private final class Wait {
     final CompletableFuture<List<String>> done = new CompletableFuture<>();
     private final Collection<Integer> groups;
-    private final boolean hurry;
+
     private final long deadlineNanos;
     private final Set<Integer> confirmed = new HashSet<>();
     private final Set<Integer> asked = new HashSet<>();
     private final Set<Integer> missing = new TreeSet<>();
     private long newestMap;
 
-    Wait(Collection<Integer> groups, boolean hurry, long deadlineNanos) {
+    Wait(Collection<Integer> groups, long deadlineNanos) {
       this.groups = groups;
-      this.hurry = hurry;
+
       this.deadlineNanos = deadlineNanos;
     }
 
@@ -77,7 +77,7 @@ final class RefreshSender {
 
     private void ask(ServerInfo server) {
       calls
-          .call(server.address(), new AwaitSearchable(hurry), Refreshes.TIMEOUT.dividedBy(3))
+          .call(server.address(), new AwaitSearchable(), Refreshes.TIMEOUT.dividedBy(3))
           .whenCompleteAsync((reply, _) -> answered(server, reply), loop);
     }
 

@@ -1,6 +1,5 @@
 package io.evenkeel.replication;
 
-import io.evenkeel.replication.ClientMessage.AwaitSearchable;
 import io.evenkeel.replication.ClientMessage.Searchable;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,8 +15,7 @@ final class Refreshes {
     }
   }
 
-  private record Waiter(
-      List<Goal> goals, boolean hurried, long sinceNanos, CompletableFuture<Searchable> done) {}
+  private record Waiter(List<Goal> goals, long sinceNanos, CompletableFuture<Searchable> done) {}
 
   /** How long a router waits for the reply. */
   static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -32,14 +30,11 @@ final class Refreshes {
     this.members = members;
   }
 
-  CompletableFuture<Searchable> await(AwaitSearchable request) {
+  CompletableFuture<Searchable> await() {
     List<Goal> goals = members.stream().map(each -> new Goal(each, each.log().applied())).toList();
-    var waiter = new Waiter(goals, request.hurry(), host.now(), new CompletableFuture<>());
+    var waiter = new Waiter(goals, host.now(), new CompletableFuture<>());
     waiters.add(waiter);
     check();
-    if (request.hurry() && !waiter.done.isDone()) {
-      host.index.hurry();
-    }
     return waiter.done;
   }
 
@@ -55,7 +50,6 @@ final class Refreshes {
   }
 
   private boolean isMet(Waiter waiter) {
-    return waiter.goals.stream().allMatch(Goal::met)
-        && !(waiter.hurried && host.index.defersRefresh());
+    return waiter.goals.stream().allMatch(Goal::met);
   }
 }

@@ -68,7 +68,6 @@ final class Releases {
   void applied(long position, List<Change> changes) {
     if (changes.stream().anyMatch(Change::isDelete)) {
       deletes.add(position);
-      host.index.hurry();
     }
   }
 

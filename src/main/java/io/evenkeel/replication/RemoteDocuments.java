@@ -111,19 +111,19 @@ public final class RemoteDocuments implements DocumentClient {
   }
 
   @Override
-  public CompletableFuture<List<String>> awaitSearchable(Collection<String> ids, boolean hurry) {
+  public CompletableFuture<List<String>> awaitSearchable(Collection<String> ids) {
     ClusterMap map = maps.current();
     if (!map.laidOut()) {
       return completedFuture(List.of());
     }
     var groups = new TreeSet<Integer>();
     ids.forEach(id -> groups.add(map.groupOf(Hashes.of(id)).id()));
-    return refreshes.await(groups, hurry);
+    return refreshes.await(groups);
   }
 
   @Override
   public CompletableFuture<List<String>> refreshAll() {
-    return refreshes.await(maps.current().groups().stream().map(Group::id).toList(), true);
+    return refreshes.await(maps.current().groups().stream().map(Group::id).toList());
   }
 
   private static WriteResult.Failed notLaidOut() {

@@ -110,7 +110,7 @@ public final class Replication implements ShareGuard, Mover {
     parts.network.listen(ReadIds.class, Runnable::run, reads::receive);
     parts.calls.serve(ScanGroup.class, loop, reads::scan);
     parts.calls.serve(AskCommit.class, loop, reads::testify);
-    parts.calls.serve(AwaitSearchable.class, loop, refreshes::await);
+    parts.calls.serve(AwaitSearchable.class, loop, _ -> refreshes.await());
     new Scrub(host, members).start();
     parts.index.onProgress(host.indexWaits::stepped);
     loop.execute(this::tick);

@@ -14,9 +14,9 @@ public record Refresher(
     return finish(documents.refreshAll());
   }
 
-  /** The writes to these ids: now if in a hurry, and otherwise at the usual time. */
-  public CompletableFuture<Shards> ids(Collection<String> ids, boolean hurry) {
-    return finish(documents.awaitSearchable(ids, hurry));
+  /** The writes to these ids. */
+  public CompletableFuture<Shards> ids(Collection<String> ids) {
+    return finish(documents.awaitSearchable(ids));
   }
 
   private CompletableFuture<Shards> finish(CompletableFuture<List<String>> missing) {

@@ -17,15 +17,6 @@ public interface IndexProgress {
    */
   boolean keepsUp();
 
-  /** Asks for the changes handed over so far to be made searchable without the usual pause. */
-  void hurry();
-
-  /**
-   * Whether the index leaves its refresh for the next search to wait for, so that term statistics
-   * trail its positions. Hurrying ends that.
-   */
-  boolean defersRefresh();
-
   /** Runs the task, on any thread, whenever a position advances or the index keeps up again. */
   void onProgress(Runnable task);
 }

@@ -108,7 +108,7 @@ class LeasesTest {
     rest.forEach(rig::start);
     // The indexes report progress all the time, so also while the recovery is being proposed.
     for (int id : rest) {
-      rig.server(id).node().every(Duration.ofNanos(200_000), rig.server(id).index()::hurry);
+      rig.server(id).node().every(Duration.ofNanos(200_000), rig.server(id).index()::stepSoon);
     }
 
     rig.until(

@@ -19,7 +19,8 @@ import java.util.TreeMap;
 
 /** A stand-in for the search index: it makes changes searchable a little after they are applied. */
 public final class SimIndex implements ChangeListener, IndexProgress {
-  private static final Duration REFRESH = Duration.ofMillis(400);
+  private static final Duration LONGEST_STEP = Duration.ofMillis(10);
+  private static final Duration CRAWL_STEP = Duration.ofMillis(400);
 
   private static final class Held {
     final Map<String, Listing> listings = new TreeMap<>();
@@ -42,7 +43,13 @@ public final class SimIndex implements ChangeListener, IndexProgress {
     this.loop = loop;
     this.store = store;
     this.maps = maps;
-    loop.every(REFRESH, this::refresh);
+    loop.every(
+        CRAWL_STEP,
+        () -> {
+          if (crawling) {
+            refresh();
+          }
+        });
   }
 
   /** What a search of the group would find now, in either role, without tombstones. */
@@ -70,6 +77,7 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   public void resume() {
     crawling = false;
     stalled = false;
+    stepSoon();
   }
 
   @Override
@@ -79,13 +87,14 @@ public final class SimIndex implements ChangeListener, IndexProgress {
       assertThat(position).as("the next position of group " + group).isEqualTo(held.applied + 1);
       held.applied = position;
       held.waiting.addAll(changes);
+      stepSoon();
     }
   }
 
   @Override
   public void reset(int group) {
     groups.put(group, new Held());
-    hurry();
+    stepSoon();
   }
 
   private void refresh() {
@@ -130,14 +139,9 @@ public final class SimIndex implements ChangeListener, IndexProgress {
     return !stalled || !admitsStall;
   }
 
-  @Override
-  public boolean defersRefresh() {
-    return false;
-  }
-
-  @Override
-  public void hurry() {
-    loop.schedule(Duration.ofMillis(10), this::refresh);
+  /** As the real index does, within a few milliseconds of each change. */
+  void stepSoon() {
+    loop.schedule(Duration.ofNanos(loop.random().nextLong(LONGEST_STEP.toNanos())), this::refresh);
   }
 
   @Override

@@ -286,7 +286,7 @@ class WritesTest {
   void aRefreshWaitsForEveryMember() {
     rig.server(1).index().stall(false);
     rig.put("a", "one");
-    var refreshed = rig.router.awaitSearchable(List.of("a"), true);
+    var refreshed = rig.router.awaitSearchable(List.of("a"));
 
     rig.run(1);
     assertThat(refreshed).isNotDone();

@@ -149,7 +149,7 @@ class SearchTest {
     }
 
     @Override
-    public CompletableFuture<List<String>> awaitSearchable(Collection<String> ids, boolean hurry) {
+    public CompletableFuture<List<String>> awaitSearchable(Collection<String> ids) {
       throw new UnsupportedOperationException();
     }
 

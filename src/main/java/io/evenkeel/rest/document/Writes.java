@@ -99,7 +99,7 @@ public final class Writes {
     }
     boolean forced = !refresh.equals("wait_for");
 
-    return new Receipt(actions, outcomes, forced, refresher.ids(done, forced).join().failures());
+    return new Receipt(actions, outcomes, forced, refresher.ids(done).join().failures());
   }
 
   /** Checks the parameters that clients send with any write, and that change nothing here. */
