@@ -49,7 +49,9 @@ begins above 256. Forwarding is never the faster of the two. It buys a bound, an
 ## The start of the whole cluster
 
 Every server dials a coordinator when it starts, since it knows no other address. So the number of dials must grow with the cluster, and only the number that are open
-at once could be bounded. Three ways were weighed, and none was built.
+at once could be bounded. Three ways were weighed. We later built the random wait, at 2.5 ms for each server over 64. It holds first dials to about 400 a
+second at any size (`MapSpreadTest`), and spreads the recoveries over the same time. Its price is that a lone restart among 2,000 servers
+waits 2.4 s on average, while its neighbours cover it. It has not been measured on real machines.
 
 | Way | Against it |
 |---|---|

@@ -71,3 +71,18 @@ found this, and that run has not been repeated with the change.
 
 Growing a small group first counted as a change that can wait, behind the handover of a lost member's
 share. But a group of one can commit no moves. The simulator found it stuck in 17 of 1,000 seeds.
+
+## What a version costs a node
+
+While listings move, half of all generations rise with each version. Every node made a new record for each of those groups, and
+each part that follows its own groups then compared them all. Generations now sit in one array beside the groups, and a record is
+made only for a group that is looked at. This is the CPU of one thread for one such version, with three followers of a server's groups,
+in a warm loop on a shared machine.
+
+| Servers | Before | After |
+|---|---|---|
+| 48 | 39 µs | 8 µs |
+| 2,000 | 1,480 µs | 86 µs |
+
+What is left is copying the array and reading the bits, which is 0.02% of a core at two versions a second. A node also listed all live
+servers every second to find its place in the tree, and now does so only when a server has changed.
