@@ -64,5 +64,5 @@ make moves cheap and every read two lookups. Reads are far more common.
 
 The store is a thin layer over `Disk`, which is only sorted keys and atomic batches. So the simulator
 runs the real key layout, log and copies, and one test holds the real disk and the simulated one to
-the same answers. Writing and syncing have a thread each, since applying an entry must not queue
+the same answers. Writing and syncing can run at once, since applying an entry must not queue
 behind another group's fsync.

@@ -60,6 +60,8 @@ final class RocksSettings implements AutoCloseable {
             .setMaxTotalWalSize(64 * MIB)
             // RocksDB reserves about a write buffer of disk for each file that it starts.
             .setAllowFAllocate(false)
+            // A scan reads each blob file in order, so the kernel should be free to read ahead.
+            .setAdviseRandomOnOpen(false)
             .setBytesPerSync(MIB)
             .setStatsDumpPeriodSec(0)
             .setStatsPersistPeriodSec(0)
