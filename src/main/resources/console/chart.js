@@ -5,8 +5,8 @@ const LEFT = 62;
 const MARGIN = 8;
 const SECONDS = 600;
 
-/** A line over the last ten minutes. Points are {secondsAgo, value}; limit draws a dashed line. */
-export function chart(points, { name, height, floor, limit, format }) {
+/** A line over the last ten minutes. Points are {secondsAgo, value}; limit draws a dashed line, and below is a second series. */
+export function chart(points, { name, height, floor, limit, format, below = [] }) {
   const bottom = height - 20;
   const ceiling = Math.max(limit ?? floor + 1, ...points.map(({ value }) => value));
   const x = (secondsAgo) => WIDTH - MARGIN - ((WIDTH - MARGIN - LEFT) * Math.min(secondsAgo, SECONDS)) / SECONDS;
@@ -15,6 +15,7 @@ export function chart(points, { name, height, floor, limit, format }) {
     svg("line", { class: kind, x1: LEFT, x2: x(0), y1: y(value), y2: y(value) }),
     svg("text", { x: LEFT - 6, y: y(value) + 4, "text-anchor": "end" }, format(value)),
   ];
+  const line = (series, kind) => svg("polyline", { class: kind, points: series.map((p) => `${x(p.secondsAgo)},${y(p.value)}`).join(" ") });
   const ceilingHasRoom = limit === undefined || y(limit) - y(ceiling) > 12;
   return svg(
     "svg",
@@ -24,6 +25,7 @@ export function chart(points, { name, height, floor, limit, format }) {
     ...(limit === undefined ? [] : rule(limit, "limit")),
     svg("text", { x: LEFT, y: height - 4 }, "10 minutes ago"),
     svg("text", { x: x(0), y: height - 4, "text-anchor": "end" }, "now"),
-    svg("polyline", { class: "series", points: points.map((p) => `${x(p.secondsAgo)},${y(p.value)}`).join(" ") }),
+    line(below, "second"),
+    line(points, "series"),
   );
 }

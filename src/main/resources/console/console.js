@@ -2,19 +2,20 @@ import { chart } from "./chart.js";
 import { heatMap, legend } from "./heat-map.js";
 import { ask, byId, html, whole } from "./page.js";
 import { startSearch } from "./search.js";
+import { isSlow, millis, showSlowSearches, showTraffic, showVitals } from "./vitals.js";
 
 const REFRESH_MILLIS = 2000;
 const NAMES_SHOWN = 10;
 const times = (ratio) => `${ratio.toFixed(2)}x`;
 
-let previous = null;
-
 async function refresh() {
-  const [status, balance, heat] = await Promise.allSettled([
+  const [status, balance, heat, slow] = await Promise.allSettled([
     ask("/_evenkeel/status"),
     ask("/_evenkeel/balance?size=1"),
     ask("/_evenkeel/balance/heatmap?words=30&rows=40"),
+    ask("/_evenkeel/slow"),
   ]);
+  showSlowSearches(slow.value?.searches, slow.reason);
   if (status.value) {
     const failure = balance.reason ?? heat.reason;
     showStatus(status.value, balance.value, failure ? [`The balance is out of date: ${failure.message}`] : []);
@@ -35,6 +36,8 @@ function showStatus(status, balance, troubles) {
   showHealth(status.health, [...status.problems, ...missing, ...troubles]);
   byId("summary").textContent = `cluster ${status.cluster}, map version ${status.map_version}`;
   byId("figures").replaceChildren(...indexFigures(status, balance), ...trafficFigures(status));
+  showVitals(status.servers);
+  showTraffic(status.history);
   showServers(status.servers, new Set(silent));
   byId("coordinators").textContent = status.coordinators.map(({ name, detail }) => `${name}: ${detail}`).join(" · ");
 }
@@ -56,18 +59,13 @@ function indexFigures({ index, servers }, balance) {
   ];
 }
 
-function trafficFigures(status) {
-  const now = { ...status, atMillis: performance.now() };
-  const before = previous;
-  previous = now;
-  // A restarted router counts from zero again, which gives no rate for one turn.
-  const rate = (total) =>
-    before && now[total] >= before[total] ? (1000 * (now[total] - before[total])) / (now.atMillis - before.atMillis) : null;
-  const millis = (time) => `${time.toFixed(1)} ms`;
+function trafficFigures({ history }) {
+  const now = history.at(-1);
+  const through = now ? `through ${now.routers} ${now.routers === 1 ? "router" : "routers"}` : "no reports yet";
   return [
-    figure("Searches/s", rate("searches_total"), whole, "through this router"),
-    figure("Writes/s", rate("writes_total"), whole, "through this router"),
-    figure("Search p99", status.search_p99_ms, millis, `median ${millis(status.search_p50_ms ?? 0)}`),
+    figure("Searches/s", now?.searches.per_s, whole, through),
+    figure("Writes/s", now?.writes.per_s, whole, `p99 ${millis(now?.writes.p99_ms ?? 0)}`),
+    figure("Search p99", now?.searches.p99_ms, millis, `median ${millis(now?.searches.p50_ms ?? 0)}`),
   ];
 }
 
@@ -78,13 +76,17 @@ function figure(name, value, format, note) {
 
 function showServers(all, silent) {
   const servers = all.map((server) => ({ ...server, state: stateOf(server, silent) })).filter(({ state }) => state !== "gone");
-  const byState = Object.entries(Object.groupBy(servers, ({ state }) => state));
+  const slow = new Set(servers.filter((server) => server.state === "up" && isSlow(server)));
+  const byState = Object.entries({ ...Object.groupBy(servers, ({ state }) => state), slow: [...slow] }).filter(([, some]) => some.length);
   byId("server-counts").textContent = byState
     .map(([state, some]) => `${whole(some.length)} ${state}` + (state === "up" ? "" : ` (${names(some.map(({ name }) => name))})`))
     .join(" · ");
   byId("servers").className = servers.length > 200 ? "many" : "";
   byId("servers").replaceChildren(
-    ...servers.map(({ name, state, machine, zone }) => html("span", { class: state, title: `${name}: ${state}, on ${machine} in ${zone}` })),
+    ...servers.map((server) => {
+      const state = slow.has(server) ? "slow" : server.state;
+      return html("span", { class: state, title: `${server.name}: ${state}, on ${server.machine} in ${server.zone}` });
+    }),
   );
 }
 

@@ -22,7 +22,7 @@ final class MetricsOption {
   /** Serves until the process ends. */
   void serve(NodeConfig node, SettingsFolder settings) throws IOException {
     if (port != null) {
-      JvmMetrics.builder().register();
+      Monitoring.watchProcess(node.data());
       var http = new HttpSettings(node.bindHost(), port, settings.httpSecurity());
       HttpServer.start(http, List.of(Monitoring.metricsRoute()), Thread::startVirtualThread);
     }

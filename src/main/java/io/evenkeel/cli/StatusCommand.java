@@ -1,5 +1,6 @@
 package io.evenkeel.cli;
 
+import java.time.Instant;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.ClientOptions;
 import io.evenkeel.client.ClusterClient;
@@ -13,9 +14,14 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "status", description = "Show the cluster's health, balance and nodes.")
+@Command(name = "status", description = "Show the cluster's health, balance, nodes and slow searches.")
 final class StatusCommand implements Runnable {
   private static final int SERVERS_SHOWN = 50;
+  private static final int SLOW_SEARCHES_SHOWN = 5;
+
+  // A server at or past either of these is listed even in a large cluster.
+  private static final double LATE_MILLIS = 10;
+  private static final double STALLED_SHARE = 0.05;
 
   /** Shorter names first, so that server-10 follows server-9. */
   private static final Comparator<JsonNode> BY_NAME =
@@ -47,11 +53,13 @@ final class StatusCommand implements Runnable {
       status.path("problems").forEach(problem -> System.out.println("  - " + problem.asText()));
       System.out.println("Index:   " + index(status));
       System.out.println("Balance: " + balance(client.send(Request.get("/_evenkeel/balance"))));
+      showTraffic(status.path("history"));
       System.out.println();
       for (JsonNode each : status.path("coordinators")) {
         System.out.println(each.path("name").asText() + ": " + each.path("detail").asText());
       }
       showServers(status.path("servers").valueStream().sorted(BY_NAME).toList());
+      showSlowSearches(client.send(Request.get("/_evenkeel/slow")));
     }
   }
 
@@ -88,7 +96,7 @@ final class StatusCommand implements Runnable {
         all || servers.size() <= SERVERS_SHOWN
             ? servers
             : servers.stream().filter(server -> !isHealthy(server)).toList();
-    var table = new TextTable("SERVER", "STATE", "MACHINE", "ZONE", "ADDRESS", "IN SYNC", "SERVES");
+    var table = new TextTable("SERVER", "STATE", "MACHINE", "ZONE", "ADDRESS", "IN SYNC", "SERVES", "LATE", "COVERED", "CPU/SEARCH", "STALLED", "DISK FREE");
     for (JsonNode server : shown) {
       table.add(
           server.path("name").asText(),
@@ -97,12 +105,17 @@ final class StatusCommand implements Runnable {
           server.path("zone").asText(),
           server.path("address").asText(),
           server.path("in_sync_groups").asInt() + "/" + server.path("groups").asInt(),
-          count(server));
+          count(server),
+          figure(server, "late_ms", "%.1f ms", 1),
+          figure(server, "covered_per_s", "%.1f/s", 1),
+          figure(server, "cpu_us_per_search", "%.0f µs", 1),
+          figure(server, "stalled_share", "%.0f%%", 100),
+          figure(server, "disk_free_bytes", "%.1f GiB", 1.0 / (1 << 30)));
     }
     System.out.print("\n" + table);
     if (shown.size() < servers.size()) {
       System.out.printf(
-          "%,d servers are up and in sync; --all lists them.%n", servers.size() - shown.size());
+          "%,d servers are up, in sync and on time; --all lists them.%n", servers.size() - shown.size());
     }
   }
 
@@ -114,7 +127,55 @@ final class StatusCommand implements Runnable {
 
   private static boolean isHealthy(JsonNode server) {
     return stateOf(server).equals("up")
-        && server.path("in_sync_groups").asInt() >= server.path("groups").asInt();
+        && server.path("in_sync_groups").asInt() >= server.path("groups").asInt()
+        && server.path("late_ms").asDouble() < LATE_MILLIS
+        && server.path("covered_per_s").asDouble() < 1
+        && server.path("stalled_share").asDouble() < STALLED_SHARE;
+  }
+
+  private static String figure(JsonNode server, String name, String format, double scale) {
+    return server.hasNonNull(name) ? format.formatted(server.get(name).asDouble() * scale) : "?";
+  }
+
+  private static void showTraffic(JsonNode history) {
+    JsonNode last = history.path(history.size() - 1);
+    if (last.isObject()) {
+      System.out.println("Routers: " + last.path("routers").asInt() + " reporting");
+      System.out.println("Search:  " + load(last.path("searches")));
+      System.out.println("Write:   " + load(last.path("writes")));
+    }
+  }
+
+  private static String load(JsonNode load) {
+    return "%,.0f a second, %,.0f failed; median %.1f ms, p99 %.1f ms"
+        .formatted(
+            load.path("per_s").asDouble(),
+            load.path("failed_per_s").asDouble(),
+            load.path("p50_ms").asDouble(),
+            load.path("p99_ms").asDouble());
+  }
+
+  /** Only the admin is told. The costly ones come first, as the likely cause of the others. */
+  private static void showSlowSearches(Response response) {
+    if (!response.ok() || response.json().path("searches").isEmpty()) {
+      return;
+    }
+    var table = new TextTable("SLOW SEARCH AT", "TOOK", "KIND", "LAST SERVER", "SEARCH");
+    response
+        .json()
+        .path("searches")
+        .valueStream()
+        .sorted(Comparator.comparing(slow -> !slow.path("costly").asBoolean()))
+        .limit(SLOW_SEARCHES_SHOWN)
+        .forEach(
+            slow ->
+                table.add(
+                    Instant.ofEpochSecond(slow.path("epoch_millis").asLong() / 1000).toString(),
+                    "%,d ms".formatted(slow.path("took_millis").asLong()),
+                    slow.path("costly").asBoolean() ? "costly" : "cheap",
+                    slow.path("last_server").asText(),
+                    Terminal.plain(slow.path("search").asText(), 100)));
+    System.out.print("\n" + table);
   }
 
   private static String count(JsonNode server) {

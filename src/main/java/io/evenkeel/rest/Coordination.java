@@ -36,6 +36,9 @@ public final class Coordination {
   private static final String UNCOORDINATED =
       "No majority of the coordinators answers this router. Searches and writes go on, but a failed server is neither reported here nor replaced, and the index cannot be changed.";
 
+  private static final String STUCK =
+      "A server does not answer, and only the coordinators can take it out of its groups, so writes to them are refused. Start the coordinators, or the server.";
+
   private static final int CHECKS_TO_DOUBT = 3;
   private static final long RETEST_MILLIS = 200;
   private static final Duration MAP_WAIT = Duration.ofSeconds(10);
@@ -48,6 +51,7 @@ public final class Coordination {
   private final Tree tree;
   private final RemoteCoordinators coordinators;
   private final SharedCall<Boolean> catchingUp = new SharedCall<>(this::askForLatest);
+  private volatile boolean serverIsSilent;
   private final AtomicInteger failedChecks = new AtomicInteger();
   private final AtomicReference<Poll> lastPoll =
       new AtomicReference<>(new Poll(System.nanoTime(), List.of()));
@@ -72,16 +76,19 @@ public final class Coordination {
     Health known = Health.of(map, cluster.initialServers()).withFilling(map);
     boolean coordinated = isCoordinated();
     var problems = new ArrayList<String>(coordinated ? List.of() : List.of(UNCOORDINATED));
+    boolean stuck = !coordinated && serverIsSilent;
+    if (stuck) {
+      problems.addFirst(STUCK);
+    }
     problems.addAll(known.problems());
     List<Standing> idle =
         Objects.requireNonNull(lastPoll.get()).standings().stream()
             .filter(each -> !each.working())
             .toList();
     idle.forEach(each -> problems.add(describe(each)));
+    boolean frail = (!coordinated || !idle.isEmpty()) && known.status() == Health.Status.GREEN;
     return new Health(
-        (!coordinated || !idle.isEmpty()) && known.status() == Health.Status.GREEN
-            ? Health.Status.YELLOW
-            : known.status(),
+        stuck ? Health.Status.RED : frail ? Health.Status.YELLOW : known.status(),
         problems,
         known.groups(),
         known.wholeGroups(),
@@ -114,8 +121,16 @@ public final class Coordination {
             });
   }
 
-  /** Asks the coordinators how they are, for {@link #isCoordinated}. To be called regularly. */
+  /**
+   * Asks the coordinators how they are, for {@link #isCoordinated}. Without them the map no longer
+   * says which servers run, so then it asks those too. To be called regularly.
+   */
   public void checkCoordinators() {
+    if (failedChecks.get() == 0) {
+      serverIsSilent = false;
+    } else {
+      MapBarrier.await(tree, maps.current()).thenAccept(all -> serverIsSilent = !all);
+    }
     askCoordinators()
         .thenAccept(
             answers ->

@@ -1,5 +1,6 @@
 package io.evenkeel.rest;
 
+import io.evenkeel.vitals.Tally;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import org.HdrHistogram.Histogram;
@@ -21,6 +22,8 @@ public final class Traffic {
   private final CounterDataPoint failed;
   private final Recorder micros = new Recorder(MAX_MICROS, 2);
   private volatile Histogram recent = new Histogram(2);
+  private long talliedTotal;
+  private long talliedFailures;
 
   public Traffic(String kind) {
     succeeded = OPERATIONS.labelValues(kind, "ok");
@@ -34,9 +37,14 @@ public final class Traffic {
     micros.recordValue(Math.min(MAX_MICROS, (System.nanoTime() - startNanos) / 1000));
   }
 
-  /** Ends the window that {@link #recentMillis} reports on, and starts the next. */
-  public void closeWindow() {
-    recent = micros.getIntervalHistogram();
+  /** Ends the window that {@link #recentMillis} reports on, and starts the next. For one thread. */
+  public Tally closeWindow() {
+    Histogram closed = micros.getIntervalHistogram();
+    var tally = Tally.of(total() - talliedTotal, failures() - talliedFailures, closed);
+    talliedTotal += tally.all();
+    talliedFailures += tally.failed();
+    recent = closed;
+    return tally;
   }
 
   public long total() {

@@ -1,5 +1,10 @@
 package io.evenkeel.router;
 
+import io.evenkeel.vitals.Reporter;
+import io.evenkeel.vitals.SlowLog;
+import io.evenkeel.vitals.VitalsClient;
+import io.evenkeel.rest.search.SearchLog;
+import io.evenkeel.rest.cluster.ClusterMetrics;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.forward.ForwardingNetwork;
@@ -49,7 +54,8 @@ import java.util.stream.Stream;
 
 /** A running router. */
 public final class RouterNode implements AutoCloseable {
-  private static final Duration LATENCY_WINDOW = Duration.ofSeconds(2);
+  private static final Duration SLOW_SEARCH =
+      Duration.ofMillis(Long.getLong("evenkeel.slowSearchMillis", 100));
 
   private static final Duration COORDINATOR_CHECK_PERIOD = Duration.ofSeconds(1);
 
@@ -76,6 +82,7 @@ public final class RouterNode implements AutoCloseable {
   public static RouterNode start(ClusterConfig cluster, NodeConfig node, HttpSettings settings)
       throws IOException {
     Files.createDirectories(node.data());
+    Monitoring.watchProcess(node.data());
     NettyNetwork network = NettyNetwork.open(cluster.clusterId(), node);
     var loops =
         new Loops(
@@ -115,8 +122,15 @@ public final class RouterNode implements AutoCloseable {
     var searches = new Traffic("search");
     var writes = new Traffic("write");
     loop.every(COORDINATOR_CHECK_PERIOD, coordination::checkCoordinators);
-    loop.every(LATENCY_WINDOW, searches::closeWindow);
-    loop.every(LATENCY_WINDOW, writes::closeWindow);
+    var slowLog = new SlowLog(SLOW_SEARCH);
+    var log = new SearchLog(node.name(), searches, slowLog, coordination, InstantSource.system());
+    var vitals = new VitalsClient(calls, tree, maps);
+    Reporter.start(
+        loop,
+        network,
+        maps,
+        new Reporter.Sources(
+            node.name(), searches::closeWindow, writes::closeWindow, searchService::peers, slowLog));
     return Stream.of(
             Identity.routes(cluster, node.name()),
             new Admin(indexes, coordination, refresher).routes(),
@@ -126,16 +140,16 @@ public final class RouterNode implements AutoCloseable {
             new Writes(indexes, documents, refresher, writes).routes(),
             new Reads(indexes, documents, refresher).routes(),
             new Export(indexes, documents, cluster.groups()).routes(),
-            new Searches(searcher, searches).routes(),
+            new Searches(searcher, log).routes(),
             ByQuery.routes(searcher, refresher, tasks),
             new TaskEndpoints(tasks).routes(),
             new Scrolls(searcher).routes(),
             new ClusterHealth(coordination, balance).routes(),
             new Cat(coordination, searcher).routes(),
-            new Status(node.name(), coordination, coordinators, balance, searches, writes).routes(),
+            new Status(node.name(), coordination, coordinators, balance, vitals, searches, writes).routes(),
             new Balances(balance).routes(),
             new Operations(coordination, coordinators).routes(),
-            Monitoring.routes())
+            Monitoring.routes(new ClusterMetrics(coordination, vitals)))
         .flatMap(List::stream)
         .toList();
   }

@@ -1,5 +1,8 @@
 package io.evenkeel.server;
 
+import io.evenkeel.vitals.Logbook;
+import io.evenkeel.vitals.Resources;
+import io.evenkeel.vitals.VitalsMeter;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.fanout.Relay;
@@ -166,8 +169,15 @@ public final class ServerNode implements AutoCloseable {
     var threads =
         new ShareServer.Threads(
             pool("search", SEARCH_THREADS), pool("costly-search", SEARCH_THREADS));
-    Relay.serve(relay, calls, maps);
-    ShareServer.serve(self, relay, calls, maps, new ServedShares(index), replication, threads);
+    Relay ranges = Relay.serve(relay, calls, maps);
+    var shares = ShareServer.serve(self, relay, calls, maps, new ServedShares(index), replication, threads);
+    ThreadLoop vitals = loop("vitals");
+    VitalsMeter.start(
+        self,
+        vitals,
+        tree,
+        new VitalsMeter.Sources(shares::work, ranges::figures, () -> Resources.of(node.data())));
+    Logbook.start(vitals, network, calls);
     Publisher.start(
         loop("statistics"), calls, tree, maps, index::readServed, pool("term-counts", 1));
   }

@@ -37,7 +37,7 @@ class StatusPageIT {
 
     String page = open(cluster.url() + "/_evenkeel/#q=nurse", "status-page-real.png");
 
-    assertThat(page).contains("badge green", "4 up", "1 matches", "nurse " + AS_TEXT);
+    assertThat(page).contains("badge green", "4 up", "<td>server-3</td>", "1 matches", "nurse " + AS_TEXT);
     assertThat(page).doesNotContain("<img");
   }
 
@@ -46,7 +46,7 @@ class StatusPageIT {
     try (var server = new StubServer((path, _) -> largeCluster(path))) {
       String page = open(server.url() + "/_evenkeel/index.html", "status-page-2000.png");
 
-      assertThat(page).contains("1,980 up", "20 down (server-7, server-107,", "and 10 more");
+      assertThat(page).contains("1,980 up", "1 slow (server-1234)", "<code>" + AS_TEXT + "</code>", "20 down (server-7, server-107,", "and 10 more");
       assertThat(page).contains("server-1950 to server-1999", "<span>" + AS_TEXT + "</span>");
     }
   }
@@ -56,6 +56,7 @@ class StatusPageIT {
       case "/_evenkeel/status" -> Reply.json(200, status());
       case "/_evenkeel/balance/heatmap" -> Reply.json(200, heatMap());
       case "/_evenkeel/balance" -> Reply.json(200, "{\"tracked\":5000,\"moved\":0,\"history\":[]}");
+      case "/_evenkeel/slow" -> Reply.json(200, slowLog());
       default -> asset(path.substring(path.lastIndexOf('/') + 1));
     };
   }
@@ -64,15 +65,23 @@ class StatusPageIT {
     ObjectNode status = Json.object().put("health", "yellow").put("index", "jobs");
     status.put("cluster", "stub").put("map_version", 1).putArray("coordinators");
     status.putArray("problems").add("Some servers are down.");
+    status.putArray("history");
     ArrayNode servers = status.putArray("servers");
     for (int i = 0; i < 2000; i++) {
       servers
           .addObject()
           .put("name", "server-" + i)
           .put("state", i % 100 == 7 ? "down" : "up")
+          .put("late_ms", i == 1234 ? 180 : 0)
           .put("listings", 200_000);
     }
     return status;
+  }
+
+  private static ObjectNode slowLog() {
+    ObjectNode log = Json.object();
+    log.putArray("searches").addObject().put("took_millis", 900).put("epoch_millis", 0).put("search", MARKUP);
+    return log;
   }
 
   private static ObjectNode heatMap() {

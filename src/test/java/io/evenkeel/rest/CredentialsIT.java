@@ -34,6 +34,7 @@ class CredentialsIT {
           Request.post("/jobs/_delete_by_query", "{\"query\":{\"match_none\":{}}}"));
   private static final List<Request> ADMINISTRATION =
       List.of(
+          Request.get("/_evenkeel/slow"),
           Request.delete("/jobs"),
           Request.put("/jobs/_mapping", "{}"),
           Request.post("/_evenkeel/drain/server-0"),

@@ -1,5 +1,12 @@
 package io.evenkeel.rest.cluster;
 
+import io.evenkeel.http.Params;
+import io.evenkeel.vitals.Resources;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.nio.file.Path;
+import java.util.function.Function;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
@@ -24,9 +31,9 @@ public final class Monitoring {
 
   private Monitoring() {}
 
-  public static List<Route> routes() {
+  public static List<Route> routes(ClusterMetrics cluster) {
     return List.of(
-        metricsRoute(),
+        metricsRoute(cluster::scrape).params("servers"),
         Route.blocking(
                 "status_page",
                 Role.READ,
@@ -36,13 +43,35 @@ public final class Monitoring {
 
   /** {@code GET /metrics}, which servers and coordinators can serve too. */
   public static Route metricsRoute() {
-    return Route.blocking("metrics", Role.READ, _ -> metrics()).on("GET", "/metrics");
+    return metricsRoute(_ -> MetricSnapshots.of());
   }
 
-  private static RestResponse metrics() {
+  private static Route metricsRoute(Function<Params, MetricSnapshots> more) {
+    return Route.blocking("metrics", Role.READ, request -> metrics(more.apply(request.params())))
+        .on("GET", "/metrics");
+  }
+
+  /** Adds this process's heap, collector and threads to its metrics, and its data's disk. */
+  public static void watchProcess(Path data) {
+    JvmMetrics.builder().register();
+    GaugeWithCallback.builder()
+        .name("evenkeel_disk_bytes")
+        .help("The disk that holds this node's data")
+        .labelNames("kind")
+        .callback(
+            gauge -> {
+              Resources now = Resources.of(data);
+              gauge.call((double) now.diskFreeBytes(), "free");
+              gauge.call((double) now.diskSizeBytes(), "size");
+            })
+        .register();
+  }
+
+  private static RestResponse metrics(MetricSnapshots more) {
     var text = new ByteArrayOutputStream();
     try {
       PrometheusTextFormatWriter.create().write(text, PrometheusRegistry.defaultRegistry.scrape());
+      PrometheusTextFormatWriter.create().write(text, more);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,5 +1,9 @@
 package io.evenkeel.rest.cluster;
 
+import io.evenkeel.vitals.Sample;
+import io.evenkeel.vitals.VitalsClient;
+import io.evenkeel.vitals.VitalsClient.Overview;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.http.RestResponse;
@@ -24,18 +28,27 @@ public record Status(
     Coordination coordination,
     RemoteCoordinators coordinators,
     BalanceClient balance,
+    VitalsClient vitals,
     Traffic searches,
     Traffic writes) {
   public List<Route> routes() {
     return List.of(
         Route.blocking("status", Role.READ, _ -> RestResponse.ok(status()))
-            .on("GET", "/_evenkeel/status"));
+            .on("GET", "/_evenkeel/status"),
+        // Only for the admin, because it shows what other users searched for.
+        Route.blocking("slow_log", Role.ADMIN, _ -> slowLog()).on("GET", "/_evenkeel/slow"));
+  }
+
+  private RestResponse slowLog() {
+    return RestResponse.ok(Json.object().putPOJO("searches", vitals.slowSearches().join()));
   }
 
   private ObjectNode status() {
     var standings = coordinators.standings();
     var unlevelable = balance.unlevelable();
+    var asked = vitals.overview();
     Map<String, Integer> listings = balance.listings().join();
+    Overview overview = asked.join();
     ClusterMap map = coordination.map();
     Health health = coordination.health(map);
     IndexInfo index = map.index();
@@ -65,17 +78,35 @@ public record Status(
         .putArray("servers")
         .addAll(
             ServerRow.all(map).stream()
-                .map(row -> describe(row, listings.get(row.server().name())))
+                .map(row -> describe(row, listings.get(row.server().name()), overview))
                 .toList());
     status.putPOJO("coordinators", standings.join());
     putTraffic(status, "searches", "search", searches);
     putTraffic(status, "writes", "write", writes);
+    ArrayNode history = status.putArray("history");
+    for (Sample sample : overview.history()) {
+      ObjectNode step = history.addObject();
+      step.put("seconds_ago", rounded(sample.secondsAgo())).put("routers", sample.routers());
+      putLoad(step.putObject("searches"), sample.searches());
+      putLoad(step.putObject("writes"), sample.writes());
+    }
     return status;
   }
 
-  private static ObjectNode describe(ServerRow row, @Nullable Integer listings) {
+  private static void putLoad(ObjectNode json, Sample.Load load) {
+    json.put("per_s", rounded(load.perSecond()))
+        .put("failed_per_s", rounded(load.failedPerSecond()))
+        .put("p50_ms", load.p50Millis())
+        .put("p99_ms", load.p99Millis());
+  }
+
+  private static double rounded(double value) {
+    return Math.rint(value * 100) / 100;
+  }
+
+  private static ObjectNode describe(ServerRow row, @Nullable Integer listings, Overview overview) {
     ServerInfo server = row.server();
-    return Json.object()
+    ObjectNode json = Json.object()
         .put("name", server.name())
         .put("machine", server.machine())
         .put("zone", server.zone())
@@ -86,6 +117,11 @@ public record Status(
         .put("in_sync_groups", row.inSyncGroups())
         .put("leads", row.leads())
         .put("listings", listings);
+    for (ServerFigure figure : ServerFigure.ALL) {
+      Number value = figure.of(overview, server.id());
+      json.putPOJO(figure.name(), value instanceof Double real ? (Object) rounded(real) : value);
+    }
+    return json;
   }
 
   private static void putTraffic(

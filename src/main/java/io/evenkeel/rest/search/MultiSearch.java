@@ -35,14 +35,14 @@ import java.util.stream.Stream;
 final class MultiSearch {
   /** Starts one search. */
   interface Runner {
-    CompletableFuture<Answer> run(Params params, Function<SearchParser, SearchRequest> parse);
+    CompletableFuture<Answer> run(SearchLog.Entry entry, Function<SearchParser, SearchRequest> parse);
   }
 
   /** The {@code params} are the URL's, overridden by the header line's. */
   private record Item(Params params, Bytes body) {}
 
   /** A search that has started, with the hits that it asks for and what it has been charged. */
-  private record Running(CompletableFuture<Answer> answer, int hits, long bytes) {}
+  private record Running(SearchLog.Entry entry, CompletableFuture<Answer> answer, int hits, long bytes) {}
 
   /** So that one {@code _msearch} does not look like an overload. */
   private static final int SEARCHES_AT_ONCE = 64;
@@ -53,6 +53,7 @@ final class MultiSearch {
       Stream.concat(Searcher.PARAMETERS.stream(), Stream.of("index")).collect(Collectors.toSet());
 
   private final RestRequest request;
+  private final SearchLog log;
   private final Runner runner;
   private final Answer.Style style;
   private final int atOnce;
@@ -60,7 +61,8 @@ final class MultiSearch {
   private final ArrayDeque<Running> running = new ArrayDeque<>();
   private int runningHits;
 
-  MultiSearch(RestRequest request, Runner runner) {
+  MultiSearch(RestRequest request, SearchLog log, Runner runner) {
+    this.log = log;
     this.request = request;
     this.runner = runner;
     style = Answer.Style.of(request.params());
@@ -88,16 +90,18 @@ final class MultiSearch {
   private void start(Item item) {
     long bytes = (long) Searches.PARSED_BYTES_PER_BYTE * item.body().length();
     request.memory().accept(bytes);
+    byte[] body = item.body().toArray();
+    var entry = log.new Entry(System.nanoTime(), item.params(), body);
     var size = new AtomicInteger();
     CompletableFuture<Answer> answer =
         runner.run(
-            item.params(),
+            entry,
             parser -> {
-              SearchRequest search = parser.search(item.body().toArray(), Map.of());
+              SearchRequest search = parser.search(body, Map.of());
               size.set(search.size());
               return search;
             });
-    var started = new Running(answer, size.get(), bytes);
+    var started = new Running(entry, answer, size.get(), bytes);
     running.add(started);
     runningHits += started.hits();
   }
@@ -106,7 +110,8 @@ final class MultiSearch {
     Running oldest = running.removeFirst();
     runningHits -= oldest.hits();
     try {
-      write(json, oldest.answer().join());
+      Answer answer = oldest.answer().join();
+      oldest.entry().write(answer, out -> write(out, answer), json);
     } catch (CompletionException failure) {
       Errors.write(json, Errors.explain(failure));
     }

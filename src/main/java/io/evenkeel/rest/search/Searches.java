@@ -1,5 +1,6 @@
 package io.evenkeel.rest.search;
 
+import io.evenkeel.http.JsonBody;
 import io.evenkeel.http.Params;
 import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
@@ -20,11 +21,11 @@ public final class Searches {
   static final int PARSED_BYTES_PER_BYTE = 12;
 
   private final Searcher searcher;
-  private final Traffic traffic;
+  private final SearchLog log;
 
-  public Searches(Searcher searcher, Traffic traffic) {
+  public Searches(Searcher searcher, SearchLog log) {
     this.searcher = searcher;
-    this.traffic = traffic;
+    this.log = log;
   }
 
   public List<Route> routes() {
@@ -56,56 +57,54 @@ public final class Searches {
     request.memory().accept((long) PARSED_BYTES_PER_BYTE * request.body().length);
     if (params.has("scroll")) {
       return CompletableFuture.supplyAsync(
-          () -> new Scrolls(searcher).first(request), Thread::startVirtualThread);
+          () -> new Scrolls(searcher).first(request), request.workers());
     }
-    return run(request, params, parser -> parser.search(request.body(), params.values()))
+    var entry = log.new Entry(request.startNanos(), params, request.body());
+    return run(request, entry, parser -> parser.search(request.body(), params.values()))
         .thenApply(
             answer -> {
               request.memory().accept(answer.sourceBytes());
+              JsonBody fields = json -> answer.writeSearch(json, request.elapsedMillis(), style);
               return RestResponse.object(
-                  200,
-                  answer.isQuickToWrite(),
-                  json -> answer.writeSearch(json, request.elapsedMillis(), style));
+                  200, answer.isQuickToWrite(), json -> entry.write(answer, fields, json));
             });
   }
 
   private CompletableFuture<RestResponse> count(RestRequest request) {
     Params params = request.params();
     request.memory().accept((long) PARSED_BYTES_PER_BYTE * request.body().length);
-    return run(request, params, parser -> parser.count(request.body(), params.values()))
-        .thenApply(answer -> RestResponse.object(200, true, answer::writeCount));
+    var entry = log.new Entry(request.startNanos(), params, request.body());
+    return run(request, entry, parser -> parser.count(request.body(), params.values()))
+        .thenApply(
+            answer ->
+                RestResponse.object(200, true, json -> entry.write(answer, answer::writeCount, json)));
   }
 
   /** The searches run as the response is written, so they stop when it runs out of room or time. */
   private RestResponse multiSearch(RestRequest request) {
-    var searches = new MultiSearch(request, (params, parse) -> run(request, params, parse));
+    var searches = new MultiSearch(request, log, (entry, parse) -> run(request, entry, parse));
     return RestResponse.object(200, searches::runAndWrite);
   }
 
   private CompletableFuture<Answer> run(
-      RestRequest request, Params params, Function<SearchParser, SearchRequest> parse) {
-    return start(request, params, parse)
-        .exceptionallyCompose(
-            failure ->
-                Futures.cause(failure) instanceof SlowToParse
-                    ? CompletableFuture.supplyAsync(
-                            () -> start(request, params, parse), request.workers())
-                        .thenCompose(Function.identity())
-                    : CompletableFuture.failedFuture(failure))
-        .whenComplete(
-            (answer, _) -> {
-              int complete = answer != null && answer.isComplete() ? 1 : 0;
-              traffic.record(complete, 1 - complete, request.startNanos());
-            });
-  }
-
-  private CompletableFuture<Answer> start(
-      RestRequest request, Params params, Function<SearchParser, SearchRequest> parse) {
+      RestRequest request, SearchLog.Entry entry, Function<SearchParser, SearchRequest> parse) {
     Runnable pause = Thread.currentThread().isVirtual() ? Searches::giveWay : SlowToParse::raise;
     return Futures.attempt(
-        () ->
-            searcher.search(
-                params, parser -> parse.apply(parser.beforeEachAutomaton(pause)), request.home()));
+            () ->
+                searcher.search(
+                    entry.params(),
+                    parser -> entry.parsed(parse.apply(parser.beforeEachAutomaton(pause))),
+                    request.home()))
+        .exceptionallyCompose(
+            failure -> {
+              if (!(Futures.cause(failure) instanceof SlowToParse)) {
+                entry.failed(failure);
+                return CompletableFuture.failedFuture(failure);
+              }
+              entry.slowToParse();
+              return CompletableFuture.supplyAsync(() -> run(request, entry, parse), request.workers())
+                  .thenCompose(Function.identity());
+            });
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // A virtual thread's yield does hand over its carrier.

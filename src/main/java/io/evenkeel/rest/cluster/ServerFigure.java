@@ -1,0 +1,44 @@
+package io.evenkeel.rest.cluster;
+
+import io.evenkeel.vitals.Delay;
+import io.evenkeel.vitals.Vitals;
+import io.evenkeel.vitals.VitalsClient.Overview;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One number about each server, under the name that it has in the status and in the metrics. */
+record ServerFigure(String name, String help, BiFunction<Overview, Integer, @Nullable Number> read) {
+  static final List<ServerFigure> ALL =
+      List.of(
+          seen("late_ms", "How long after the median server it answers", Delay::lateMillis),
+          seen("overdue_per_s", "Frames that it took too long over", Delay::overduePerSecond),
+          seen("covered_per_s", "Frames that neighbours answered for it", Delay::coveredPerSecond),
+          own("searches_per_s", "Searches that it answered", Vitals::searchesPerSecond),
+          own("covers_per_s", "Searches that it answered for neighbours", Vitals::coversPerSecond),
+          own("cpu_us_per_search", "CPU for one cheap search", Vitals::cpuMicrosPerSearch),
+          own("costly_cores", "CPU that goes to costly searches", Vitals::costlyCores),
+          own("dropped_per_s", "Frames that it had no time for", Vitals::droppedFramesPerSecond),
+          own("stalled_share", "The part of the time that it was stopped", Vitals::stalledShare),
+          own("heap_used_bytes", "Heap in use", vitals -> vitals.resources().heapUsedBytes()),
+          own("heap_max_bytes", "The heap's limit", vitals -> vitals.resources().heapMaxBytes()),
+          own("disk_free_bytes", "Room on its disk", vitals -> vitals.resources().diskFreeBytes()),
+          own("disk_size_bytes", "Its disk's size", vitals -> vitals.resources().diskSizeBytes()));
+
+  /** Null if the server has not said. */
+  @Nullable Number of(Overview overview, int server) {
+    return read.apply(overview, server);
+  }
+
+  private static ServerFigure seen(String name, String help, Function<Delay, Number> figure) {
+    return new ServerFigure(name, help, (all, server) -> figure.apply(all.delay(server)));
+  }
+
+  private static ServerFigure own(String name, String help, Function<Vitals, Number> figure) {
+    return new ServerFigure(
+        name,
+        help,
+        (all, server) -> all.vitals().get(server) instanceof Vitals own ? figure.apply(own) : null);
+  }
+}

@@ -1,0 +1,101 @@
+package io.evenkeel.rest.search;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.evenkeel.http.JsonBody;
+import java.io.IOException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.evenkeel.fanout.PlanCost;
+import io.evenkeel.http.Params;
+import io.evenkeel.http.RestRequest;
+import io.evenkeel.query.SearchRequest;
+import io.evenkeel.rest.Bytes;
+import io.evenkeel.rest.Coordination;
+import io.evenkeel.rest.Traffic;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Futures;
+import io.evenkeel.search.SearchResult;
+import io.evenkeel.vitals.SlowLog;
+import io.evenkeel.vitals.SlowSearch;
+import java.time.InstantSource;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Counts and times each search, and describes the slow ones to the slow log. Thread-safe. */
+public record SearchLog(
+    String router, Traffic traffic, SlowLog slowLog, Coordination coordination, InstantSource clock) {
+  private static final int MAX_TEXT_BYTES = 2000;
+
+  /** One search, from the start of its request until its answer is written or it fails. */
+  final class Entry {
+    private final long startNanos;
+    private final Params params;
+    private final byte[] body;
+    private volatile @Nullable SearchRequest parsed;
+    private volatile boolean slowToParse;
+
+    Entry(long startNanos, Params params, byte[] body) {
+      this.startNanos = startNanos;
+      this.params = params;
+      this.body = body;
+    }
+
+    Params params() {
+      return params;
+    }
+
+    SearchRequest parsed(SearchRequest request) {
+      parsed = request;
+      return request;
+    }
+
+    void slowToParse() {
+      slowToParse = true;
+    }
+
+    /** Writes the answer, which ends the search: highlighting is part of what it costs. */
+    void write(Answer answer, JsonBody writer, JsonGenerator json) throws IOException {
+      try {
+        writer.writeTo(json);
+      } catch (RuntimeException e) {
+        failed(e);
+        throw e;
+      }
+      SearchResult result = answer.result();
+      end(answer.isComplete() ? "ok" : "partial", result == null ? -1 : result.slowest());
+    }
+
+    void failed(Throwable failure) {
+      end(Futures.cause(failure) instanceof ApiException api ? api.type() : "exception", -1);
+    }
+
+    private void end(String outcome, int lastServer) {
+      int complete = outcome.equals("ok") ? 1 : 0;
+      traffic.record(complete, 1 - complete, startNanos);
+      long tookMillis = (System.nanoTime() - startNanos) / 1_000_000;
+      if (slowLog.isSlow(tookMillis)) {
+        boolean costly = isCostly();
+        String server = lastServer < 0 ? "" : coordination.map().server(lastServer).name();
+        slowLog.add(
+            tookMillis,
+            costly,
+            () -> new SlowSearch(clock.millis(), router, tookMillis, costly, outcome, server, text()));
+      }
+    }
+
+    private boolean isCostly() {
+      SearchRequest request = parsed;
+      return slowToParse
+          || (request != null && (request.highlighter() != null || PlanCost.isCostly(request.plan())));
+    }
+
+    private String text() {
+      var own = new TreeMap<>(params.values());
+      own.remove("index");
+      String text =
+          (own.isEmpty() ? "" : own + " ")
+              + new String(body, 0, Math.min(body.length, MAX_TEXT_BYTES + 1), UTF_8);
+      return text.length() <= MAX_TEXT_BYTES ? text : text.substring(0, MAX_TEXT_BYTES) + "...";
+    }
+  }
+}

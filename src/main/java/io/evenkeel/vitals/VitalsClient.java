@@ -1,0 +1,77 @@
+package io.evenkeel.vitals;
+
+import io.evenkeel.map.MapSource;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Futures;
+import io.evenkeel.runtime.SharedCall;
+import io.evenkeel.tree.Tree;
+import io.evenkeel.vitals.Logbook.Contents;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads the cluster's vitals from any router. It never fails. Thread-safe. */
+public final class VitalsClient {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /** The maps are by server id. A server that did not answer has no vitals. */
+  public record Overview(
+      Map<Integer, Vitals> vitals, Map<Integer, Delay> delays, List<Sample> history) {
+    public Delay delay(int server) {
+      return delays.getOrDefault(server, Delay.NONE);
+    }
+  }
+
+  private final Calls calls;
+  private final Tree tree;
+  private final MapSource maps;
+  private final SharedCall<Overview> overviews = new SharedCall<>(this::gather);
+
+  public VitalsClient(Calls calls, Tree tree, MapSource maps) {
+    this.calls = calls;
+    this.tree = tree;
+    this.maps = maps;
+  }
+
+  public CompletableFuture<Overview> overview() {
+    return overviews.get();
+  }
+
+  /** The slowest searches of the last ten minutes, slowest first. */
+  public CompletableFuture<List<SlowSearch>> slowSearches() {
+    return logbook().thenApply(Contents::slow);
+  }
+
+  private CompletableFuture<Overview> gather() {
+    var none = new VitalsMeter.Answer(Map.of(), Map.of());
+    return tree.gather(new VitalsMeter.Ask(), TIMEOUT)
+        .thenApply(gathered -> Objects.requireNonNullElse(gathered.answer(), none))
+        .thenCombine(
+            logbook(),
+            (servers, logbook) ->
+                new Overview(
+                    servers.vitals(),
+                    Delay.merge(servers.delays(), logbook.delays()),
+                    logbook.history()));
+  }
+
+  /** Of the keepers' logbooks, the one with the fewest gaps. */
+  private CompletableFuture<Contents> logbook() {
+    List<CompletableFuture<Contents>> all =
+        Logbook.keepers(maps.current()).stream()
+            .map(keeper -> calls.call(keeper, new Logbook.Read(), TIMEOUT))
+            .map(reply -> reply.exceptionally(_ -> Contents.EMPTY))
+            .toList();
+    return Futures.all(all)
+        .thenApply(
+            books ->
+                books.stream()
+                    .max(
+                        Comparator.<Contents>comparingInt(book -> book.history().size())
+                            .thenComparingInt(book -> book.slow().size()))
+                    .orElse(Contents.EMPTY));
+  }
+}

@@ -1,0 +1,100 @@
+package io.evenkeel.vitals;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.fanout.Lane;
+import io.evenkeel.fanout.PeerFigures;
+import io.evenkeel.fanout.SearchWork;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.tree.Question;
+import io.evenkeel.tree.Tree;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Keeps a server's vitals, and gives them to whoever asks the tree. */
+public final class VitalsMeter {
+  /** A stall is time by which a tick came late. Less than a tick's worth is ordinary waiting. */
+  private static final Duration TICK = Duration.ofMillis(50);
+
+  private static final Duration READING_PERIOD = Duration.ofSeconds(1);
+
+  /** Where the figures come from. {@code peers} are those that this server asks as a relay. */
+  public record Sources(
+      Function<Lane, SearchWork> work,
+      Supplier<List<PeerFigures>> peers,
+      Supplier<Resources> resources) {}
+
+  record Ask() implements Question<Answer> {}
+
+  /** By server id. The delays are those that relays see. */
+  record Answer(Map<Integer, Vitals> vitals, Map<Integer, Delay> delays) {
+    Answer plus(Answer other) {
+      var all = new HashMap<>(vitals);
+      all.putAll(other.vitals);
+      return new Answer(all, Delay.merge(delays, other.delays));
+    }
+  }
+
+  private record Counters(SearchWork cheap, SearchWork costly, long stalledNanos) {}
+
+  private final Loop loop;
+  private final Sources sources;
+  private final Window<Counters> own;
+  private final Window<Map<Integer, PeerFigures>> peers;
+  private long tickedNanos;
+  private long stalledNanos;
+
+  private VitalsMeter(Loop loop, Sources sources) {
+    this.loop = loop;
+    this.sources = sources;
+    tickedNanos = loop.nowNanos();
+    own = new Window<>(loop, counters());
+    peers = new Window<>(loop, Map.of());
+  }
+
+  /** The loop must have little else to do, or its own backlog would count as a stall. */
+  public static void start(int self, Loop loop, Tree tree, Sources sources) {
+    var meter = new VitalsMeter(loop, sources);
+    loop.every(TICK, meter::tick);
+    loop.every(READING_PERIOD, meter::read);
+    tree.register(
+        Ask.class,
+        loop,
+        _ -> completedFuture(new Answer(Map.of(self, meter.vitals()), Delay.in(meter.peers))),
+        Answer::plus);
+  }
+
+  private void tick() {
+    long now = loop.nowNanos();
+    long lateNanos = now - tickedNanos - TICK.toNanos();
+    stalledNanos += lateNanos > TICK.toNanos() ? lateNanos : 0;
+    tickedNanos = now;
+  }
+
+  private void read() {
+    tick(); // A stall that has just ended belongs to this reading.
+    own.add(counters());
+    peers.add(Delay.byServer(sources.peers().get()));
+  }
+
+  private Counters counters() {
+    return new Counters(
+        sources.work().apply(Lane.CHEAP), sources.work().apply(Lane.COSTLY), stalledNanos);
+  }
+
+  private Vitals vitals() {
+    double cheap = own.perSecond(at -> at.cheap.searches());
+    return new Vitals(
+        cheap + own.perSecond(at -> at.costly.searches()),
+        own.perSecond(at -> at.cheap.coverSearches() + at.costly.coverSearches()),
+        cheap == 0 ? 0 : own.perSecond(at -> at.cheap.cpuNanos()) / cheap / 1e3,
+        own.perSecond(at -> at.costly.cpuNanos()) / 1e9,
+        own.perSecond(at -> at.cheap.droppedFrames() + at.costly.droppedFrames()),
+        own.perSecond(Counters::stalledNanos) / 1e9,
+        sources.resources().get());
+  }
+}
