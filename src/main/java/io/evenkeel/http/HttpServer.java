@@ -57,12 +57,31 @@ public final class HttpServer implements AutoCloseable {
               + ") only with a certificate and credentials; create them with `evenkeel init`.");
     }
     Credentials credentials = security == null ? null : Credentials.read(security.credentials());
+    var address = new InetSocketAddress(host, settings.port());
+    return start(address, security, credentials, routes, workers, limits);
+  }
+
+  /** For a {@link Rehearsal}: on a free port of loopback, and without credentials. */
+  static HttpServer startPrivate(@Nullable HttpSecurity security, Route route) throws IOException {
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    HttpLimits limits = HttpLimits.forHeap(Runtime.getRuntime().maxMemory());
+    return start(address, security, null, List.of(route), Thread::startVirtualThread, limits);
+  }
+
+  private static HttpServer start(
+      InetSocketAddress address,
+      @Nullable HttpSecurity security,
+      @Nullable Credentials credentials,
+      List<Route> routes,
+      Executor workers,
+      HttpLimits limits)
+      throws IOException {
     var table = new RouteTable(routes);
     var renderThreads =
         new DefaultEventExecutorGroup(
             Math.ceilDiv(ioThreadCount(), 2), new DefaultThreadFactory("render", true));
     return bind(
-        new InetSocketAddress(host, settings.port()),
+        address,
         renderThreads,
         pipeline(
             security == null ? null : tls(security),
@@ -150,7 +169,8 @@ public final class HttpServer implements AutoCloseable {
 
   @Override
   public void close() {
-    renderThreads.shutdownGracefully(0, 2, TimeUnit.SECONDS);
+    // In this order, because the render threads hand their work to the I/O threads.
+    renderThreads.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     ioThreads.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 }

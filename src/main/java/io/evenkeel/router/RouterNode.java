@@ -1,5 +1,10 @@
 package io.evenkeel.router;
 
+import io.evenkeel.rest.search.TrialSearches;
+import io.evenkeel.http.Rehearsal;
+import io.evenkeel.rest.search.MockSearches;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import io.evenkeel.vitals.Reporter;
 import io.evenkeel.vitals.SlowLog;
 import io.evenkeel.vitals.VitalsClient;
@@ -54,6 +59,15 @@ import java.util.stream.Stream;
 
 /** A running router. */
 public final class RouterNode implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RouterNode.class);
+
+  /** The most that a start is delayed to spare the first clients. See journal/router-cpu.md. */
+  private static final Duration REHEARSAL =
+      Duration.ofMillis(Long.getLong("evenkeel.rehearsalMillis", 4000));
+
+  /** A method that runs once a search has reached the optimizing compiler by then. */
+  private static final int REHEARSED_SEARCHES = 16_000;
+
   private static final Duration SLOW_SEARCH =
       Duration.ofMillis(Long.getLong("evenkeel.slowSearchMillis", 100));
 
@@ -89,10 +103,8 @@ public final class RouterNode implements AutoCloseable {
             new ThreadLoop("router"), new ThreadLoop("search"), new ThreadLoop("costly-search"));
     Executor workers = Thread::startVirtualThread;
     try {
-      return new RouterNode(
-          network,
-          loops,
-          HttpServer.start(settings, routes(cluster, node, loops, network), workers));
+      List<Route> routes = routes(cluster, node, loops, network, settings);
+      return new RouterNode(network, loops, HttpServer.start(settings, routes, workers));
     } catch (IOException | RuntimeException e) {
       network.close();
       loops.close();
@@ -100,8 +112,16 @@ public final class RouterNode implements AutoCloseable {
     }
   }
 
+  private static void rehearse(HttpSettings settings, Searcher searcher) throws IOException {
+    if (REHEARSAL.isPositive()) {
+      var searches = new MockSearches(new TrialSearches(searcher)::startOne);
+      int count = Rehearsal.run(settings.security(), searches.script(REHEARSED_SEARCHES), REHEARSAL);
+      LOG.info("Warmed up on {} made-up searches", count);
+    }
+  }
+
   private static List<Route> routes(
-      ClusterConfig cluster, NodeConfig node, Loops loops, NettyNetwork direct) {
+      ClusterConfig cluster, NodeConfig node, Loops loops, NettyNetwork direct, HttpSettings settings) throws IOException {
     ThreadLoop loop = loops.main;
     var network = new ForwardingNetwork(direct);
     var calls = new Calls(network, loop);
@@ -131,6 +151,7 @@ public final class RouterNode implements AutoCloseable {
         maps,
         new Reporter.Sources(
             node.name(), searches::closeWindow, writes::closeWindow, searchService::peers, slowLog));
+    rehearse(settings, searcher);
     return Stream.of(
             Identity.routes(cluster, node.name()),
             new Admin(indexes, coordination, refresher).routes(),
