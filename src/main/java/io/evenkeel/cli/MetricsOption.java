@@ -5,7 +5,6 @@ import io.evenkeel.http.HttpServer;
 import io.evenkeel.http.HttpSettings;
 import io.evenkeel.local.SettingsFolder;
 import io.evenkeel.rest.cluster.Monitoring;
-import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

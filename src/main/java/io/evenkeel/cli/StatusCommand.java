@@ -1,12 +1,12 @@
 package io.evenkeel.cli;
 
-import java.time.Instant;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.ClientOptions;
 import io.evenkeel.client.ClusterClient;
 import io.evenkeel.client.Request;
 import io.evenkeel.client.Response;
 import io.evenkeel.client.Terminal;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -14,7 +14,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "status", description = "Show the cluster's health, balance, nodes and slow searches.")
+@Command(
+    name = "status",
+    description = "Show the cluster's health, balance, nodes and slow searches.")
 final class StatusCommand implements Runnable {
   private static final int SERVERS_SHOWN = 50;
   private static final int SLOW_SEARCHES_SHOWN = 5;
@@ -96,7 +98,20 @@ final class StatusCommand implements Runnable {
         all || servers.size() <= SERVERS_SHOWN
             ? servers
             : servers.stream().filter(server -> !isHealthy(server)).toList();
-    var table = new TextTable("SERVER", "STATE", "MACHINE", "ZONE", "ADDRESS", "IN SYNC", "SERVES", "LATE", "COVERED", "CPU/SEARCH", "STALLED", "DISK FREE");
+    var table =
+        new TextTable(
+            "SERVER",
+            "STATE",
+            "MACHINE",
+            "ZONE",
+            "ADDRESS",
+            "IN SYNC",
+            "SERVES",
+            "LATE",
+            "COVERED",
+            "CPU/SEARCH",
+            "STALLED",
+            "DISK FREE");
     for (JsonNode server : shown) {
       table.add(
           server.path("name").asText(),
@@ -115,7 +130,8 @@ final class StatusCommand implements Runnable {
     System.out.print("\n" + table);
     if (shown.size() < servers.size()) {
       System.out.printf(
-          "%,d servers are up, in sync and on time; --all lists them.%n", servers.size() - shown.size());
+          "%,d servers are up, in sync and on time; --all lists them.%n",
+          servers.size() - shown.size());
     }
   }
 

@@ -47,12 +47,10 @@ public final class Rehearsal {
   }
 
   /**
-   * Posts the bodies until all are answered or the time is up. Returns how many got a
-   * 200. It clears the metrics of requests, so it must end before the real server starts.
+   * Posts the bodies until all are answered or the time is up. Returns how many got a 200. It
+   * clears the metrics of requests, so it must end before the real server starts.
    */
-  public static int run(
-      @Nullable HttpSecurity security,
-Script script,      Duration limit)
+  public static int run(@Nullable HttpSecurity security, Script script, Duration limit)
       throws IOException {
     SslContext tls =
         security == null
@@ -102,8 +100,12 @@ Script script,      Duration limit)
   private ByteBuf nextRequest() {
     byte[] body = script.bodies().apply(sent++).getBytes(UTF_8);
     String head =
-        "POST " + script.path() + " HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n"
-            + "Content-Length: " + body.length + "\r\n\r\n";
+        "POST "
+            + script.path()
+            + " HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n"
+            + "Content-Length: "
+            + body.length
+            + "\r\n\r\n";
     return Unpooled.buffer().writeBytes(head.getBytes(UTF_8)).writeBytes(body);
   }
 

@@ -1,20 +1,11 @@
 package io.evenkeel.router;
 
-import io.evenkeel.rest.search.TrialSearches;
-import io.evenkeel.http.Rehearsal;
-import io.evenkeel.rest.search.MockSearches;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.evenkeel.vitals.Reporter;
-import io.evenkeel.vitals.SlowLog;
-import io.evenkeel.vitals.VitalsClient;
-import io.evenkeel.rest.search.SearchLog;
-import io.evenkeel.rest.cluster.ClusterMetrics;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.forward.ForwardingNetwork;
 import io.evenkeel.http.HttpServer;
 import io.evenkeel.http.HttpSettings;
+import io.evenkeel.http.Rehearsal;
 import io.evenkeel.http.Route;
 import io.evenkeel.map.MapFollower;
 import io.evenkeel.map.RemoteCoordinators;
@@ -27,6 +18,7 @@ import io.evenkeel.rest.Traffic;
 import io.evenkeel.rest.cluster.Balances;
 import io.evenkeel.rest.cluster.Cat;
 import io.evenkeel.rest.cluster.ClusterHealth;
+import io.evenkeel.rest.cluster.ClusterMetrics;
 import io.evenkeel.rest.cluster.Identity;
 import io.evenkeel.rest.cluster.Monitoring;
 import io.evenkeel.rest.cluster.Operations;
@@ -41,14 +33,20 @@ import io.evenkeel.rest.index.Analyze;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.Inspection;
 import io.evenkeel.rest.search.ByQuery;
+import io.evenkeel.rest.search.MockSearches;
 import io.evenkeel.rest.search.Scrolls;
+import io.evenkeel.rest.search.SearchLog;
 import io.evenkeel.rest.search.Searcher;
 import io.evenkeel.rest.search.Searches;
+import io.evenkeel.rest.search.TrialSearches;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.ThreadLoop;
 import io.evenkeel.search.SearchService;
 import io.evenkeel.tasks.Tasks;
 import io.evenkeel.tree.Tree;
+import io.evenkeel.vitals.Reporter;
+import io.evenkeel.vitals.SlowLog;
+import io.evenkeel.vitals.VitalsClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -56,6 +54,8 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A running router. */
 public final class RouterNode implements AutoCloseable {
@@ -115,13 +115,19 @@ public final class RouterNode implements AutoCloseable {
   private static void rehearse(HttpSettings settings, Searcher searcher) throws IOException {
     if (REHEARSAL.isPositive()) {
       var searches = new MockSearches(new TrialSearches(searcher)::startOne);
-      int count = Rehearsal.run(settings.security(), searches.script(REHEARSED_SEARCHES), REHEARSAL);
+      int count =
+          Rehearsal.run(settings.security(), searches.script(REHEARSED_SEARCHES), REHEARSAL);
       LOG.info("Warmed up on {} made-up searches", count);
     }
   }
 
   private static List<Route> routes(
-      ClusterConfig cluster, NodeConfig node, Loops loops, NettyNetwork direct, HttpSettings settings) throws IOException {
+      ClusterConfig cluster,
+      NodeConfig node,
+      Loops loops,
+      NettyNetwork direct,
+      HttpSettings settings)
+      throws IOException {
     ThreadLoop loop = loops.main;
     var network = new ForwardingNetwork(direct);
     var calls = new Calls(network, loop);
@@ -150,7 +156,11 @@ public final class RouterNode implements AutoCloseable {
         network,
         maps,
         new Reporter.Sources(
-            node.name(), searches::closeWindow, writes::closeWindow, searchService::peers, slowLog));
+            node.name(),
+            searches::closeWindow,
+            writes::closeWindow,
+            searchService::peers,
+            slowLog));
     rehearse(settings, searcher);
     return Stream.of(
             Identity.routes(cluster, node.name()),
@@ -167,7 +177,8 @@ public final class RouterNode implements AutoCloseable {
             new Scrolls(searcher).routes(),
             new ClusterHealth(coordination, balance).routes(),
             new Cat(coordination, searcher).routes(),
-            new Status(node.name(), coordination, coordinators, balance, vitals, searches, writes).routes(),
+            new Status(node.name(), coordination, coordinators, balance, vitals, searches, writes)
+                .routes(),
             new Balances(balance).routes(),
             new Operations(coordination, coordinators).routes(),
             Monitoring.routes(new ClusterMetrics(coordination, vitals)))

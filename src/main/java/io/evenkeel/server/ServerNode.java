@@ -1,8 +1,5 @@
 package io.evenkeel.server;
 
-import io.evenkeel.vitals.Logbook;
-import io.evenkeel.vitals.Resources;
-import io.evenkeel.vitals.VitalsMeter;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.fanout.Relay;
@@ -31,6 +28,9 @@ import io.evenkeel.store.StoreException;
 import io.evenkeel.tasks.TaskBoard;
 import io.evenkeel.tree.MapBarrier;
 import io.evenkeel.tree.Tree;
+import io.evenkeel.vitals.Logbook;
+import io.evenkeel.vitals.Resources;
+import io.evenkeel.vitals.VitalsMeter;
 import io.evenkeel.wire.Codec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -170,7 +170,8 @@ public final class ServerNode implements AutoCloseable {
         new ShareServer.Threads(
             pool("search", SEARCH_THREADS), pool("costly-search", SEARCH_THREADS));
     Relay ranges = Relay.serve(relay, calls, maps);
-    var shares = ShareServer.serve(self, relay, calls, maps, new ServedShares(index), replication, threads);
+    var shares =
+        ShareServer.serve(self, relay, calls, maps, new ServedShares(index), replication, threads);
     ThreadLoop vitals = loop("vitals");
     VitalsMeter.start(
         self,

@@ -72,7 +72,8 @@ public final class Logbook {
 
   private void add(Report report) {
     open.add(report);
-    openSlow = slowest(Stream.concat(openSlow.stream(), report.slow().stream()).toList(), SLOW_PER_STEP);
+    openSlow =
+        slowest(Stream.concat(openSlow.stream(), report.slow().stream()).toList(), SLOW_PER_STEP);
   }
 
   private void step() {
@@ -80,7 +81,11 @@ public final class Logbook {
     if (open.routers() > 0) {
       steps.add(
           new Step(
-              now, open.routers(), open.load(Report::searches), open.load(Report::writes), openSlow));
+              now,
+              open.routers(),
+              open.load(Report::searches),
+              open.load(Report::writes),
+              openSlow));
     }
     steps.removeIf(step -> now - step.nanos() > KEPT_NANOS);
     delays = open.delays();
@@ -104,7 +109,8 @@ public final class Logbook {
     Comparator<SlowSearch> order = Comparator.comparingLong(SlowSearch::tookMillis).reversed();
     return Stream.of(true, false)
         .flatMap(
-            costly -> all.stream().filter(each -> each.costly() == costly).sorted(order).limit(count))
+            costly ->
+                all.stream().filter(each -> each.costly() == costly).sorted(order).limit(count))
         .sorted(order)
         .toList();
   }

@@ -1,9 +1,9 @@
 package io.evenkeel.vitals;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.ArrayList;
 import java.util.function.Function;
 import org.HdrHistogram.Histogram;
 

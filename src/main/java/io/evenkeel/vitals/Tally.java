@@ -5,8 +5,8 @@ import java.util.Arrays;
 import org.HdrHistogram.Histogram;
 
 /**
- * A router's searches, or its writes, over one period. Percentiles cannot be added up, so the
- * whole histogram of the requests' microseconds travels.
+ * A router's searches, or its writes, over one period. Percentiles cannot be added up, so the whole
+ * histogram of the requests' microseconds travels.
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record Tally(long all, long failed, byte[] packedMicros) {

@@ -37,7 +37,8 @@ class StatusPageIT {
 
     String page = open(cluster.url() + "/_evenkeel/#q=nurse", "status-page-real.png");
 
-    assertThat(page).contains("badge green", "4 up", "<td>server-3</td>", "1 matches", "nurse " + AS_TEXT);
+    assertThat(page)
+        .contains("badge green", "4 up", "<td>server-3</td>", "1 matches", "nurse " + AS_TEXT);
     assertThat(page).doesNotContain("<img");
   }
 
@@ -46,7 +47,13 @@ class StatusPageIT {
     try (var server = new StubServer((path, _) -> largeCluster(path))) {
       String page = open(server.url() + "/_evenkeel/index.html", "status-page-2000.png");
 
-      assertThat(page).contains("1,980 up", "1 slow (server-1234)", "<code>" + AS_TEXT + "</code>", "20 down (server-7, server-107,", "and 10 more");
+      assertThat(page)
+          .contains(
+              "1,980 up",
+              "1 slow (server-1234)",
+              "<code>" + AS_TEXT + "</code>",
+              "20 down (server-7, server-107,",
+              "and 10 more");
       assertThat(page).contains("server-1950 to server-1999", "<span>" + AS_TEXT + "</span>");
     }
   }
@@ -80,7 +87,11 @@ class StatusPageIT {
 
   private static ObjectNode slowLog() {
     ObjectNode log = Json.object();
-    log.putArray("searches").addObject().put("took_millis", 900).put("epoch_millis", 0).put("search", MARKUP);
+    log.putArray("searches")
+        .addObject()
+        .put("took_millis", 900)
+        .put("epoch_millis", 0)
+        .put("search", MARKUP);
     return log;
   }
 

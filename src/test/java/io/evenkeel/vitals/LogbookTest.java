@@ -53,7 +53,9 @@ class LogbookTest {
     report("only", tally(0, 0), log.closePeriod());
     world.runFor(Duration.ofMinutes(1));
 
-    assertThat(read().slow()).map(SlowSearch::tookMillis).containsExactly(1199L, 1198L, 1197L, 150L);
+    assertThat(read().slow())
+        .map(SlowSearch::tookMillis)
+        .containsExactly(1199L, 1198L, 1197L, 150L);
     assertThat(log.closePeriod()).isEmpty();
     world.runFor(Duration.ofMinutes(10));
     assertThat(read().slow()).isEmpty();

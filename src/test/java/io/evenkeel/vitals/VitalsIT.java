@@ -28,10 +28,10 @@ class VitalsIT {
       for (String node : new String[] {"coordinator-0", "coordinator-1", "server-3"}) {
         cluster.local().node(node).kill();
       }
-      Wait.until(LIMIT, () -> metrics(cluster).contains("evenkeel_health{status=\"red\"} 1.0"));
-      assertThat(metrics(cluster))
-          .contains(
-              "evenkeel_health{status=\"red\"} 1.0", "evenkeel_server_up{server=\"server-3\"} 0.0");
+      String red = "evenkeel_health{status=\"red\"} 1.0";
+      // The client asks the two routers in turn, and each finds out by itself.
+      Wait.until(LIMIT, () -> metrics(cluster).contains(red) && metrics(cluster).contains(red));
+      assertThat(metrics(cluster)).contains(red, "evenkeel_server_up{server=\"server-3\"} 0.0");
     }
   }
 
@@ -78,7 +78,8 @@ class VitalsIT {
                   .valueStream()
                   .max(Comparator.comparingDouble(server -> server.path(figure).asDouble())))
           .as(figure + " in " + status)
-          .hasValueSatisfying(worst -> assertThat(worst.get("name").asText()).isEqualTo("server-2"));
+          .hasValueSatisfying(
+              worst -> assertThat(worst.get("name").asText()).isEqualTo("server-2"));
     }
     assertThat(status.path("history").valueStream().toList().getLast().get("routers").asInt())
         .isEqualTo(2);

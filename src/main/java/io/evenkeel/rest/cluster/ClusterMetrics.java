@@ -43,7 +43,8 @@ public record ClusterMetrics(Coordination coordination, VitalsClient vitals) {
     for (ServerFigure figure : ServerFigure.ALL) {
       Gauge gauge = gauge(registry, "server_" + figure.name(), figure.help(), "server");
       for (ServerInfo server : servers) {
-        if (figure.of(overview, server.id()) instanceof Number value) {
+        Number value = figure.of(overview, server.id());
+        if (value != null) {
           gauge.labelValues(server.name()).set(value.doubleValue());
         }
       }

@@ -9,7 +9,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One number about each server, under the name that it has in the status and in the metrics. */
-record ServerFigure(String name, String help, BiFunction<Overview, Integer, @Nullable Number> read) {
+record ServerFigure(
+    String name, String help, BiFunction<Overview, Integer, @Nullable Number> read) {
   static final List<ServerFigure> ALL =
       List.of(
           seen("late_ms", "How long after the median server it answers", Delay::lateMillis),

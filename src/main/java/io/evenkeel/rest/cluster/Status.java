@@ -1,8 +1,5 @@
 package io.evenkeel.rest.cluster;
 
-import io.evenkeel.vitals.Sample;
-import io.evenkeel.vitals.VitalsClient;
-import io.evenkeel.vitals.VitalsClient.Overview;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
@@ -17,6 +14,9 @@ import io.evenkeel.map.ServerInfo;
 import io.evenkeel.placement.BalanceClient;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Traffic;
+import io.evenkeel.vitals.Sample;
+import io.evenkeel.vitals.VitalsClient;
+import io.evenkeel.vitals.VitalsClient.Overview;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -106,17 +106,18 @@ public record Status(
 
   private static ObjectNode describe(ServerRow row, @Nullable Integer listings, Overview overview) {
     ServerInfo server = row.server();
-    ObjectNode json = Json.object()
-        .put("name", server.name())
-        .put("machine", server.machine())
-        .put("zone", server.zone())
-        .put("state", row.state())
-        .put("filling", server.fillsNow())
-        .put("address", server.address().toString())
-        .put("groups", row.groups())
-        .put("in_sync_groups", row.inSyncGroups())
-        .put("leads", row.leads())
-        .put("listings", listings);
+    ObjectNode json =
+        Json.object()
+            .put("name", server.name())
+            .put("machine", server.machine())
+            .put("zone", server.zone())
+            .put("state", row.state())
+            .put("filling", server.fillsNow())
+            .put("address", server.address().toString())
+            .put("groups", row.groups())
+            .put("in_sync_groups", row.inSyncGroups())
+            .put("leads", row.leads())
+            .put("listings", listings);
     for (ServerFigure figure : ServerFigure.ALL) {
       Number value = figure.of(overview, server.id());
       json.putPOJO(figure.name(), value instanceof Double real ? (Object) rounded(real) : value);

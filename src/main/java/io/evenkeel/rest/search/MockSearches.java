@@ -1,13 +1,8 @@
 package io.evenkeel.rest.search;
 
-import io.evenkeel.http.Rehearsal;
-import io.evenkeel.http.Params;
-import io.evenkeel.runtime.Futures;
-import java.util.Map;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.evenkeel.http.Rehearsal;
 import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
@@ -74,9 +69,13 @@ public final class MockSearches {
   }
 
   private static String body(int number) {
-    return ("{'query':{'bool':{'must':[" + pick(QUERIES, number) + "],'filter':["
-            + pick(FILTERS, number) + "]}},'size':10,'_source':['title','salary'],"
-            + pick(EXTRAS, number) + "}")
+    return ("{'query':{'bool':{'must':["
+            + pick(QUERIES, number)
+            + "],'filter':["
+            + pick(FILTERS, number)
+            + "]}},'size':10,'_source':['title','salary'],"
+            + pick(EXTRAS, number)
+            + "}")
         .replace('\'', '"');
   }
 
@@ -85,9 +84,10 @@ public final class MockSearches {
   }
 
   public Rehearsal.Script script(int count) {
-    Route route = Route.immediate("mock", Role.READ, this::answer)
-        .on("POST", "/{index}/_search")
-        .body(SearchParser.MAX_BODY_BYTES);
+    Route route =
+        Route.immediate("mock", Role.READ, this::answer)
+            .on("POST", "/{index}/_search")
+            .body(SearchParser.MAX_BODY_BYTES);
     return new Rehearsal.Script(route, "/mock/_search", count, MockSearches::body);
   }
 

@@ -35,14 +35,16 @@ import java.util.stream.Stream;
 final class MultiSearch {
   /** Starts one search. */
   interface Runner {
-    CompletableFuture<Answer> run(SearchLog.Entry entry, Function<SearchParser, SearchRequest> parse);
+    CompletableFuture<Answer> run(
+        SearchLog.Entry entry, Function<SearchParser, SearchRequest> parse);
   }
 
   /** The {@code params} are the URL's, overridden by the header line's. */
   private record Item(Params params, Bytes body) {}
 
   /** A search that has started, with the hits that it asks for and what it has been charged. */
-  private record Running(SearchLog.Entry entry, CompletableFuture<Answer> answer, int hits, long bytes) {}
+  private record Running(
+      SearchLog.Entry entry, CompletableFuture<Answer> answer, int hits, long bytes) {}
 
   /** So that one {@code _msearch} does not look like an overload. */
   private static final int SEARCHES_AT_ONCE = 64;

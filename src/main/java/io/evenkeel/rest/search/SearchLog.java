@@ -1,15 +1,12 @@
 package io.evenkeel.rest.search;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import io.evenkeel.http.JsonBody;
-import java.io.IOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import io.evenkeel.fanout.PlanCost;
+import io.evenkeel.http.JsonBody;
 import io.evenkeel.http.Params;
-import io.evenkeel.http.RestRequest;
 import io.evenkeel.query.SearchRequest;
-import io.evenkeel.rest.Bytes;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Traffic;
 import io.evenkeel.runtime.ApiException;
@@ -17,13 +14,18 @@ import io.evenkeel.runtime.Futures;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.vitals.SlowLog;
 import io.evenkeel.vitals.SlowSearch;
+import java.io.IOException;
 import java.time.InstantSource;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Counts and times each search, and describes the slow ones to the slow log. Thread-safe. */
 public record SearchLog(
-    String router, Traffic traffic, SlowLog slowLog, Coordination coordination, InstantSource clock) {
+    String router,
+    Traffic traffic,
+    SlowLog slowLog,
+    Coordination coordination,
+    InstantSource clock) {
   private static final int MAX_TEXT_BYTES = 2000;
 
   /** One search, from the start of its request until its answer is written or it fails. */
@@ -79,14 +81,17 @@ public record SearchLog(
         slowLog.add(
             tookMillis,
             costly,
-            () -> new SlowSearch(clock.millis(), router, tookMillis, costly, outcome, server, text()));
+            () ->
+                new SlowSearch(
+                    clock.millis(), router, tookMillis, costly, outcome, server, text()));
       }
     }
 
     private boolean isCostly() {
       SearchRequest request = parsed;
       return slowToParse
-          || (request != null && (request.highlighter() != null || PlanCost.isCostly(request.plan())));
+          || (request != null
+              && (request.highlighter() != null || PlanCost.isCostly(request.plan())));
     }
 
     private String text() {

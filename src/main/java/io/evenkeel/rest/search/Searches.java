@@ -9,7 +9,6 @@ import io.evenkeel.http.Route;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.SearchRequest;
 import io.evenkeel.rest.Limits;
-import io.evenkeel.rest.Traffic;
 import io.evenkeel.runtime.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -77,7 +76,8 @@ public final class Searches {
     return run(request, entry, parser -> parser.count(request.body(), params.values()))
         .thenApply(
             answer ->
-                RestResponse.object(200, true, json -> entry.write(answer, answer::writeCount, json)));
+                RestResponse.object(
+                    200, true, json -> entry.write(answer, answer::writeCount, json)));
   }
 
   /** The searches run as the response is written, so they stop when it runs out of room or time. */
@@ -102,7 +102,8 @@ public final class Searches {
                 return CompletableFuture.failedFuture(failure);
               }
               entry.slowToParse();
-              return CompletableFuture.supplyAsync(() -> run(request, entry, parse), request.workers())
+              return CompletableFuture.supplyAsync(
+                      () -> run(request, entry, parse), request.workers())
                   .thenCompose(Function.identity());
             });
   }
