@@ -1,6 +1,7 @@
 package io.evenkeel.rest.search;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.evenkeel.fanout.PlanCost;
 import io.evenkeel.http.Params;
 import io.evenkeel.index.Recheck;
 import io.evenkeel.query.Collapse;
@@ -27,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 record Answer(String index, @Nullable SearchResult result, @Nullable Scrolled scrolled) {
   static final Answer NO_INDEX = new Answer("", null);
 
-  private static final int QUICK_HITS = 100;
   private static final int QUICK_BYTES = 256 * 1024;
 
   /** A page of a scroll gives the first page's total, and hides the sort that breaks its ties. */
@@ -74,7 +74,7 @@ record Answer(String index, @Nullable SearchResult result, @Nullable Scrolled sc
     return result == null
         || (result.request().highlighter() == null
             && result.request().extras() == null
-            && result.page().size() <= QUICK_HITS
+            && !PlanCost.isCostly(result.request().plan())
             && sourceBytes() <= QUICK_BYTES);
   }
 

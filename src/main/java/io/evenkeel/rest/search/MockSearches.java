@@ -114,7 +114,15 @@ public final class MockSearches {
     }
     List<AggPartial> facets = search.plan().aggs().stream().map(MockSearches::facet).toList();
     return new SearchResult(
-        search, new Partial(1234, List.of(), facets), page, 9.7f, 3, List.of(), false, -1);
+        search,
+        new Partial(1234, List.of(), facets),
+        page,
+        9.7f,
+        3,
+        List.of(),
+        false,
+        -1,
+        SearchResult.Inner.NONE);
   }
 
   private static AggPartial facet(AggPlan plan) {
