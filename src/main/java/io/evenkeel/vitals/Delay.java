@@ -43,7 +43,7 @@ public record Delay(double lateMillis, double overduePerSecond, double coveredPe
   private static double rate(
       Window<Map<Integer, PeerFigures>> readings, int server, ToLongFunction<PeerFigures> counter) {
     return readings.perSecond(
-        all -> all.get(server) instanceof PeerFigures own ? counter.applyAsLong(own) : 0);
+        all -> all.containsKey(server) ? counter.applyAsLong(all.get(server)) : 0);
   }
 
   static Map<Integer, PeerFigures> byServer(List<PeerFigures> figures) {

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** An operator looks for the cause of slow searches, and then of refused writes. */
@@ -30,7 +31,9 @@ class VitalsIT {
       }
       String red = "evenkeel_health{status=\"red\"} 1.0";
       // The client asks the two routers in turn, and each finds out by itself.
-      Wait.until(LIMIT, () -> metrics(cluster).contains(red) && metrics(cluster).contains(red));
+      Wait.until(
+          LIMIT,
+          () -> Stream.of(metrics(cluster), metrics(cluster)).allMatch(text -> text.contains(red)));
       assertThat(metrics(cluster)).contains(red, "evenkeel_server_up{server=\"server-3\"} 0.0");
     }
   }

@@ -61,7 +61,7 @@ final class BucketHits {
     int steps = 0;
     Slots found = scratch.sets.take();
     for (Matches.Piece piece : bucket.pieces()) {
-      if (piece.segment() != shown.segment()) {
+      if (!piece.segment().equals(shown.segment())) {
         continue;
       } else if (query == null) {
         query = compiler.compile(node, piece.segment(), plan.scored());

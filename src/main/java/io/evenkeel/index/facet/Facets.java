@@ -16,7 +16,6 @@ import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +26,7 @@ public final class Facets {
   private final Scratch scratch;
   private final KeywordCounter keywords;
   private final AnswerWriter out;
-  private final Map<AggPlan.ChosenTerms, KeyChoice> choices = new IdentityHashMap<>(0);
+  private final IdentityHashMap<AggPlan.ChosenTerms, KeyChoice> choices = new IdentityHashMap<>(0);
   private @Nullable Matches everything;
   private long bucketsMade;
 

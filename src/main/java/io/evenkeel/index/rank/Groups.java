@@ -16,6 +16,7 @@ final class Groups {
   private Row.@Nullable Source current;
 
   /** Whether the segment has offered a better row of the same group, which is quick to tell. */
+  @SuppressWarnings("ReferenceEquality") // Each segment has one source.
   boolean isOutranked(Row.Source source, int slot, long rank) {
     if (source != current) {
       current = source;

@@ -47,8 +47,8 @@ final class HistogramAggregation implements Aggregation {
         throw options.error("needs an [interval] greater than 0");
       }
       rounding = new Rounding.ByWidth(field.isFloating(), width, options.number("offset", 0));
-    } else if (field.dates() instanceof DateMath dates) {
-      rounding = DateIntervals.parse(options, dates.zone());
+    } else if (field.dates() != null) {
+      rounding = DateIntervals.parse(options, field.dates().zone());
     } else {
       throw AggregationParser.wrongType(field.name(), field.type(), type);
     }

@@ -40,6 +40,7 @@ record ServerFigure(
     return new ServerFigure(
         name,
         help,
-        (all, server) -> all.vitals().get(server) instanceof Vitals own ? figure.apply(own) : null);
+        (all, server) ->
+            all.vitals().containsKey(server) ? figure.apply(all.vitals().get(server)) : null);
   }
 }

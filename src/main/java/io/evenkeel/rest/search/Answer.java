@@ -185,11 +185,11 @@ record Answer(String index, @Nullable SearchResult result, @Nullable Scrolled sc
             ? scrolled.shownSorts()
             : request.sortFields().size(),
         json);
-    if (whole.request().extras() instanceof Extras extras) {
-      writeMatchedQueries(json, extras, listing);
+    if (whole.request().extras() != null) {
+      writeMatchedQueries(json, whole.request().extras(), listing);
     }
-    if (request.extras() instanceof Extras extras
-        && extras.collapse() instanceof Collapse collapse) {
+    Collapse collapse = request.extras() == null ? null : request.extras().collapse();
+    if (collapse != null) {
       writeGroup(json, whole, collapse, shown.hit(), style);
     }
     json.writeEndObject();
