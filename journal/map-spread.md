@@ -85,4 +85,5 @@ in a warm loop on a shared machine.
 | 2,000 | 1,480 µs | 86 µs |
 
 What is left is copying the array and reading the bits, which is 0.02% of a core at two versions a second. A node also listed all live
-servers every second to find its place in the tree, and now does so only when a server has changed.
+servers every second to find its place in the tree, and now does so only when a server has changed. The leading coordinator likewise no longer
+plans members afresh for a version that only raised generations.

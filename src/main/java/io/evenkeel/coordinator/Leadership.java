@@ -91,9 +91,12 @@ final class Leadership {
         _ -> salvaging = false);
   }
 
+  /** Most versions only raise generations, which no probe or plan depends on. */
   private Census census() {
-    if (census.map().version() != runner.map().version()) {
-      census = new Census(runner.map());
+    ClusterMap map = runner.map();
+    if (!map.groupsChangedSince(census.map()).isEmpty()
+        || !map.serversChangedSince(census.map()).isEmpty()) {
+      census = new Census(map);
     }
     return census;
   }
