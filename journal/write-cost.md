@@ -22,6 +22,9 @@ So the work left the loop, and the sum fell only a little. The network's thread 
 gain is the machine's. We had expected the first step to save a wake-up for each copy. It added some, because the woken thread at once
 went to sleep on the lock that its waker held.
 
+Copies, batches of moves and the tidying of tombstones now read off the loop too. It still opens a group's log at a start, and reads the
+entries for a member that is catching up, 512 KiB at a time and in order.
+
 ## The roofline
 
 A write is ten messages: the request and its reply, and two rounds with each follower. It is also two RocksDB batches, one read and one

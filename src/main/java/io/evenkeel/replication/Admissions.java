@@ -34,7 +34,22 @@ final class Admissions {
     host.parts.placer().onRoom(parked::wake);
   }
 
+  /** Any thread may call. */
   void receive(Address from, WriteAttempt attempt) {
+    host.offLoop(() -> readAhead(attempt), read -> consider(from, read));
+  }
+
+  private WriteAttempt readAhead(WriteAttempt attempt) {
+    if (host.now() - attempt.expiresNanos() < 0) {
+      for (Part part : attempt.parts()) {
+        List<String> ids = part.ops().stream().map(WriteOp::id).toList();
+        ReadAhead.of(host.store, part.group(), part.indexId(), ids, Sequencer.MOST_REPLACED_BYTES);
+      }
+    }
+    return attempt;
+  }
+
+  private void consider(Address from, WriteAttempt attempt) {
     host.parts.maps().heard(from, attempt.mapVersion());
     boolean remembered =
         attempt.boot() == host.self.bootId() && host.now() - attempt.expiresNanos() < MEMORY;

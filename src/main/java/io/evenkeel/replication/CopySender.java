@@ -9,7 +9,6 @@ import io.evenkeel.store.Disk;
 import io.evenkeel.store.GroupImage;
 import io.evenkeel.store.GroupState;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -93,10 +92,7 @@ final class CopySender {
       reading = true;
       GroupImage source = requireNonNull(image);
       long bytes = host.parts.limits().copyPieceBytes();
-      // A read that fails has failed the store, which ends this run.
-      var _ =
-          CompletableFuture.supplyAsync(() -> source.next(bytes), host.parts.readers())
-              .thenAcceptAsync(this::sendFirstTime, host.loop);
+      host.offLoop(() -> source.next(bytes), this::sendFirstTime);
     }
   }
 

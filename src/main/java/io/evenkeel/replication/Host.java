@@ -8,9 +8,16 @@ import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.store.IndexProgress;
 import io.evenkeel.store.RecordStore;
+import io.evenkeel.store.StoreException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What the groups on one server share. Only {@link #map} may be read off the loop. */
 final class Host {
+  private static final Logger LOG = LoggerFactory.getLogger(Host.class);
+
   final Replica self;
   final Replication.Parts parts;
   final Loop loop;
@@ -32,6 +39,24 @@ final class Host {
     indexWaits = new IndexWaits(loop);
     neighbours = new Neighbours(self, loop, parts.network(), parts.headroom());
     copies = new CopyBudget(loop, parts.limits().copyBytesPerSecond());
+  }
+
+  /**
+   * Reads on another thread, and goes on with the result on the loop. A read that fails has failed
+   * the store, which ends this run, so nothing then follows.
+   */
+  <T> void offLoop(Supplier<T> reading, Consumer<T> then) {
+    parts
+        .readers()
+        .execute(
+            () -> {
+              try {
+                T result = reading.get();
+                loop.execute(() -> then.accept(result));
+              } catch (StoreException e) {
+                LOG.debug("A read failed", e);
+              }
+            });
   }
 
   long now() {

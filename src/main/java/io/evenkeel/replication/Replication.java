@@ -104,8 +104,7 @@ public final class Replication implements ShareGuard, Mover {
     parts.network.listen(Heartbeat.class, Runnable::run, this::queue);
     parts.network.onUnreachable(loop, host.neighbours::unreachable);
     parts.network.listen(GroupMessage.class, loop, this::receive);
-    parts.network.listen(
-        WriteAttempt.class, parts.readers, new ReadAhead(host, admissions)::receive);
+    parts.network.listen(WriteAttempt.class, Runnable::run, admissions::receive);
     Codec.accept(Excerpt.Whole.class);
     parts.network.listen(ReadIds.class, Runnable::run, reads::receive);
     parts.calls.serve(ScanGroup.class, loop, reads::scan);
@@ -169,7 +168,9 @@ public final class Replication implements ShareGuard, Mover {
 
   @Override
   public CompletableFuture<Integer> move(int group, List<Move> moves) {
-    return completedFuture(moves)
+    List<String> ids = moves.stream().map(Move::id).toList();
+    return CompletableFuture.runAsync(
+            () -> ReadAhead.of(host.store, group, host.indexId(), ids), parts.readers)
         .thenComposeAsync(_ -> moveNow(group, moves), parts.loop)
         .exceptionally(_ -> 0);
   }

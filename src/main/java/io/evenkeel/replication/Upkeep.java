@@ -12,6 +12,8 @@ import io.evenkeel.wire.Hashes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +30,7 @@ final class Upkeep {
   private final GroupLog log;
   private final Proposer proposer;
   private long ranNanos;
+  private boolean reading;
 
   // Sequence numbers count from 0 in each index, and these are within the one named here.
   private long indexId;
@@ -79,10 +82,32 @@ final class Upkeep {
     if (forgottenBelow >= oldBelow) {
       return;
     }
-    var old =
-        host.store
-            .tombstones(member.id, false, forgottenBelow, TOMBSTONES_AT_ONCE)
-            .headMap(oldBelow, false);
+    withTombstones(false, forgottenBelow, some -> forget(some.headMap(oldBelow, false)));
+  }
+
+  /** Reads the next few off the loop, unless a read is under way. */
+  private void withTombstones(
+      boolean lasting, long from, Consumer<NavigableMap<Long, String>> then) {
+    if (reading) {
+      return;
+    }
+    reading = true;
+    long readIndexId = indexId;
+    host.offLoop(
+        () -> {
+          var some = host.store.tombstones(member.id, lasting, from, TOMBSTONES_AT_ONCE);
+          ReadAhead.of(host.store, member.id, readIndexId, List.copyOf(some.values()));
+          return some;
+        },
+        some -> {
+          reading = false;
+          if (leader.equals(member.leader()) && readIndexId == host.indexId()) {
+            then.accept(some);
+          }
+        });
+  }
+
+  private void forget(NavigableMap<Long, String> old) {
     forgottenBelow = old.isEmpty() ? oldBelow : old.lastKey() + 1;
     List<Edit> edits =
         unchanged(old).<Edit>map(each -> new Edit.Forget(each.hash(), each.id())).toList();
@@ -121,14 +146,13 @@ final class Upkeep {
         return;
       }
     }
-    evacuateTombstones(leaving);
+    withTombstones(evacuatingLasting, evacuatedBelow, this::evacuate);
   }
 
-  /** Looks at the next few tombstones, and starts again after the last. */
-  private void evacuateTombstones(List<Integer> leaving) {
+  /** Moves those of a few tombstones whose owner is leaving. After the last, it starts again. */
+  private void evacuate(NavigableMap<Long, String> some) {
+    List<Integer> leaving = member.group().leavingOwners();
     int[] candidates = leader.moves().candidates();
-    var some =
-        host.store.tombstones(member.id, evacuatingLasting, evacuatedBelow, TOMBSTONES_AT_ONCE);
     if (some.size() < TOMBSTONES_AT_ONCE) {
       evacuatingLasting = !evacuatingLasting;
       evacuatedBelow = 0;
