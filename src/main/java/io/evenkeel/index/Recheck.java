@@ -3,7 +3,6 @@ package io.evenkeel.index;
 import io.evenkeel.index.delta.Delta;
 import io.evenkeel.index.kernel.Kernel;
 import io.evenkeel.index.segment.LiveSegment;
-import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Selection;
 import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.query.plan.Node;
@@ -55,9 +54,7 @@ public final class Recheck {
         0,
         listing,
         schema.analyse(Objects.requireNonNull(listing.source()), listing.mappingVersion()));
-    Segment segment = delta.view();
     var owner = new Selection.Owners(Long.MAX_VALUE, Set.of(listing.owner().server()));
-    return List.of(
-        new ShownSegment(LiveSegment.of(segment), segment.sight(new Selection(Map.of(0, owner)))));
+    return ShownSegment.of(List.of(LiveSegment.of(delta.view())), new Selection(Map.of(0, owner)));
   }
 }

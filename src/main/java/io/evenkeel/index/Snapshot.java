@@ -3,7 +3,6 @@ package io.evenkeel.index;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Selection;
 import io.evenkeel.index.segment.ShownSegment;
-import io.evenkeel.index.segment.Sight;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import java.util.ArrayList;
@@ -94,15 +93,7 @@ final class Snapshot {
       }
       owners.get(group).servers().add(share.owner());
     }
-    var selection = new Selection(owners);
-    List<ShownSegment> shown = new ArrayList<>();
-    for (LiveSegment live : segments) {
-      Sight sight = live.segment().sight(selection);
-      if (sight.runs() != 0 && live.liveCount() > 0) {
-        shown.add(new ShownSegment(live, sight));
-      }
-    }
-    return new View.Scope(shown, refused);
+    return new View.Scope(ShownSegment.of(segments, new Selection(owners)), refused);
   }
 
   private boolean answers(ClusterMap asOf, int group, Backlog backlog) {

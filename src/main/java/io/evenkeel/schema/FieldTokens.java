@@ -21,7 +21,7 @@ public final class FieldTokens {
     this.field = field;
     this.text = text;
     int expected = text ? firstValue.length() / USUAL_WORD_BYTES + 1 : 1;
-    bytes = new byte[firstValue.length()];
+    bytes = new byte[firstValue.length() + Long.BYTES];
     ends = new int[expected];
     increments = new int[expected];
     hashes = new long[expected];

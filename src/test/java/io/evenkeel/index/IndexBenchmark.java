@@ -199,10 +199,7 @@ public final class IndexBenchmark implements Callable<Integer> {
 
   private List<ShownSegment> shown(LocalIndex index) {
     var selection = new Selection(Map.of(0, new Selection.Owners(0, Set.of(owner))));
-    return segments(index)
-        .filter(live -> live.segment().sight(selection).runs() != 0)
-        .map(live -> new ShownSegment(live, live.segment().sight(selection)))
-        .toList();
+    return ShownSegment.of(segments(index).toList(), selection);
   }
 
   private record Asked(String shape, byte[] plan) {}

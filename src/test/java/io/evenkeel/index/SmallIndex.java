@@ -70,8 +70,6 @@ public final class SmallIndex {
   }
 
   public static Partial search(List<LiveSegment> segments, Plan plan) {
-    return Kernel.search(
-        segments.stream().map(live -> new ShownSegment(live, live.segment().sight(ALL))).toList(),
-        plan);
+    return Kernel.search(ShownSegment.of(segments, ALL), plan);
   }
 }

@@ -6,6 +6,7 @@ import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Selection;
 import io.evenkeel.index.segment.Sight;
 import io.evenkeel.index.segment.TermField;
+import io.evenkeel.schema.LuceneLayout;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 
 /** A segment in a file, mapped into memory until its last holder releases it. Thread-safe. */
 public final class Base extends Segment {
@@ -24,7 +27,7 @@ public final class Base extends Segment {
   private final MappedFile file;
   private final int size;
   private final List<Role> roles;
-  private final long tieBreaks;
+  private final long idEntries;
   private final long rows;
   private final Map<String, TermField> terms = new HashMap<>();
   private final Map<String, NumberField> numbers = new HashMap<>();
@@ -37,7 +40,13 @@ public final class Base extends Segment {
     long start = file.address();
     size = contents.size();
     roles = contents.roles();
-    tieBreaks = start + contents.tieBreaks();
+    idEntries =
+        start
+            + contents.terms().stream()
+                .filter(f -> f.name().equals(LuceneLayout.ID))
+                .findAny()
+                .orElseThrow()
+                .entries();
     rows = start + contents.rows();
     contents.terms().forEach(f -> terms.put(f.name(), new BaseTerms(f, start, size)));
     contents.numbers().forEach(f -> numbers.put(f.name(), new BaseNumbers(f, start, size)));
@@ -96,23 +105,38 @@ public final class Base extends Segment {
   }
 
   @Override
-  public int role(int slot) {
-    return (int) Memory.i64(rows + (long) Contents.ROW_BYTES * slot);
-  }
-
-  @Override
   public long tieBreak(int slot) {
-    return Memory.i64(tieBreaks + 8L * slot);
+    return row(slot, 0);
   }
 
   @Override
   public long seqNo(int slot) {
-    return Memory.i64(rows + (long) Contents.ROW_BYTES * slot + 8);
+    return row(slot, 1);
   }
 
   @Override
   public long stamp(int slot) {
-    return Memory.i64(rows + (long) Contents.ROW_BYTES * slot + 16);
+    return row(slot, 2);
+  }
+
+  @Override
+  public int role(int slot) {
+    return (int) row(slot, 3);
+  }
+
+  @Override
+  public BytesRef id(int slot, BytesRefBuilder buffer) {
+    return Entry.term(idEntries + (row(slot, 3) >>> 32), buffer);
+  }
+
+  @Override
+  public int touchId(int slot) {
+    long entry = idEntries + (row(slot, 3) >>> 32);
+    return Memory.u8(entry + Entry.TERM_LENGTH) + Memory.u8(entry + 48);
+  }
+
+  private long row(int slot, int column) {
+    return Memory.i64(rows + (long) Contents.ROW_BYTES * slot + 8L * column);
   }
 
   /** A server is asked for the same few sets of shares over and over. */

@@ -8,49 +8,59 @@ final class BaseBins extends Bins {
   private final long bySlot;
   private final long atLeast;
   private final long values;
+  private final long sorted;
   private final long bitmapBytes;
 
   BaseBins(Contents.Binning bins, long file, long values, int slots) {
-    super(bins.lows(), bins.highs(), bins.below());
+    super(bins.cuts(), bins.fine());
     this.values = values;
-    bySlot = file + bins.bySlot();
+    bySlot = file + bins.fineBySlot();
+    sorted = file + bins.sorted();
     atLeast = file + bins.atLeast();
     bitmapBytes = 8L * Entry.words(slots);
   }
 
   @Override
-  public void match(int run, int fromBin, int toBin, Slots in, Slots out) {
+  public void match(int fromBin, int toBin, Slots in, Slots out) {
     if (fromBin >= toBin) {
-      out.summary = 0;
+      out.clear();
       return;
     }
-    BitmapPostings.and(atLeast + fromBin * bitmapBytes, run, in, out);
-    if (toBin < size()) {
-      long above = atLeast + toBin * bitmapBytes + (long) run * Slots.WORDS * Long.BYTES;
-      long used = 0;
-      for (long rest = out.summary; rest != 0; rest &= rest - 1) {
-        int word = Slots.lowest(rest);
-        used |= Slots.bit(out.words[word] &= ~Memory.i64(above + 8L * word), word);
-      }
-      out.summary = used;
+    BitmapPostings.and(atLeast + fromBin * bitmapBytes, 0, in, out);
+    if (toBin < cuts().size()) {
+      BitmapPostings.and(atLeast + toBin * bitmapBytes, -1, out, out);
     }
   }
 
   @Override
-  public long value(int slot, long missing) {
-    long absent = -(Memory.u8(bySlot + slot) / MOST);
-    return (Memory.i64(values + 8L * slot) & ~absent) | (missing & absent);
+  public void values(int[] slots, int count, long missing, long[] out) {
+    Fetch.entries(values, Long.BYTES, slots, 0, count);
+    for (int i = 0; i < count; i++) {
+      long present = -((Memory.i64(atLeast + 8L * (slots[i] >>> 6)) >>> slots[i]) & 1);
+      out[i] = (Memory.i64(values + 8L * slots[i]) & present) | (missing & ~present);
+    }
   }
 
   @Override
-  public int count(int[] slots, int from, int to, int[] counts, long listed, int[] list) {
-    int length = 0;
+  public void fineBins(int[] slots, int from, int to, int[] out) {
+    Fetch.entries(bySlot, 1, slots, from, to);
     for (int i = from; i < to; i++) {
-      int bin = Memory.u8(bySlot + slots[i]);
-      counts[bin]++;
-      list[length] = slots[i];
-      length += (int) (listed >>> bin) & ~(bin / MOST) & 1;
+      out[i - from] = Memory.u8(bySlot + slots[i]);
     }
-    return length;
+  }
+
+  @Override
+  public int countAtMost(long value) {
+    int bin = fine().firstReaching(value);
+    int low = fine().below(bin);
+    for (int high = fine().below(fine().firstAbove(value)); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (Memory.i64(sorted + 8L * middle) <= value) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 }

@@ -48,9 +48,22 @@ final class BaseNumbers extends NumberField {
   }
 
   @Override
-  public float squaredChord(int index, float x, float y, float z) {
+  protected float squaredChord(int index, float x, float y, float z) {
     long at = coordinates + 12L * index;
     return Balls.squared(Memory.f32(at) - x, Memory.f32(at + 4) - y, Memory.f32(at + 8) - z);
+  }
+
+  /** A slot without a point has coordinates far out in space. */
+  @Override
+  public void squaredChords(int[] slots, int count, float x, float y, float z, float[] out) {
+    if (several) {
+      super.squaredChords(slots, count, x, y, z, out);
+      return;
+    }
+    Fetch.entries(coordinates, 3 * Float.BYTES, slots, 0, count);
+    for (int i = 0; i < count; i++) {
+      out[i] = squaredChord(slots[i], x, y, z);
+    }
   }
 
   @Override

@@ -14,7 +14,7 @@ abstract sealed class BasePostings extends Postings permits BitmapPostings, List
     this.buffer = buffer;
   }
 
-  /** Writes the details of some slots that it has, all of the run last matched. */
+  /** Writes the details of some slots that it has, which are in order. */
   abstract void details(int[] slots, int count, int[] out);
 
   @Override
@@ -42,13 +42,20 @@ abstract sealed class BasePostings extends Postings permits BitmapPostings, List
   }
 
   @Override
-  public final void frequencies(int[] slots, int count, int[] out) {
+  public final void presences(int[] slots, int count, int[] out) {
     details(slots, count, out);
+    int floor = field.normFloor();
     for (int i = 0; i < count; i++) {
-      out[i] >>>= Entry.HINT_BITS;
-      if (out[i] == Entry.MOST_FREQUENCY) {
-        out[i] = field.keyFrequency(key(), slots[i], buffer.tokens);
-      }
+      int detail = out[i];
+      out[i] = Detail.isWhole(detail) ? Detail.presence(detail, floor) : lookUp(slots[i], detail);
     }
+  }
+
+  private int lookUp(int slot, int detail) {
+    int frequency = Detail.frequency(detail);
+    if (frequency == Detail.MOST_FREQUENCY) {
+      frequency = field.keyFrequency(key(), slot, buffer.tokens);
+    }
+    return presence(frequency, field.norm(slot, detail));
   }
 }

@@ -24,10 +24,15 @@ final class BaseTerms extends TermField implements PhraseIndex {
   private final long cells;
   private final int cellCount;
   private final long order;
+  private final long spellings;
+  private final long spellingStarts;
+  private final long listings;
   private final long norms;
   private final long starts;
   private final long units;
   private final int width;
+  private final float averageLength;
+  private final int normFloor;
   private final KeywordNotes notes = new KeywordNotes();
 
   BaseTerms(Contents.Terms field, long file, int slots) {
@@ -39,11 +44,16 @@ final class BaseTerms extends TermField implements PhraseIndex {
     places = file + field.places();
     cells = file + field.cells();
     cellCount = field.cellCount();
-    order = file + field.order();
+    order = file + field.dictionary().numbers();
+    spellings = file + field.dictionary().spellings();
+    spellingStarts = file + field.dictionary().starts();
+    listings = file + field.dictionary().listings();
     norms = file + field.norms();
     starts = file + field.texts().starts();
     units = file + field.texts().units();
     width = field.texts().width();
+    averageLength = averageLength(totals.listings(), totals.tokens());
+    normFloor = Detail.normFloor(averageLength);
   }
 
   static float averageLength(int listings, long tokens) {
@@ -77,7 +87,7 @@ final class BaseTerms extends TermField implements PhraseIndex {
 
   @Override
   public float averageLength() {
-    return averageLength(totals.listings(), totals.tokens());
+    return averageLength;
   }
 
   /** The address of a term's entry, or 0. */
@@ -105,13 +115,32 @@ final class BaseTerms extends TermField implements PhraseIndex {
   }
 
   @Override
+  public int touch(long hash, int link) {
+    int at = firstCell(hash, cellCount);
+    long first = Memory.i64(cells + 8L * at);
+    if (link != 1) {
+      return (int) first;
+    }
+    // The term is nearly always in its first cell or the next. If not, this reads place 0.
+    long second = Memory.i64(cells + 8L * at + 8);
+    long entry = entries + Math.max(placeIfSame(first, hash), placeIfSame(second, hash));
+    return Memory.u8(entry) + Memory.u8(entry + 64) + Memory.u8(entry + 127);
+  }
+
+  private static long placeIfSame(long cell, long hash) {
+    return cell & 0xFFFF_FFFFL & (((cell ^ hash) >>> 32) - 1) >> 63;
+  }
+
+  @Override
   public BytesRef term(int number, BytesRefBuilder buffer) {
-    long entry = entry(number);
-    int length = Memory.u16(entry + Entry.TERM_LENGTH);
-    buffer.growNoCopy(length);
-    buffer.setLength(length);
-    Memory.read(entry + Entry.TERM, buffer.bytes(), length);
-    return buffer.get();
+    return text ? Entry.term(entry(number), buffer) : termAt(number, buffer);
+  }
+
+  @Override
+  public BytesRef termAt(int rank, BytesRefBuilder buffer) {
+    int start = Memory.i32(spellingStarts + 4L * rank);
+    return Memory.read(
+        spellings + start, Memory.i32(spellingStarts + 4L * rank + 4) - start, buffer);
   }
 
   @Override
@@ -126,7 +155,7 @@ final class BaseTerms extends TermField implements PhraseIndex {
 
   @Override
   public int listings(int number) {
-    return Memory.i32(entry(number) + Entry.COUNT);
+    return Memory.i32(listings + 4L * number);
   }
 
   int termOf(int key) {
@@ -159,6 +188,10 @@ final class BaseTerms extends TermField implements PhraseIndex {
     return units + 2 * Memory.u32(starts + 4L * slot);
   }
 
+  void fetchStarts(int[] slots, int from, int to) {
+    Fetch.entries(starts, Integer.BYTES, slots, from, to);
+  }
+
   /** A slot's only keyword's number plus one, or 0. */
   private int sole(int slot) {
     return Memory.first(Memory.i32(units + (long) width * slot), Integer.SIZE - Byte.SIZE * width);
@@ -173,6 +206,7 @@ final class BaseTerms extends TermField implements PhraseIndex {
     }
     long from = unitsOf(slot);
     long to = unitsOf(slot + 1);
+    Fetch.range(from, to);
     int[] tokens = buffer.room((int) ((to - from) >>> 1) + 1);
     return buffer.view(tokens, 0, Units.read(from, to, tokens));
   }
@@ -185,7 +219,9 @@ final class BaseTerms extends TermField implements PhraseIndex {
     IntsRef tokens = tokens(slot, buffer);
     int count = 0;
     for (int at = 1; at < tokens.length; at++) {
-      count += keys.pairOrSpare(tokens.ints[at - 1], tokens.ints[at]) == key ? 1 : 0;
+      int first = tokens.ints[at - 1];
+      int second = tokens.ints[at];
+      count += keys.pair(first, second) == key ? keys.arePaired(first, second) : 0;
     }
     return count;
   }
@@ -197,6 +233,7 @@ final class BaseTerms extends TermField implements PhraseIndex {
     }
     int[] out = buffer.room(to - from);
     long column = units;
+    Fetch.entries(column, width, matches, from, to);
     // Four bytes are read whatever the width, so that one loop without a branch serves all three.
     int shift = Integer.numberOfTrailingZeros(width);
     int unused = Integer.SIZE - Byte.SIZE * width;
@@ -216,11 +253,13 @@ final class BaseTerms extends TermField implements PhraseIndex {
     return text ? (byte) Memory.u8(norms + slot) : 1;
   }
 
-  @Override
-  public void lookUpNorms(int[] matches, int count, float[] byNorm, float[] out) {
-    for (int i = 0; i < count; i++) {
-      out[i] = byNorm[norm(matches[i]) & 0xFF];
-    }
+  int normFloor() {
+    return normFloor;
+  }
+
+  /** A slot's norm, from one of its details if that has it. */
+  int norm(int slot, int detail) {
+    return Detail.hasNorm(detail) ? Detail.norm(detail, normFloor) : norm(slot);
   }
 
   @Override

@@ -2,9 +2,11 @@ package io.evenkeel.index.base;
 
 import com.carrotsearch.hppc.IntArrayList;
 import io.evenkeel.index.segment.Bins;
+import io.evenkeel.index.segment.Cuts;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.function.IntToDoubleFunction;
 
 /** Cuts a field's numbers into bins, and writes them. */
 final class BinsWriter {
@@ -24,50 +26,53 @@ final class BinsWriter {
    * @param values every value, in an array that this may reorder
    * @param bySlot the value of each slot that is present
    */
-  static Contents.Binning write(long[] values, long[] bySlot, long[] present, FileWriter out)
+  static Contents.Binning write(
+      long[] values, long[] bySlot, long[] present, FileWriter out, FoldPace pace)
       throws IOException {
     Arrays.sort(values);
-    int[] below = cuts(values);
-    long[] lows = new long[below.length - 1];
-    long[] highs = new long[lows.length];
-    Arrays.setAll(lows, bin -> values[below[bin]]);
-    Arrays.setAll(highs, bin -> values[below[bin + 1] - 1]);
+    Cuts cuts = cuts(values, Bins.MOST, BinsWriter::partBelow);
+    Cuts fine = cuts(values, Bins.MOST_FINE, bin -> (double) bin / Bins.MOST_FINE);
     int words = present.length;
-    byte[] bins = new byte[bySlot.length];
-    long[] atLeast = new long[lows.length * words];
-    for (int slot = 0; slot < bins.length; slot++) {
-      int bin = Bins.MOST;
+    byte[] fineBySlot = new byte[bySlot.length];
+    long[] atLeast = new long[cuts.size() * words];
+    for (int slot = 0; slot < bySlot.length; slot++) {
+      fineBySlot[slot] = (byte) Bins.MOST_FINE;
       if ((present[slot >>> 6] & 1L << slot) != 0) {
-        bin = Bins.firstReaching(highs, bySlot[slot]);
-        atLeast[bin * words + (slot >>> 6)] |= 1L << slot;
+        atLeast[cuts.firstReaching(bySlot[slot]) * words + (slot >>> 6)] |= 1L << slot;
+        fineBySlot[slot] = (byte) fine.firstReaching(bySlot[slot]);
       }
-      bins[slot] = (byte) bin;
+      pace.step();
     }
     for (int at = atLeast.length - words - 1; at >= 0; at--) {
       atLeast[at] |= atLeast[at + words];
     }
     return new Contents.Binning(
-        lows,
-        highs,
-        below,
-        out.section(MemorySegment.ofArray(bins)),
-        out.section(MemorySegment.ofArray(atLeast)));
+        cuts,
+        out.section(MemorySegment.ofArray(atLeast)),
+        fine,
+        out.section(MemorySegment.ofArray(fineBySlot)),
+        out.section(MemorySegment.ofArray(values)));
   }
 
-  /** Where each bin starts among the sorted values, and their end. Equal values stay together. */
-  private static int[] cuts(long[] sorted) {
-    var cuts = IntArrayList.from(0);
-    for (int bin = 1; bin <= Bins.MOST; bin++) {
-      int last = cuts.get(cuts.size() - 1);
-      int cut = Math.max(last + 1, (int) (sorted.length * partBelow(bin)));
-      while (cut < sorted.length && sorted[cut] == sorted[cut - 1]) {
-        cut++;
-      }
-      if (cut <= sorted.length && sorted.length * partBelow(bin) > last) {
-        cuts.add(cut);
+  /** Equal values stay together, so there may be fewer bins. */
+  private static Cuts cuts(long[] sorted, int most, IntToDoubleFunction partBelow) {
+    var starts = IntArrayList.from(0);
+    for (int bin = 1; bin <= most; bin++) {
+      int last = starts.get(starts.size() - 1);
+      int cut = (int) Math.ceil(sorted.length * partBelow.applyAsDouble(bin));
+      if (cut > last) {
+        while (cut < sorted.length && sorted[cut] == sorted[cut - 1]) {
+          cut++;
+        }
+        starts.add(cut);
       }
     }
-    return cuts.toArray();
+    int[] below = starts.toArray();
+    long[] lows = new long[below.length - 1];
+    long[] highs = new long[lows.length];
+    Arrays.setAll(lows, bin -> sorted[below[bin]]);
+    Arrays.setAll(highs, bin -> sorted[below[bin + 1] - 1]);
+    return new Cuts(lows, highs, below);
   }
 
   private static double partBelow(int bin) {

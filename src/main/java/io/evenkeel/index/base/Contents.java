@@ -1,6 +1,7 @@
 package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.Balls;
+import io.evenkeel.index.segment.Cuts;
 import io.evenkeel.index.segment.Role;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.wire.Codec;
@@ -11,18 +12,12 @@ import org.jspecify.annotations.Nullable;
  * The table at the end of a base's file. Every {@code long} in it is where a section starts, or 0
  * if there is no such section.
  *
- * @param tieBreaks a long for each slot
- * @param rows for each slot, three longs: its role, its sequence number and its stamp
+ * @param rows for each slot, four longs: its tie-break, its sequence number, its stamp, and the
+ *     place of its id's entry above its role
  */
-record Contents(
-    int size,
-    List<Role> roles,
-    long tieBreaks,
-    long rows,
-    List<Terms> terms,
-    List<Numbers> numbers) {
+record Contents(int size, List<Role> roles, long rows, List<Terms> terms, List<Numbers> numbers) {
   static final Codec<Contents> CODEC = Codec.of(Contents.class);
-  static final int ROW_BYTES = 3 * Long.BYTES;
+  static final int ROW_BYTES = 4 * Long.BYTES;
 
   /**
    * A text or keyword field.
@@ -30,7 +25,6 @@ record Contents(
    * @param entries each term's {@link Entry}. The other sections give places within this one
    * @param places an int for each {@linkplain Keys key}: its entry's place, or 0
    * @param cells an open-addressed table: half of a term's hash, and its entry's place
-   * @param order an int for each term in byte order: its number. Keywords need none
    * @param norms a byte for each slot, for text
    */
   record Terms(
@@ -42,9 +36,19 @@ record Contents(
       long places,
       long cells,
       int cellCount,
-      long order,
+      Dictionary dictionary,
       long norms,
       Texts texts) {}
+
+  /**
+   * The terms in byte order.
+   *
+   * @param spellings their bytes, end to end
+   * @param starts an int for each and one more: where its bytes start
+   * @param numbers an int for each: its number. Keywords need none
+   * @param listings an int for each, in order of number: how many slots have it
+   */
+  record Dictionary(long spellings, long starts, long numbers, long listings) {}
 
   /**
    * Each slot's terms.
@@ -72,10 +76,11 @@ record Contents(
       @Nullable Balls balls) {}
 
   /**
-   * A field's bins.
+   * A field's bins, and its finer ones.
    *
-   * @param bySlot a byte for each slot
    * @param atLeast for each bin, a bitmap of the slots in that bin or a higher one
+   * @param fineBySlot a byte for each slot
+   * @param sorted a long for each slot that has a value: all the values in order
    */
-  record Binning(long[] lows, long[] highs, int[] below, long bySlot, long atLeast) {}
+  record Binning(Cuts cuts, long atLeast, Cuts fine, long fineBySlot, long sorted) {}
 }

@@ -3,19 +3,19 @@ package io.evenkeel.index.base;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Slots;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 
 /**
  * The layout of one key's entry: a header, the term's bytes, and its postings in one of two forms.
  *
  * <ul>
  *   <li>A <em>list</em> has a 16-bit start for each run that the term is in, and one more. Then
- *       each posting takes three bytes: 12 bits of slot, and 12 of detail.
+ *       each posting takes three bytes: 12 bits of slot, and 12 of {@link Detail}.
  *   <li>A <em>bitmap</em> has a long for each word. Then each word has an int: the postings before
  *       it, and a byte of peak. Then each posting has 16 bits of detail.
  * </ul>
  *
- * <p>A <em>detail</em> is the term's frequency, and a <em>hint</em>: the thirty-second part of the
- * text in which it first comes. A <em>peak</em> is the highest saturation, rounded up to 255ths.
+ * <p>A <em>peak</em> is the highest saturation, rounded up to 255ths.
  */
 final class Entry {
   static final int COUNT = 0;
@@ -30,12 +30,6 @@ final class Entry {
   static final int TERM = 20;
 
   static final int POSTING_BYTES = 3;
-  static final int HINT_BITS = 5;
-  static final int HINT_MASK = (1 << HINT_BITS) - 1;
-
-  /** A detail with this frequency means as many or more. */
-  static final int MOST_FREQUENCY = (1 << (24 - Slots.RUN_SHIFT - HINT_BITS)) - 1;
-
   static final float PEAK_STEPS = 255;
 
   /** A key in more than one slot of this many has a bitmap. */
@@ -59,6 +53,10 @@ final class Entry {
 
   static int words(int slots) {
     return (slots + 63) >>> 6;
+  }
+
+  static BytesRef term(long entry, BytesRefBuilder buffer) {
+    return Memory.read(entry + TERM, Memory.u16(entry + TERM_LENGTH), buffer);
   }
 
   static boolean spells(long entry, BytesRef term) {

@@ -44,7 +44,7 @@ final class FileWriter implements AutoCloseable {
    * that a read a little past the end of the section before is harmless.
    */
   long section() throws IOException {
-    append(MemorySegment.ofArray(new byte[ALIGNMENT + (-buffered & (ALIGNMENT - 1))]));
+    append(MemorySegment.ofArray(new byte[2 * ALIGNMENT + (-buffered & (ALIGNMENT - 1))]));
     return flushed + buffered;
   }
 

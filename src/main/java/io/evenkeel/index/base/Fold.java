@@ -3,6 +3,7 @@ package io.evenkeel.index.base;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Role;
 import io.evenkeel.index.segment.Segment;
+import io.evenkeel.schema.LuceneLayout;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
@@ -48,30 +49,31 @@ public record Fold(Base base, Seating seating) {
   }
 
   private static Contents write(Seating seating, FileWriter out, FoldPace pace) throws IOException {
-    int size = seating.size();
-    Map<Role, Integer> roles = new LinkedHashMap<>();
-    long[] tieBreaks = new long[size];
-    long[] rows = new long[3 * size];
-    for (int slot = 0; slot < size; slot++) {
-      Segment from = seating.segment(slot);
-      int at = seating.sourceSlot(slot);
-      rows[3 * slot] = roles.computeIfAbsent(from.roles().get(from.role(at)), _ -> roles.size());
-      tieBreaks[slot] = from.tieBreak(at);
-      rows[3 * slot + 1] = from.seqNo(at);
-      rows[3 * slot + 2] = from.stamp(at);
-      pace.step();
-    }
-    long tieBreaksAt = out.section(MemorySegment.ofArray(tieBreaks));
-    long rowsAt = out.section(MemorySegment.ofArray(rows));
     List<Contents.Numbers> numbers = new ArrayList<>();
     for (String name : names(seating, segment -> segment.numberFields().keySet())) {
       new NumbersWriter(seating, name, pace).write(out).ifPresent(numbers::add);
     }
+    int[] idPlaces = {};
     List<Contents.Terms> terms = new ArrayList<>();
     for (String name : names(seating, segment -> segment.termFields().keySet())) {
-      new TermsWriter(seating, name, pace).write(out).ifPresent(terms::add);
+      var writer = new TermsWriter(seating, name, pace);
+      writer.write(out).ifPresent(terms::add);
+      idPlaces = name.equals(LuceneLayout.ID) ? writer.placesOfSoleKeywords() : idPlaces;
     }
-    return new Contents(size, List.copyOf(roles.keySet()), tieBreaksAt, rowsAt, terms, numbers);
+    Map<Role, Integer> roles = new LinkedHashMap<>();
+    long[] rows = new long[4 * seating.size()];
+    for (int slot = 0; slot < seating.size(); slot++) {
+      Segment from = seating.segment(slot);
+      int at = seating.sourceSlot(slot);
+      int role = roles.computeIfAbsent(from.roles().get(from.role(at)), _ -> roles.size());
+      rows[4 * slot] = from.tieBreak(at);
+      rows[4 * slot + 1] = from.seqNo(at);
+      rows[4 * slot + 2] = from.stamp(at);
+      rows[4 * slot + 3] = (long) idPlaces[slot] << 32 | role;
+      pace.step();
+    }
+    long rowsAt = out.section(MemorySegment.ofArray(rows));
+    return new Contents(seating.size(), List.copyOf(roles.keySet()), rowsAt, terms, numbers);
   }
 
   private static Set<String> names(Seating seating, Function<Segment, Set<String>> fields) {

@@ -34,7 +34,12 @@ public final class FoldPace {
 
   /** Notes a short step of work. */
   void step() {
-    if (++calls >= CALLS_BETWEEN_LOOKS) {
+    steps(1);
+  }
+
+  void steps(int count) {
+    calls += count;
+    if (calls >= CALLS_BETWEEN_LOOKS) {
       look();
     }
   }

@@ -22,10 +22,9 @@ record Keys(int terms, int paired) {
     return terms + first * paired + second;
   }
 
-  /** The pair's key if both are paired terms, and otherwise {@link #spare}. It has no branch. */
-  int pairOrSpare(int first, int second) {
-    int isPair = ((first - paired) & (second - paired) & ~(first | second)) >> 31;
-    return (pair(first, second) & isPair) | (spare() & ~isPair);
+  /** 1 if both tokens are paired terms, and otherwise 0. */
+  int arePaired(int first, int second) {
+    return ((first - paired) & (second - paired) & ~(first | second)) >>> 31;
   }
 
   int present() {
@@ -36,8 +35,7 @@ record Keys(int terms, int paired) {
     return present() + 1;
   }
 
-  /** One past the last key. */
-  int spare() {
+  int size() {
     return present() + 2;
   }
 }

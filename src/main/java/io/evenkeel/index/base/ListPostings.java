@@ -3,44 +3,108 @@ package io.evenkeel.index.base;
 import io.evenkeel.index.segment.Slots;
 import java.util.Arrays;
 
-/** An {@link Entry} in the form of a list. Matching spreads one run of it into a bitmap. */
+/** An {@link Entry} in the form of a list. Matching spreads one run of it at a time into words. */
 final class ListPostings extends BasePostings {
+  /** A slot is searched for if its run has this many postings for each slot that is asked about. */
+  private static final int POSTINGS_WORTH_SEARCHING = 8;
+
   private final long starts;
   private final long postings;
+  private final long runs;
 
   ListPostings(BaseTerms field, long entry, Buffer buffer) {
     super(field, entry, buffer);
     starts = Entry.body(entry);
     postings = starts + 2L * Memory.u8(entry + Entry.STARTS);
+    runs = runs();
+  }
+
+  /** The address of a run's start, for a run that it has. The run's end follows. */
+  private long startOf(int run) {
+    return starts + 2L * Long.bitCount(runs & ~(-1L << run));
+  }
+
+  private long posting(int index) {
+    return postings + (long) Entry.POSTING_BYTES * index;
+  }
+
+  private int slotInRun(int index) {
+    return Memory.u16(posting(index)) & (Slots.RUN - 1);
+  }
+
+  private int detail(int index) {
+    return Memory.u16(posting(index)) >>> Slots.RUN_SHIFT | Memory.u8(posting(index) + 2) << 4;
   }
 
   @Override
-  public void match(int run, Slots in, Slots out) {
-    long runs = runs();
-    long start = starts + 2L * Long.bitCount(runs & ~(-1L << run));
-    int from = Memory.u16(start);
-    int to = Memory.u16(start + 2 * ((runs >>> run) & 1));
-    long[] words = buffer.words;
-    char[] before = buffer.before;
-    Arrays.fill(words, 0);
+  public void match(Slots in, Slots out) {
+    long shared = in.runs & runs;
+    touch(shared);
     long used = 0;
-    for (int i = to - 1; i >= from; i--) {
-      int slot = Memory.u16(postings + (long) Entry.POSTING_BYTES * i);
-      int word = Slots.wordOf(slot);
-      words[word] |= 1L << slot;
-      before[word] = (char) i;
-      used |= 1L << word;
+    for (long left = shared; left != 0; left &= left - 1) {
+      int run = Slots.lowest(left);
+      used |= out.setAnd(run, in, buffer.words, 0, read(run, buffer.words));
     }
-    out.setAnd(in, words, used);
+    out.runs = used;
+  }
+
+  /** Brings some runs into the cache together, since matching each waits for the one before. */
+  private void touch(long wanted) {
+    for (long left = wanted; left != 0; ) {
+      int first = Slots.lowest(left);
+      // All the wanted runs up to the next that it has and that is not wanted lie together.
+      long gap = Long.lowestOneBit(runs & ~wanted & (-1L << first));
+      long end = posting(Memory.u16(starts + 2L * Long.bitCount(runs & (gap - 1))));
+      Fetch.range(posting(Memory.u16(startOf(first))), end);
+      left &= -gap;
+    }
+  }
+
+  @Override
+  public long read(int run, long[] words) {
+    long start = startOf(run);
+    Arrays.fill(words, 0);
+    long summary = 0;
+    for (int i = Memory.u16(start), end = Memory.u16(start + 2); i < end; i++) {
+      int slot = Memory.u16(posting(i));
+      words[Slots.wordOf(slot)] |= 1L << slot;
+      summary |= 1L << (slot >>> 6);
+    }
+    return summary;
   }
 
   @Override
   void details(int[] slots, int count, int[] out) {
-    for (int i = 0; i < count; i++) {
-      int word = Slots.wordOf(slots[i]);
-      int index = buffer.before[word] + Long.bitCount(buffer.words[word] & ~(-1L << slots[i]));
-      long posting = postings + (long) Entry.POSTING_BYTES * index;
-      out[i] = Memory.u16(posting) >>> Slots.RUN_SHIFT | Memory.u8(posting + 2) << 4;
+    for (int from = 0, to; from < count; from = to) {
+      int run = slots[from] >>> Slots.RUN_SHIFT;
+      for (to = from + 1; to < count && slots[to] >>> Slots.RUN_SHIFT == run; ) {
+        to++;
+      }
+      int first = Memory.u16(startOf(run));
+      int length = Memory.u16(startOf(run) + 2) - first;
+      if (length > POSTINGS_WORTH_SEARCHING * (to - from)) {
+        for (int i = from; i < to; i++) {
+          out[i] = detail(indexOf(slots[i] & (Slots.RUN - 1), first, length));
+        }
+      } else {
+        char[] bySlot = buffer.bySlot;
+        for (int index = first; index < first + length; index++) {
+          bySlot[slotInRun(index)] = (char) detail(index);
+        }
+        for (int i = from; i < to; i++) {
+          out[i] = bySlot[slots[i] & (Slots.RUN - 1)];
+        }
+      }
     }
+  }
+
+  private int indexOf(int slot, int first, int length) {
+    int index = first;
+    for (int left = length; left > 1; ) {
+      int half = left >>> 1;
+      index += half & ((slotInRun(index + half) - slot - 1) >> 31);
+      left -= half;
+    }
+    return index;
   }
 }

@@ -39,6 +39,7 @@ final class MappedFile {
     Arena arena = Arena.ofShared();
     try (var channel = FileChannel.open(path)) {
       MemorySegment memory = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+      HugePages.advise(memory);
       var file = new MappedFile(path, arena, memory);
       if (!file.isIntact(pace)) {
         throw new IOException(path + " is unfinished, damaged or of another format");

@@ -1,27 +1,48 @@
 package io.evenkeel.index.base;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Field;
 import java.nio.ByteOrder;
+import org.apache.lucene.util.BitUtil;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 
 /**
- * Reads and writes mapped memory by address, in the machine's byte order.
+ * Reads and writes mapped memory by address, in the machine's byte order, with no checks. Two rules
+ * stand in for them: a file is read only after its checksum has passed, and only by a thread that
+ * holds its {@link Base}.
  *
- * <p>It goes through one segment that spans all addresses, so that the compiler drops the checks of
- * bounds and lifetime, which would cost more than the reads. Two rules stand in for them: a file is
- * read only after its checksum has passed, and only by a thread that holds its {@link Base}.
+ * <p>It calls {@code sun.misc.Unsafe}. A read from a {@code MemorySegment} is ten calls deep, which
+ * the compiler does not always flatten, and that made a search a fifth dearer: see
+ * journal/reading-mapped-memory.md. When Java drops {@code Unsafe}, only this class must change.
  */
 final class Memory {
   static final boolean LITTLE_ENDIAN = ByteOrder.nativeOrder() == ByteOrder.LITTLE_ENDIAN;
 
-  private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
-  private static final VarHandle BYTE = ValueLayout.JAVA_BYTE.varHandle();
-  private static final VarHandle CHAR = ValueLayout.JAVA_CHAR_UNALIGNED.varHandle();
-  private static final VarHandle INT = ValueLayout.JAVA_INT_UNALIGNED.varHandle();
-  private static final VarHandle LONG = ValueLayout.JAVA_LONG_UNALIGNED.varHandle();
+  private static final MethodHandle GET_BYTE = unsafe("getByte", byte.class);
+  private static final MethodHandle GET_CHAR = unsafe("getChar", char.class);
+  private static final MethodHandle GET_INT = unsafe("getInt", int.class);
+  private static final MethodHandle GET_LONG = unsafe("getLong", long.class);
+  private static final MethodHandle PUT_BYTE = unsafe("putByte", void.class, byte.class);
+  private static final MethodHandle PUT_CHAR = unsafe("putChar", void.class, char.class);
+  private static final MethodHandle PUT_INT = unsafe("putInt", void.class, int.class);
+  private static final MethodHandle PUT_LONG = unsafe("putLong", void.class, long.class);
 
   private Memory() {}
+
+  /** A method that takes an address first. The compiler forbids naming its class in source. */
+  private static MethodHandle unsafe(String name, Class<?> result, Class<?>... values) {
+    try {
+      Field instance = Class.forName("sun.misc.Unsafe").getDeclaredField("theUnsafe");
+      instance.setAccessible(true);
+      MethodType type = MethodType.methodType(result, long.class, values);
+      return MethodHandles.lookup().bind(instance.get(null), name, type);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this Java cannot read memory by address", e);
+    }
+  }
 
   /** The number in the first bytes of an int that was read, whose last bits are unused. */
   static int first(int read, int unusedBits) {
@@ -29,23 +50,39 @@ final class Memory {
   }
 
   static int u8(long address) {
-    return (byte) BYTE.get(ALL, address) & 0xFF;
+    try {
+      return (byte) GET_BYTE.invokeExact(address) & 0xFF;
+    } catch (Throwable e) {
+      throw unreadable(e);
+    }
   }
 
   static int u16(long address) {
-    return (char) CHAR.get(ALL, address);
+    try {
+      return (char) GET_CHAR.invokeExact(address);
+    } catch (Throwable e) {
+      throw unreadable(e);
+    }
   }
 
   static int i32(long address) {
-    return (int) INT.get(ALL, address);
+    try {
+      return (int) GET_INT.invokeExact(address);
+    } catch (Throwable e) {
+      throw unreadable(e);
+    }
+  }
+
+  static long i64(long address) {
+    try {
+      return (long) GET_LONG.invokeExact(address);
+    } catch (Throwable e) {
+      throw unreadable(e);
+    }
   }
 
   static long u32(long address) {
     return Integer.toUnsignedLong(i32(address));
-  }
-
-  static long i64(long address) {
-    return (long) LONG.get(ALL, address);
   }
 
   static float f32(long address) {
@@ -53,26 +90,49 @@ final class Memory {
   }
 
   static void put8(long address, int value) {
-    BYTE.set(ALL, address, (byte) value);
+    try {
+      PUT_BYTE.invokeExact(address, (byte) value);
+    } catch (Throwable e) {
+      throw unreadable(e);
+    }
   }
 
   static void put16(long address, int value) {
-    CHAR.set(ALL, address, (char) value);
+    try {
+      PUT_CHAR.invokeExact(address, (char) value);
+    } catch (Throwable e) {
+      throw unreadable(e);
+    }
   }
 
   static void put32(long address, int value) {
-    INT.set(ALL, address, value);
+    try {
+      PUT_INT.invokeExact(address, value);
+    } catch (Throwable e) {
+      throw unreadable(e);
+    }
   }
 
   static void put64(long address, long value) {
-    LONG.set(ALL, address, value);
+    try {
+      PUT_LONG.invokeExact(address, value);
+    } catch (Throwable e) {
+      throw unreadable(e);
+    }
   }
 
-  static void read(long address, byte[] out, int length) {
-    MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, address, out, 0, length);
+  /** Copies some bytes eight at a time, so it may read up to seven more. */
+  static BytesRef read(long address, int length, BytesRefBuilder buffer) {
+    buffer.growNoCopy(length + Long.BYTES);
+    buffer.setLength(length);
+    for (int at = 0; at < length; at += Long.BYTES) {
+      BitUtil.VH_NATIVE_LONG.set(buffer.bytes(), at, i64(address + at));
+    }
+    return buffer.get();
   }
 
-  static void write(long address, byte[] bytes, int from, int length) {
-    MemorySegment.copy(bytes, from, ALL, ValueLayout.JAVA_BYTE, address, length);
+  /** The only failure is the error that Java throws for a page that the disk cannot give. */
+  private static Error unreadable(Throwable cause) {
+    return cause instanceof Error error ? error : new InternalError(cause);
   }
 }

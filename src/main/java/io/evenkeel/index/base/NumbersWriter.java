@@ -5,10 +5,13 @@ import io.evenkeel.index.segment.Balls;
 import io.evenkeel.index.segment.NumberField;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.Optional;
 
 /** Writes one number or place field of a base. */
 final class NumbersWriter {
+  private static final float FAR_OUT = 9;
+
   private final String name;
   private final FoldPace pace;
   private final int slots;
@@ -47,6 +50,7 @@ final class NumbersWriter {
     long[] present = new long[Entry.words(slots)];
     long[] indexed = several ? values.toArray() : new long[slots];
     float[] coordinates = new float[points ? 3 * indexed.length : 0];
+    Arrays.fill(coordinates, FAR_OUT);
     var balls = new BallMaker(slots);
     for (int slot = 0; slot < slots; slot++) {
       for (int value = starts[slot]; value < starts[slot + 1]; value++) {
@@ -67,7 +71,9 @@ final class NumbersWriter {
             several ? 0 : out.section(MemorySegment.ofArray(present)),
             out.section(MemorySegment.ofArray(indexed)),
             points ? out.section(MemorySegment.ofArray(coordinates)) : 0,
-            points || several ? null : BinsWriter.write(values.toArray(), indexed, present, out),
+            points || several
+                ? null
+                : BinsWriter.write(values.toArray(), indexed, present, out, pace),
             points ? balls.finish(present) : null));
   }
 }

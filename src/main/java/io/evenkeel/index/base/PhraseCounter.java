@@ -1,6 +1,8 @@
 package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.PhraseIndex;
+import io.evenkeel.index.segment.Postings;
+import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class PhraseCounter implements PhraseIndex.Counter {
   private static final long EACH = 0x0001_0001_0001_0001L;
   private static final long LOW_BITS = 0x7FFF * EACH;
-  private static final int TOUCHED_AHEAD = 64;
+  private static final int TOUCHED_AHEAD = Slots.WORDS;
 
   private final BaseTerms field;
   private final @Nullable IntPredicate next;
@@ -25,10 +27,6 @@ final class PhraseCounter implements PhraseIndex.Counter {
 
   /** Which unit is looked for: the anchor's rarest. */
   private final int sought;
-
-  /** Keeps the compiler from dropping the reads of {@link #touch}. */
-  @SuppressWarnings("UnusedVariable")
-  private int touched;
 
   PhraseCounter(
       BaseTerms field,
@@ -55,34 +53,38 @@ final class PhraseCounter implements PhraseIndex.Counter {
   @Override
   public void count(int[] slots, int count, int[] out) {
     anchor.details(slots, count, out);
+    field.fetchStarts(slots, 0, count);
     for (int from = 0; from < count; from += TOUCHED_AHEAD) {
       int to = Math.min(count, from + TOUCHED_AHEAD);
       touch(slots, out, from, to);
       for (int i = from; i < to; i++) {
-        out[i] = count(slots[i], out[i]);
+        out[i] = Postings.presence(count(slots[i], out[i]), field.norm(slots[i], out[i]));
       }
     }
   }
 
-  /** Brings the texts into the cache in a loop with no branch, so that the misses overlap. */
+  /** Brings the texts into the cache in short loops with no branch, so that the misses overlap. */
   private void touch(int[] slots, int[] details, int from, int to) {
+    long[] hinted = anchor.buffer.words;
     int sum = 0;
     for (int i = from; i < to; i++) {
-      long hinted = hinted(field.unitsOf(slots[i]), field.unitsOf(slots[i] + 1), details[i]);
-      sum += Memory.u16(hinted) + Memory.u16(hinted + 32);
+      hinted[i - from] = hinted(field.unitsOf(slots[i]), field.unitsOf(slots[i] + 1), details[i]);
     }
-    touched = sum;
+    for (int i = 0; i < to - from; i++) {
+      sum += Memory.u8(hinted[i]) + Memory.u8(hinted[i] + 40);
+    }
+    Fetch.keep(sum);
   }
 
   private static long hinted(long start, long end, int detail) {
-    return start + ((((end - start) * (detail & Entry.HINT_MASK)) >>> Entry.HINT_BITS) & -2L);
+    return start + ((((end - start) * Detail.hint(detail)) >>> Detail.HINT_BITS) & -2L);
   }
 
   private int count(int slot, int detail) {
     long start = field.unitsOf(slot);
     long end = field.unitsOf(slot + 1);
-    int frequency = detail >>> Entry.HINT_BITS;
-    int anchorsLeft = frequency == Entry.MOST_FREQUENCY ? Integer.MAX_VALUE : frequency;
+    int frequency = Detail.frequency(detail);
+    int anchorsLeft = frequency == Detail.MOST_FREQUENCY ? Integer.MAX_VALUE : frequency;
     long wanted = units[sought] * EACH;
     int found = 0;
     for (long at = hinted(start, end, detail); anchorsLeft > 0 && at < end; at += Long.BYTES) {

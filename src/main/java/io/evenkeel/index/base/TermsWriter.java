@@ -1,18 +1,18 @@
 package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.TermField;
+import io.evenkeel.wire.Hashes;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.Optional;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IntsRef;
 
-/**
- * Writes one text or keyword field of a base, in two passes over its listings. The first writes
- * their tokens, and counts the pairs. The second fills the postings.
- */
+/** Writes one text or keyword field of a base: each listing's tokens, then each key's postings. */
 final class TermsWriter {
   private static final int UNITS_AT_ONCE = 32 << 10;
 
@@ -21,9 +21,9 @@ final class TermsWriter {
   private final int slots;
   private final Vocabulary vocabulary;
   private final Keys keys;
-
-  /** For each key, how many postings it has at most. */
-  private final int[] room;
+  private final byte[] norms;
+  private final int[] places;
+  private int[] pairs = {};
 
   TermsWriter(Seating seating, String name, FoldPace pace) {
     this.name = name;
@@ -34,59 +34,59 @@ final class TermsWriter {
         vocabulary.isText()
             ? Keys.ofText(vocabulary.size(), slots)
             : new Keys(vocabulary.size(), 0);
-    room = new int[keys.spare() + 1];
+    norms = new byte[slots];
+    places = new int[keys.size()];
   }
 
   /** Writes nothing of use if no live listing has the field. */
   Optional<Contents.Terms> write(FileWriter out) throws IOException {
     boolean text = vocabulary.isText();
     var sums = vocabulary.sums();
-    int[] starts = new int[slots + 1];
-    Contents.Texts texts =
-        !text && sums.tokens() == sums.listings() ? writeColumn(out) : writeUnits(out, starts);
-    if (room[keys.present()] == 0) {
+    Contents.Texts texts;
+    long entries;
+    // A token is one sighting, and may also end a pair or be stacked.
+    try (var sightings = new Sightings(keys.size(), 2 * sums.tokens() + slots)) {
+      boolean single = !text && sums.tokens() == sums.listings();
+      texts = single ? writeColumn(out, sightings) : writeUnits(out, sightings);
+      entries = writeEntries(out, sightings);
+    }
+    if (places[keys.present()] == 0) {
       return Optional.empty();
     }
-    long postings = 0;
-    for (int number = 0; number < keys.terms(); number++) {
-      room[number] = vocabulary.listings(number);
-      postings += room[number];
-    }
-    byte[] norms = new byte[text ? slots : 0];
-    float averageLength = BaseTerms.averageLength(sums.listings(), sums.tokens());
-    try (var entries = new EntriesWriter(vocabulary, keys, room, slots, pace)) {
-      var inverter = new Inverter(entries, keys, averageLength);
-      for (int slot = 0; slot < slots; slot++) {
-        byte norm = vocabulary.norm(slot);
-        if (text) {
-          norms[slot] = norm;
-        }
-        inverter.add(slot, vocabulary.tokens(slot), starts[slot + 1] - starts[slot], norm);
-        pace.step();
-      }
-      return Optional.of(
-          new Contents.Terms(
-              name,
-              text,
-              keys,
-              new TermField.Totals(sums.listings(), sums.tokens(), postings),
-              out.section(entries.finish()),
-              out.section(MemorySegment.ofArray(entries.places())),
-              out.section(MemorySegment.ofArray(entries.cells())),
-              entries.cells().length,
-              text ? out.section(MemorySegment.ofArray(vocabulary.numbersInByteOrder())) : 0,
-              text ? out.section(MemorySegment.ofArray(norms)) : 0,
-              texts));
-    }
+    long[] cells = cells();
+    return Optional.of(
+        new Contents.Terms(
+            name,
+            text,
+            keys,
+            new TermField.Totals(sums.listings(), sums.tokens()),
+            entries,
+            out.section(MemorySegment.ofArray(places)),
+            out.section(MemorySegment.ofArray(cells)),
+            cells.length,
+            vocabulary.write(out),
+            text ? out.section(MemorySegment.ofArray(norms)) : 0,
+            texts));
   }
 
-  private Contents.Texts writeColumn(FileWriter out) throws IOException {
+  /** Once written, for a field of which every slot has one keyword: the place of its entry. */
+  int[] placesOfSoleKeywords() {
+    int[] bySlot = new int[slots];
+    Arrays.setAll(bySlot, slot -> places[vocabulary.tokens(slot).ints[0]]);
+    return bySlot;
+  }
+
+  private Contents.Texts writeColumn(FileWriter out, Sightings sightings) throws IOException {
     int width = keys.terms() < 1 << 8 ? 1 : keys.terms() < 1 << 16 ? 2 : 4;
     var column = ByteBuffer.allocate(width * slots).order(ByteOrder.nativeOrder());
+    Arrays.fill(norms, (byte) 1);
     for (int slot = 0; slot < slots; slot++) {
       IntsRef keywords = vocabulary.tokens(slot);
       int value = keywords.length == 0 ? 0 : keywords.ints[0] + 1;
-      room[keys.present()] += keywords.length;
+      if (value > 0) {
+        sightings.add(value - 1, slot, 0);
+        sightings.add(keys.present(), slot, 0);
+      }
       switch (width) {
         case 1 -> column.put((byte) value);
         case 2 -> column.putChar((char) value);
@@ -97,16 +97,23 @@ final class TermsWriter {
     return new Contents.Texts(0, out.section(MemorySegment.ofArray(column.array())), width);
   }
 
-  private Contents.Texts writeUnits(FileWriter out, int[] starts) throws IOException {
+  private Contents.Texts writeUnits(FileWriter out, Sightings sightings) throws IOException {
     long section = out.section();
+    int[] starts = new int[slots + 1];
     char[] units = new char[UNITS_AT_ONCE];
     int end = 0;
     for (int slot = 0; slot < slots; slot++) {
       IntsRef tokens = vocabulary.tokens(slot);
+      norms[slot] = vocabulary.norm(slot);
       units = ArrayUtil.grow(units, end + 2 * tokens.length);
       int start = end;
-      end = encodeAndCount(tokens.ints, tokens.length, units, start);
+      for (int i = 0; i < tokens.length; i++) {
+        end = Units.write(tokens.ints[i], units, end);
+      }
       starts[slot + 1] = starts[slot] + end - start;
+      if (tokens.length > 0) {
+        sight(slot, tokens.ints, tokens.length, end - start, sightings);
+      }
       if (end >= UNITS_AT_ONCE || slot == slots - 1) {
         out.append(MemorySegment.ofArray(units).asSlice(0, 2L * end));
         end = 0;
@@ -116,26 +123,78 @@ final class TermsWriter {
     return new Contents.Texts(out.section(MemorySegment.ofArray(starts)), section, 0);
   }
 
-  private int encodeAndCount(int[] tokens, int length, char[] units, int from) {
-    int end = from;
+  private void sight(int slot, int[] tokens, int length, int units, Sightings sightings) {
+    pairs = ArrayUtil.growNoCopy(pairs, length + 1);
+    long hintsPerUnit = ((long) Detail.HINTS << 32) / (units + 1);
+    int pairCount = 0;
     int previous = -1;
-    int pairs = 0;
+    int previousHint = 0;
+    int unit = 0;
     for (int i = 0; i < length; i++) {
       int token = tokens[i];
-      end = Units.write(token, units, end);
-      int key = keys.pairOrSpare(previous, token);
-      // The pairs are gathered over the tokens already read, and counted afterwards.
-      tokens[pairs] = key;
-      pairs += (key - keys.spare()) >>> 31;
-      if (token == TermField.gap(0)) {
-        room[keys.stacked()]++;
+      int hint = (int) ((unit * hintsPerUnit) >>> 32);
+      if (token >= 0) {
+        sightings.add(token, slot, hint);
+      } else if (token == TermField.gap(0)) {
+        sightings.add(keys.stacked(), slot, 0);
       }
+      // Whether two tokens make a pair is as good as random, so it is decided without a branch.
+      pairs[pairCount] = keys.pair(previous, token) << Detail.HINT_BITS | previousHint;
+      pairCount += keys.arePaired(previous, token);
       previous = token;
+      previousHint = hint;
+      unit += Units.length(token);
     }
-    for (int i = 0; i < pairs; i++) {
-      room[tokens[i]]++;
+    for (int i = 0; i < pairCount; i++) {
+      sightings.add(pairs[i] >>> Detail.HINT_BITS, slot, pairs[i] & (Detail.HINTS - 1));
     }
-    room[keys.present()] += Math.min(1, length);
-    return end;
+    sightings.add(keys.present(), slot, 0);
+  }
+
+  private long writeEntries(FileWriter out, Sightings sightings) throws IOException {
+    long section = out.section();
+    var sums = vocabulary.sums();
+    int[] starts = new int[Sightings.KEYS_IN_PILE + 1];
+    var term = new BytesRef();
+    var noTerm = new BytesRef();
+    try (var entries =
+        new EntriesWriter(out, norms, BaseTerms.averageLength(sums.listings(), sums.tokens()))) {
+      for (int pile = 0; pile < sightings.piles(); pile++) {
+        long sorted = sightings.sort(pile, starts, pace);
+        vocabulary.touch(pile, sightings.piles());
+        for (int place = 0; place < Sightings.KEYS_IN_PILE; place++) {
+          int key = sightings.key(pile, place);
+          int length = starts[place + 1] - starts[place];
+          if (length > 0) {
+            BytesRef spelling = key < keys.terms() ? vocabulary.term(key, term) : noTerm;
+            places[key] = entries.write(key, spelling, sorted + 4L * starts[place], length);
+            pace.steps(1 + length / 256);
+          }
+        }
+      }
+      entries.flush();
+    }
+    return section;
+  }
+
+  private long[] cells() {
+    long[] cells = new long[keys.terms() + keys.terms() / 2 + 1];
+    long[] hashes = new long[keys.terms()];
+    var term = new BytesRef();
+    for (int rank = 0; rank < hashes.length; rank++) {
+      vocabulary.termAt(rank, term);
+      hashes[vocabulary.numberAt(rank)] = Hashes.of(term.bytes, term.offset, term.length);
+      pace.step();
+    }
+    // In order of number, so that the commonest terms are the ones in their first cells.
+    for (int number = 0; number < hashes.length; number++) {
+      int at = BaseTerms.firstCell(hashes[number], cells.length);
+      while (cells[at] != 0) {
+        at = at + 1 == cells.length ? 0 : at + 1;
+      }
+      cells[at] = (hashes[number] & ~0xFFFF_FFFFL) | places[number];
+      pace.step();
+    }
+    return cells;
   }
 }

@@ -5,6 +5,8 @@ import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.MergedTerms;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.index.segment.TokenBuffer;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
@@ -105,17 +107,36 @@ final class Vocabulary {
     return sums;
   }
 
-  int[] numbersInByteOrder() {
-    return numberOfRank;
+  Contents.Dictionary write(FileWriter out) throws IOException {
+    int[] listings = new int[size()];
+    Arrays.setAll(listings, number -> listingsByRank.get(rankOfNumber[number]));
+    return new Contents.Dictionary(
+        out.section(MemorySegment.ofArray(bytes.bytes()).asSlice(0, bytes.length())),
+        out.section(MemorySegment.ofArray(starts.buffer).asSlice(0, 4L * starts.size())),
+        text ? out.section(MemorySegment.ofArray(numberOfRank)) : 0,
+        out.section(MemorySegment.ofArray(listings)));
   }
 
-  int listings(int number) {
-    return listingsByRank.get(rankOfNumber[number]);
+  int numberAt(int rank) {
+    return numberOfRank[rank];
+  }
+
+  /** Brings the bytes of every so many terms into the cache. */
+  void touch(int firstNumber, int step) {
+    int sum = 0;
+    for (int number = firstNumber; number < size() && bytes.length() > 0; number += step) {
+      sum += bytes.bytes()[Math.min(starts.buffer[rankOfNumber[number]], bytes.length() - 1)];
+    }
+    Fetch.keep(sum);
   }
 
   /** Points {@code out} at a term's bytes. */
   BytesRef term(int number, BytesRef out) {
-    int rank = rankOfNumber[number];
+    return termAt(rankOfNumber[number], out);
+  }
+
+  /** The same for the term that has this place in byte order. */
+  BytesRef termAt(int rank, BytesRef out) {
     out.bytes = bytes.bytes();
     out.offset = starts.get(rank);
     out.length = starts.get(rank + 1) - out.offset;

@@ -6,6 +6,7 @@ import io.evenkeel.index.segment.Role;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
+import io.evenkeel.index.segment.TokenBuffer;
 import io.evenkeel.schema.AnalysedListing;
 import io.evenkeel.schema.FieldTokens;
 import io.evenkeel.schema.LuceneLayout;
@@ -17,10 +18,12 @@ import java.util.List;
 import java.util.Map;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.IntsRef;
 
 /** A segment that takes listings one at a time, up to one run of them. One thread adds. */
 public final class Delta {
-  private static final long MAX_BYTES = 32 << 20;
+  private static final long MAX_BYTES = 40 << 20;
   private static final int TIE_BREAK = 0;
   private static final int SEQ_NO = 1;
   private static final int STAMP = 2;
@@ -149,6 +152,12 @@ public final class Delta {
     @Override
     public long tieBreak(int slot) {
       return rows[ROW * slot + TIE_BREAK];
+    }
+
+    @Override
+    public BytesRef id(int slot, BytesRefBuilder buffer) {
+      IntsRef only = ids().tokens(slot, new TokenBuffer());
+      return ids().term(only.ints[only.offset], buffer);
     }
 
     @Override

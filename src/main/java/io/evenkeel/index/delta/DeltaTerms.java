@@ -5,6 +5,7 @@ import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.index.segment.TokenBuffer;
+import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRef;
@@ -12,15 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /** {@link GrowingTerms} as they were at one moment. */
 final class DeltaTerms extends TermField {
-  record Chains(int[] ends, long[] links, int linkCount) {}
-
   record Texts(int[] tokens, int[] starts, byte[] norms, int slots) {}
 
   private final boolean text;
   private final Dictionary dictionary;
   private final TermOrder order;
   private final KeywordNotes notes;
-  private final Chains chains;
+  private final Links links;
   private final Texts texts;
   private final Totals totals;
   private volatile int @Nullable [] sorted;
@@ -30,14 +29,14 @@ final class DeltaTerms extends TermField {
       Dictionary dictionary,
       TermOrder order,
       KeywordNotes notes,
-      Chains chains,
+      Links links,
       Texts texts,
       Totals totals) {
     this.text = text;
     this.dictionary = dictionary;
     this.order = order;
     this.notes = notes;
-    this.chains = chains;
+    this.links = links;
     this.texts = texts;
     this.totals = totals;
   }
@@ -64,7 +63,18 @@ final class DeltaTerms extends TermField {
 
   @Override
   public int find(BytesRef term, long hash) {
-    return dictionary.find(term.bytes, term.offset, term.offset + term.length, hash);
+    return dictionary.numberIn(
+        dictionary.cellOf(term.bytes, term.offset, term.offset + term.length, hash));
+  }
+
+  @Override
+  public int touch(long hash, int link) {
+    int number = dictionary.likelyNumber(hash);
+    return switch (link) {
+      case 0 -> number;
+      case 1 -> links.first(number + 1) + dictionary.touch(number);
+      default -> links.next(links.first(number + 1)) + (int) links.slots(links.first(number + 1));
+    };
   }
 
   @Override
@@ -91,20 +101,19 @@ final class DeltaTerms extends TermField {
   @Override
   public int listings(int number) {
     int count = 0;
-    for (int link = chains.ends[2 * (number + 1)]; link != 0; link = next(link)) {
-      count += Long.bitCount(slotsOf(link));
+    for (int link = links.first(number + 1); link != Links.NONE; link = links.next(link)) {
+      count += Long.bitCount(links.slots(link));
     }
     return count;
   }
 
-  private int next(int link) {
-    int next = GrowingTerms.next(chains.links, link);
-    return next < chains.linkCount ? next : 0;
-  }
-
-  private long slotsOf(int link) {
-    boolean stillFilling = GrowingTerms.word(chains.links, link) == texts.slots >>> 6;
-    return chains.links[2 * link] & (stillFilling ? ~(-1L << texts.slots) : -1);
+  @Override
+  public int[] listings() {
+    int[] byChain = new int[size() + 1];
+    for (int link = Links.NONE + 1; link < links.count(); link++) {
+      byChain[links.chain(link)] += Long.bitCount(links.slots(link));
+    }
+    return Arrays.copyOfRange(byChain, 1, byChain.length);
   }
 
   @Override
@@ -141,13 +150,6 @@ final class DeltaTerms extends TermField {
   }
 
   @Override
-  public void lookUpNorms(int[] slots, int count, float[] byNorm, float[] out) {
-    for (int i = 0; i < count; i++) {
-      out[i] = byNorm[texts.norms[slots[i]] & 0xFF];
-    }
-  }
-
-  @Override
   public float averageLength() {
     return 1;
   }
@@ -156,18 +158,10 @@ final class DeltaTerms extends TermField {
   private final class Chain extends Postings {
     private final int number;
     private final Buffer buffer;
-    private long summary;
-    private int count;
 
     Chain(int number, Buffer buffer) {
       this.number = number;
       this.buffer = buffer;
-      for (int link = chains.ends[2 * (number + 1)]; link != 0; link = next(link)) {
-        int word = GrowingTerms.word(chains.links, link);
-        buffer.words[word] = slotsOf(link);
-        summary |= 1L << word;
-        count += Long.bitCount(buffer.words[word]);
-      }
     }
 
     @Override
@@ -177,7 +171,7 @@ final class DeltaTerms extends TermField {
 
     @Override
     public int count() {
-      return count;
+      return listings(number);
     }
 
     @Override
@@ -186,14 +180,26 @@ final class DeltaTerms extends TermField {
     }
 
     @Override
-    public void match(int run, Slots in, Slots out) {
-      out.setAnd(in, buffer.words, summary);
+    public void match(Slots in, Slots out) {
+      out.runs = in.isEmpty() ? 0 : out.setAnd(0, in, buffer.words, 0, read(0, buffer.words));
     }
 
     @Override
-    public void frequencies(int[] slots, int slotCount, int[] out) {
-      for (int i = 0; i < slotCount; i++) {
-        out[i] = frequency(number, slots[i], buffer.tokens);
+    public long read(int run, long[] words) {
+      long summary = 0;
+      for (int link = links.first(number + 1); link != Links.NONE; link = links.next(link)) {
+        int word = links.word(link);
+        words[word] = links.slots(link);
+        summary |= 1L << word;
+      }
+      return summary;
+    }
+
+    @Override
+    public void presences(int[] slots, int count, int[] out) {
+      for (int i = 0; i < count; i++) {
+        int frequency = DeltaTerms.this.frequency(number, slots[i], buffer.tokens);
+        out[i] = presence(frequency, DeltaTerms.this.norm(slots[i]));
       }
     }
 

@@ -1,36 +1,42 @@
 package io.evenkeel.index.delta;
 
 import io.evenkeel.index.segment.TermField;
-import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 
 /**
  * Numbers terms in order of arrival. A {@link #copy} shares the arrays, and shows only the terms
  * that had come when it was made. That is safe without a lock: later terms only fill cells that
  * were empty, and an array that grows is replaced.
+ *
+ * <p>A cell is two longs. The first is the term itself if it is short, and otherwise its hash. The
+ * second is its number plus one, and above that a <em>note</em> for the writer's own use. So most
+ * tokens cost the writer one cache miss.
  */
 final class Dictionary {
-  /** Half of a term's hash and its number plus one, or 0. */
-  private long[] cells;
+  private static final int LONGEST_IN_CELL = Long.BYTES - 1;
 
+  private long[] cells;
   private byte[] bytes;
   private int[] starts;
+  private long[] hashes;
   private int size;
 
   Dictionary() {
-    this(new long[16], new byte[0], new int[1], 0);
+    this(new long[2 * 8], new byte[0], new int[1], new long[0], 0);
   }
 
-  private Dictionary(long[] cells, byte[] bytes, int[] starts, int size) {
+  private Dictionary(long[] cells, byte[] bytes, int[] starts, long[] hashes, int size) {
     this.cells = cells;
     this.bytes = bytes;
     this.starts = starts;
+    this.hashes = hashes;
     this.size = size;
   }
 
   Dictionary copy() {
-    return new Dictionary(cells, bytes, starts, size);
+    return new Dictionary(cells, bytes, starts, hashes, size);
   }
 
   int size() {
@@ -41,52 +47,114 @@ final class Dictionary {
     return starts[size];
   }
 
-  int find(byte[] term, int from, int to, long hash) {
-    int mask = cells.length - 1;
-    int key = (int) (hash >>> 32);
-    for (int at = key & mask; ; at = (at + 1) & mask) {
-      long cell = cells[at];
-      int number = (int) cell - 1;
-      if (number < 0 || number >= size) {
-        return TermField.NO_TERM;
-      } else if ((int) (cell >>> 32) == key
-          && Arrays.equals(bytes, starts[number], starts[number + 1], term, from, to)) {
-        return number;
+  /** The cell that has the term, or else the one where it would go. */
+  int cellOf(byte[] term, int from, int to, long hash) {
+    long key = key(term, from, to, hash);
+    for (int cell = firstCell(hash, cells); ; cell = (cell + 2) & (cells.length - 1)) {
+      int number = numberIn(cell);
+      if (number < 0 || (cells[cell] == key && (key >= 0 || spells(number, term, from, to)))) {
+        return cell;
       }
     }
   }
 
-  /** Adds a term that it lacks, and returns its number. */
-  int add(byte[] term, int from, int to, long hash) {
-    if (2 * size >= cells.length) {
-      grow();
+  private static int firstCell(long hash, long[] cells) {
+    return (int) (hash >>> 32) & (cells.length - 2);
+  }
+
+  private static long key(byte[] term, int from, int to, long hash) {
+    int length = to - from;
+    long key = 0;
+    if (from + Long.BYTES <= term.length) {
+      key = eight(term, from) & ~(-1L << (Byte.SIZE * length));
+    } else {
+      for (int at = to - 1; at >= from; at--) {
+        key = key << Byte.SIZE | (term[at] & 0xFF);
+      }
     }
+    long isLong = (LONGEST_IN_CELL - (long) length) >> 63;
+    return ((key | (long) length << 56) & ~isLong) | ((hash | Long.MIN_VALUE) & isLong);
+  }
+
+  /** For a term of eight bytes or more. It is quicker than {@code Arrays.equals} for short ones. */
+  private boolean spells(int number, byte[] term, int from, int to) {
+    int start = starts[number];
+    int last = to - from - Long.BYTES;
+    if (starts[number + 1] - start != to - from) {
+      return false;
+    }
+    long differs = eight(bytes, start + last) ^ eight(term, from + last);
+    for (int at = 0; at < last; at += Long.BYTES) {
+      differs |= eight(bytes, start + at) ^ eight(term, from + at);
+    }
+    return differs == 0;
+  }
+
+  private static long eight(byte[] bytes, int at) {
+    return (long) BitUtil.VH_LE_LONG.get(bytes, at);
+  }
+
+  /** The number of the term in a cell, or {@link TermField#NO_TERM}. */
+  int numberIn(int cell) {
+    int number = (int) cells[cell + 1] - 1;
+    return number < size ? number : TermField.NO_TERM;
+  }
+
+  int noteIn(int cell) {
+    return (int) (cells[cell + 1] >>> 32);
+  }
+
+  void setNote(int cell, int note) {
+    cells[cell + 1] = (long) note << 32 | (cells[cell + 1] & 0xFFFF_FFFFL);
+  }
+
+  /** The number in a hash's first cell, or 0. Reading it brings the cell into the cache. */
+  int likelyNumber(long hash) {
+    int number = (int) cells[firstCell(hash, cells) + 1] - 1;
+    return number & ((number - size) & ~number) >> 31;
+  }
+
+  int start(int number) {
+    return starts[number];
+  }
+
+  /** Brings a term's bytes into the cache. */
+  int touch(int number) {
+    return starts[number] < bytes.length ? bytes[starts[number]] : 0;
+  }
+
+  /** Makes room for that many more terms, which may move the others to new cells. */
+  void reserve(int more) {
+    if (4 * (size + more) >= cells.length) {
+      long[] larger = new long[8 * Integer.highestOneBit(size + more)];
+      for (int old = 0; old < cells.length; old += 2) {
+        if (cells[old + 1] != 0) {
+          int cell = firstCell(hashes[numberIn(old)], larger);
+          while (larger[cell + 1] != 0) {
+            cell = (cell + 2) & (larger.length - 1);
+          }
+          larger[cell] = cells[old];
+          larger[cell + 1] = cells[old + 1];
+        }
+      }
+      cells = larger;
+    }
+  }
+
+  /** Puts a term in the empty cell where it goes, and returns its number. */
+  int add(int cell, byte[] term, int from, int to, long hash) {
     int start = starts[size];
-    bytes = ArrayUtil.grow(bytes, start + to - from);
+    if (size == hashes.length || start + to - from > bytes.length) {
+      bytes = ArrayUtil.grow(bytes, 2 * (start + to - from));
+      hashes = ArrayUtil.grow(hashes, 2 * size + 1);
+      starts = ArrayUtil.grow(starts, hashes.length + 1);
+    }
     System.arraycopy(term, from, bytes, start, to - from);
-    starts = ArrayUtil.grow(starts, size + 2);
+    hashes[size] = hash;
     starts[++size] = start + to - from;
-    place(cells, (hash & ~0xFFFF_FFFFL) | size);
+    cells[cell] = key(term, from, to, hash);
+    cells[cell + 1] = size;
     return size - 1;
-  }
-
-  private void grow() {
-    long[] larger = new long[4 * cells.length];
-    for (long cell : cells) {
-      if (cell != 0) {
-        place(larger, cell);
-      }
-    }
-    cells = larger;
-  }
-
-  private static void place(long[] cells, long cell) {
-    int mask = cells.length - 1;
-    int at = (int) (cell >>> 32) & mask;
-    while (cells[at] != 0) {
-      at = (at + 1) & mask;
-    }
-    cells[at] = cell;
   }
 
   /** Points {@code out} at a term's bytes. */

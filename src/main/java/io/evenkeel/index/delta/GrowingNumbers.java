@@ -78,7 +78,7 @@ final class GrowingNumbers {
     }
 
     @Override
-    public float squaredChord(int index, float x, float y, float z) {
+    protected float squaredChord(int index, float x, float y, float z) {
       int at = 3 * index;
       return Balls.squared(coordinates[at] - x, coordinates[at + 1] - y, coordinates[at + 2] - z);
     }

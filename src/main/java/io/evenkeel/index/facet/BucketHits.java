@@ -57,21 +57,14 @@ final class BucketHits {
         narrowing == null
             ? scoring
             : new Node.Bool(List.of(scoring), List.of(), List.of(narrowing), List.of(), 0);
-    Clause query = null;
-    int steps = 0;
-    Slots found = scratch.sets.take();
-    for (Matches.Piece piece : bucket.pieces()) {
-      if (!piece.segment().equals(shown.segment())) {
-        continue;
-      } else if (query == null) {
-        query = compiler.compile(node, piece.segment(), plan.scored());
-        steps = compiler.takeSteps();
-      }
-      if ((query.runs >>> piece.run() & 1) != 0) {
-        scratch.budget.spend(steps);
-        query.match(piece.run(), piece.slots(), found);
+    for (Matches.Part part : bucket.parts()) {
+      if (part.segment().equals(shown.segment())) {
+        Clause query = compiler.compile(node, part.segment(), plan.scored());
+        Slots found = scratch.sets.take();
+        scratch.budget.spend(Long.bitCount(part.set().runs));
+        query.match(part.set(), found);
         if (!found.isEmpty()) {
-          ranking.offer(shown, query, piece.run(), found, found.count());
+          ranking.offer(shown, query, found, found.count());
         }
       }
     }

@@ -26,9 +26,7 @@ final class DistinctValues {
     if (plan.numeric()) {
       Facets.forEachNumber(plan.field(), matches, (number, _) -> hashes.add(hash(number)));
     } else {
-      matches
-          .parts()
-          .forEach(part -> addKeywords(plan.field(), part, matches.slots(), hashes, scratch));
+      matches.parts().forEach(part -> addKeywords(plan.field(), part, hashes, scratch));
     }
     if (anyLacks && plan.missing() != null) {
       hashes.add(plan.numeric() ? hash(Long.parseLong(plan.missing())) : Hashes.of(plan.missing()));
@@ -41,15 +39,16 @@ final class DistinctValues {
   }
 
   private static void addKeywords(
-      String name, Matches.Part part, int[] slots, LongHashSet hashes, Scratch scratch) {
+      String name, Matches.Part part, LongHashSet hashes, Scratch scratch) {
     TermField field = part.segment().terms(name);
     if (field == null) {
       return;
     }
     var seen = new BitSet(); // By a keyword's number plus one.
-    for (int from = part.from(); from < part.to(); from += Slots.RUN) {
+    for (int from = 0; from < part.size(); from += Slots.RUN) {
       IntsRef keywords =
-          field.keywords(slots, from, Math.min(part.to(), from + Slots.RUN), scratch.tokens);
+          field.keywords(
+              part.slots(), from, Math.min(part.size(), from + Slots.RUN), scratch.tokens);
       for (int i = 0; i < keywords.length; i++) {
         seen.set(keywords.ints[keywords.offset + i]);
       }

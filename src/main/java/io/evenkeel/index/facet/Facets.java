@@ -243,8 +243,8 @@ public final class Facets {
   static void forEachNumber(String name, Matches matches, NumberSink sink) {
     for (Matches.Part part : matches.parts()) {
       NumberField field = part.segment().numbers(name);
-      int[] slots = matches.slots();
-      for (int i = part.from(); field != null && i < part.to(); i++) {
+      int[] slots = part.slots();
+      for (int i = 0; field != null && i < part.size(); i++) {
         for (int start = field.start(slots[i]), end = field.end(slots[i]), at = start;
             at < end;
             at++) {

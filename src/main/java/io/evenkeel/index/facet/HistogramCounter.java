@@ -55,9 +55,9 @@ final class HistogramCounter {
     var counter = new HistogramCounter(plan);
     for (Matches.Part part : matches.parts()) {
       NumberField field = part.segment().numbers(plan.field());
-      scratch.budget.spend(part.to() - part.from());
-      for (int i = part.from(); field != null && i < part.to(); i++) {
-        counter.add(field, matches.slots()[i]);
+      scratch.budget.spend(part.size());
+      for (int i = 0; field != null && i < part.size(); i++) {
+        counter.add(field, part.slots()[i]);
       }
     }
     Bar ofMissing = plan.missing() == null || lacking == 0 ? null : counter.barOf(plan.missing());

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
 
@@ -35,10 +34,10 @@ public final class KeywordCounter {
     for (Matches.Part part : matches.parts()) {
       TermField field = part.segment().terms(name);
       if (field != null && field == lead) {
-        count(field, matches.slots(), part, inLead);
+        count(field, part, inLead);
       } else if (field != null) {
         inOther.start(field.size());
-        count(field, matches.slots(), part, inOther);
+        count(field, part, inOther);
         translate(field, lead, strays);
       }
     }
@@ -62,10 +61,17 @@ public final class KeywordCounter {
     return lead;
   }
 
-  private void count(TermField field, int[] slots, Matches.Part part, Tally tally) {
-    for (int from = part.from(); from < part.to(); from += Slots.RUN) {
-      IntsRef keywords = field.keywords(slots, from, Math.min(part.to(), from + Slots.RUN), buffer);
-      tally.addAll(keywords.ints, keywords.length, part.to() - part.from() > field.size());
+  private void count(TermField field, Matches.Part part, Tally tally) {
+    boolean inverted = part.isMostOfSegment() && field.isNumberedInOrder();
+    int[] slots = inverted ? part.others() : part.slots();
+    int count = inverted ? part.segment().size() - part.size() : part.size();
+    for (int from = 0; from < count; from += Slots.RUN) {
+      IntsRef keywords = field.keywords(slots, from, Math.min(count, from + Slots.RUN), buffer);
+      tally.addAll(
+          keywords.ints, keywords.length, inverted ? -1 : 1, inverted || count > field.size());
+    }
+    for (int number = 0; inverted && number < field.size(); number++) {
+      tally.add(number, field.listings(number));
     }
   }
 
@@ -107,63 +113,5 @@ public final class KeywordCounter {
             key < 0
                 ? strays.get(-1 - key).value
                 : Objects.requireNonNull(lead).notes().value(lead, key));
-  }
-
-  /** Counts by number, with a bit for each that is in use, so that few are quick to list. */
-  private static final class Tally {
-    /** By number plus one. All are 0 between uses. */
-    private int[] byNumber = {};
-
-    private long[] used = {};
-    private int words;
-    private boolean allUsed;
-    private int[] numbers = {};
-    private int[] counts = {};
-
-    void start(int size) {
-      if (words > 0) {
-        drain(); // The last search failed half way.
-      }
-      words = (size + Long.SIZE) >>> 6;
-      allUsed = false;
-      byNumber = ArrayUtil.grow(byNumber, words * Long.SIZE);
-      used = ArrayUtil.grow(used, words);
-      numbers = ArrayUtil.growNoCopy(numbers, byNumber.length + 1);
-      counts = ArrayUtil.growNoCopy(counts, byNumber.length + 1);
-    }
-
-    void addAll(int[] numbersPlusOne, int length, boolean many) {
-      int[] tally = byNumber;
-      for (int i = 0; i < length; i++) {
-        tally[numbersPlusOne[i]]++;
-      }
-      allUsed |= many;
-      for (int i = 0; i < length && !many; i++) {
-        used[numbersPlusOne[i] >>> 6] |= 1L << numbersPlusOne[i];
-      }
-    }
-
-    void add(int number, int count) {
-      byNumber[number + 1] += count;
-      used[(number + 1) >>> 6] |= 1L << (number + 1);
-    }
-
-    /** Moves the counts that are not 0 to {@link #numbers} and {@link #counts}, in order. */
-    int drain() {
-      byNumber[0] = 0;
-      int size = 0;
-      for (int word = 0; word < words; word++) {
-        for (long rest = allUsed ? -1 : used[word]; rest != 0; rest &= rest - 1) {
-          int at = (word << 6) + Long.numberOfTrailingZeros(rest);
-          numbers[size] = at - 1;
-          counts[size] = byNumber[at];
-          size += -byNumber[at] >>> 31;
-          byNumber[at] = 0;
-        }
-        used[word] = 0;
-      }
-      words = 0;
-      return size;
-    }
   }
 }

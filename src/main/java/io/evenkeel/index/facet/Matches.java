@@ -11,57 +11,100 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
 
-/** A set of listings, as a list of slots for each segment that has some. */
-@SuppressWarnings("ReferenceEquality") // Identity is what is meant.
+/** A set of listings, as a set of slots for each segment that has some. */
 public final class Matches {
-  /** One segment's slots are those from {@code from} up to {@code to}. */
-  record Part(Segment segment, int from, int to) {}
+  /** One segment's matches. They are listed when a facet first asks. */
+  static final class Part {
+    private Segment segment;
+    private Slots set;
+    private int size;
+    private int[] slots = {};
+    private int[] others = {};
+    private boolean slotsListed;
+    private boolean othersListed;
+
+    private Part(Segment segment, Slots set) {
+      this.segment = segment;
+      this.set = set;
+    }
+
+    Segment segment() {
+      return segment;
+    }
+
+    Slots set() {
+      return set;
+    }
+
+    int size() {
+      return size;
+    }
+
+    /** Whether it is quicker to count the segment's other slots, and take them from its totals. */
+    boolean isMostOfSegment() {
+      return size > Slots.RUN / 4 + segment.size() / 2;
+    }
+
+    /** The first {@link #size} are the matches. */
+    int[] slots() {
+      if (!slotsListed) {
+        slots = list(set, slots, size);
+        slotsListed = true;
+      }
+      return slots;
+    }
+
+    /** Begins with all the segment's other slots, dead ones too. */
+    int[] others() {
+      if (!othersListed) {
+        Slots rest = Slots.range(0, segment.size());
+        rest.andNot(set);
+        others = list(rest, others, segment.size() - size);
+        othersListed = true;
+      }
+      return others;
+    }
+
+    private static int[] list(Slots set, int[] room, int count) {
+      int[] list = ArrayUtil.growNoCopy(room, count + Slots.LIST_SPARE);
+      int end = 0;
+      for (long runs = set.runs; runs != 0; runs &= runs - 1) {
+        end = set.list(Slots.lowest(runs), list, end);
+      }
+      return list;
+    }
+  }
 
   private final List<Part> parts = new ArrayList<>();
-  private final List<Piece> pieces = new ArrayList<>();
-  private final List<Slots> copies = new ArrayList<>(0);
-  private int[] slots = {};
-  private int size;
-  private int listed;
 
-  /** The slots in one run. */
-  record Piece(Segment segment, int run, Slots slots) {}
+  /** Parts keep their arrays from one search to the next. */
+  private final List<Part> spare = new ArrayList<>(0);
+
+  private int size;
 
   /** Every listing that a search sees. */
   static Matches all(List<ShownSegment> segments) {
     var all = new Matches();
-    var room = new Slots();
-    for (ShownSegment shown : segments) {
-      for (long runs = shown.runs(); runs != 0; runs &= runs - 1) {
-        int run = Long.numberOfTrailingZeros(runs);
-        Slots slots = shown.run(run, room);
-        if (!slots.isEmpty()) {
-          all.addCopy(shown.segment(), run, slots, slots.count());
-        }
-      }
-    }
+    segments.forEach(shown -> all.add(shown.segment(), shown.slots(), shown.slots().count()));
     return all;
   }
 
   public void clear() {
-    parts.clear();
-    pieces.clear();
-    size = 0;
-    listed = 0;
-  }
-
-  /** Takes the next run's slots, which are that many. */
-  public void addCopy(Segment segment, int run, Slots matches, int count) {
-    if (pieces.size() == copies.size()) {
-      copies.add(new Slots());
+    while (!parts.isEmpty()) {
+      spare.add(parts.removeLast());
     }
-    Slots copy = copies.get(pieces.size());
-    copy.set(matches);
-    add(segment, run, copy, count);
+    size = 0;
   }
 
-  private void add(Segment segment, int run, Slots matches, int count) {
-    pieces.add(new Piece(segment, run, matches));
+  /** Takes a segment's slots, which are that many, and must stay as they are. */
+  public void add(Segment segment, Slots matches, int count) {
+    Part part = spare.isEmpty() ? new Part(segment, matches) : spare.removeLast();
+    part.segment = segment;
+    part.set = matches;
+    part.size = count;
+    part.slotsListed = false;
+    part.othersListed = false;
+    parts.add(part);
     size += count;
   }
 
@@ -69,49 +112,22 @@ public final class Matches {
     return size;
   }
 
-  /** The slots are listed when this is first called, since a filter's bucket needs only a count. */
   List<Part> parts() {
-    if (listed < size) {
-      slots = ArrayUtil.growNoCopy(slots, size + Slots.LIST_SPARE);
-      for (Piece piece : pieces) {
-        boolean continues = !parts.isEmpty() && parts.getLast().segment == piece.segment;
-        int from = continues ? parts.removeLast().from : listed;
-        listed = piece.slots.list(piece.run, slots, listed);
-        parts.add(new Part(piece.segment, from, listed));
-      }
-    }
     return parts;
-  }
-
-  /** In order of segment and then of run. */
-  List<Piece> pieces() {
-    return pieces;
-  }
-
-  /** What {@link #parts} point into. */
-  int[] slots() {
-    return slots;
   }
 
   /** Those that pass a filter, in sets taken from the scratch. */
   Matches passing(Node filter, Compiler compiler, Scratch scratch) {
     var passed = new Matches();
-    Segment segment = null;
-    Clause clause = null;
-    int steps = 0;
-    for (Piece piece : pieces) {
-      if (clause == null || piece.segment != segment) {
-        segment = piece.segment;
-        clause = compiler.compile(filter, segment, false);
-        steps = compiler.takeSteps();
-      }
-      if ((clause.runs >>> piece.run & 1) != 0) {
-        Slots out = scratch.sets.take();
-        scratch.budget.spend(steps);
-        clause.match(piece.run, piece.slots, out);
-        if (!out.isEmpty()) {
-          passed.add(segment, piece.run, out, out.count());
-        }
+    for (Part part : parts) {
+      Slots out = scratch.sets.take();
+      var mark = scratch.mark();
+      Clause clause = compiler.compile(filter, part.segment, false);
+      scratch.budget.spend(Long.bitCount(part.set.runs));
+      clause.match(part.set, out);
+      scratch.release(mark);
+      if (!out.isEmpty()) {
+        passed.add(part.segment, out, out.count());
       }
     }
     return passed;

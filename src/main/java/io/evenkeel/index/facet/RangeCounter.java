@@ -2,6 +2,7 @@ package io.evenkeel.index.facet;
 
 import io.evenkeel.index.match.Scratch;
 import io.evenkeel.index.segment.Bins;
+import io.evenkeel.index.segment.Cuts;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.query.plan.AggPlan;
@@ -10,11 +11,16 @@ import java.util.List;
 
 /** Counts matches by range: by their bins, and by their values only in bins that a range splits. */
 final class RangeCounter {
+  /** Fewer matches are quicker counted by their values. */
+  private static final int MATCHES_WORTH_BINS = 48;
+
   private final long[] mins;
   private final long[] maxes;
   private final int[] counts;
+  private final Scratch scratch;
 
-  private RangeCounter(List<AggPlan.Range> ranges) {
+  private RangeCounter(List<AggPlan.Range> ranges, Scratch scratch) {
+    this.scratch = scratch;
     counts = new int[ranges.size()];
     mins = new long[counts.length];
     maxes = new long[counts.length];
@@ -25,62 +31,100 @@ final class RangeCounter {
   }
 
   static int[] count(AggPlan.Ranges plan, Matches matches, Scratch scratch) {
-    var counter = new RangeCounter(plan.ranges());
+    var counter = new RangeCounter(plan.ranges(), scratch);
     for (Matches.Part part : matches.parts()) {
       NumberField field = part.segment().numbers(plan.field());
       Bins bins = field == null ? null : field.bins();
-      if (bins != null && part.to() - part.from() > Bins.MOST) {
-        counter.countByBins(bins, matches.slots(), part, scratch);
+      if (bins != null && part.isMostOfSegment()) {
+        counter.addSegment(bins);
+        counter.addByBins(bins, part.others(), part.segment().size() - part.size(), -1);
+      } else if (bins != null && part.size() > MATCHES_WORTH_BINS) {
+        counter.addByBins(bins, part.slots(), part.size(), 1);
       } else if (field != null) {
-        counter.countByValues(field, matches.slots(), part, scratch);
+        counter.addByValues(field, part.slots(), part.size());
       }
     }
     return counter.counts;
   }
 
-  private void countByValues(NumberField field, int[] slots, Matches.Part part, Scratch scratch) {
-    for (int i = part.from(); i < part.to(); i++) {
+  private void addSegment(Bins bins) {
+    for (int range = 0; range < counts.length; range++) {
+      int lower = mins[range] == Long.MIN_VALUE ? 0 : bins.countAtMost(mins[range] - 1);
+      counts[range] += Math.max(0, bins.countAtMost(maxes[range]) - lower);
+    }
+  }
+
+  private void addByValues(NumberField field, int[] slots, int count) {
+    Bins bins = field.bins();
+    if (bins != null) {
+      bins.values(slots, count, 0, scratch.longs); // This brings them into the cache together.
+    }
+    for (int i = 0; i < count; i++) {
       int start = field.start(slots[i]);
       for (int index = start, end = field.end(slots[i]); index < end; index++) {
-        // Values ascend, so a range has counted the listing already if it has the one before.
-        add(field.value(index), 1, index > start, index > start ? field.value(index - 1) : 0);
+        add(field.value(index), 1);
+        if (index > start) {
+          takeBackShared(field.value(index - 1), field.value(index));
+        }
       }
       scratch.budget.spend(counts.length / Long.SIZE);
     }
   }
 
-  private void add(long value, int listings, boolean hasEarlier, long earlier) {
+  private void add(long value, int step) {
     for (int range = 0; range < counts.length; range++) {
-      int within = (value >= mins[range] ? 1 : 0) & (value <= maxes[range] ? 1 : 0);
-      counts[range] += hasEarlier && earlier >= mins[range] ? 0 : within * listings;
+      counts[range] +=
+          step & ~(Cuts.isBelow(value, mins[range]) | Cuts.isBelow(maxes[range], value));
     }
   }
 
-  private void countByBins(Bins bins, int[] slots, Matches.Part part, Scratch scratch) {
-    long split = 0;
+  /** A listing counts once in a range that has two of its values. */
+  private void takeBackShared(long lower, long higher) {
     for (int range = 0; range < counts.length; range++) {
-      int first = bins.firstReaching(mins[range]);
-      int last = bins.firstAbove(maxes[range]) - 1;
-      split |= first < bins.size() && bins.low(first) < mins[range] ? 1L << first : 0;
-      split |= last >= 0 && bins.high(last) > maxes[range] ? 1L << last : 0;
+      counts[range] -= lower >= mins[range] && higher <= maxes[range] ? 1 : 0;
     }
-    int mark = scratch.ints.mark();
-    int[] byBin = scratch.ints.take();
+  }
+
+  private void addByBins(Bins bins, int[] slots, int count, int step) {
+    Cuts fine = bins.fine();
+    var mark = scratch.mark();
+    // A byte's worth of counts, and then of 1s for the bins that are split.
+    int[] table = scratch.ints.take();
+    int split = Bins.MOST_FINE + 1;
+    Arrays.fill(table, 0, 2 * split, 0);
+    int[] bounds = new int[2 * counts.length];
+    for (int range = 0; range < counts.length; range++) {
+      int first = fine.firstReaching(mins[range]);
+      int end = fine.firstAbove(maxes[range]);
+      bounds[2 * range] = first;
+      bounds[2 * range + 1] = end;
+      if (first < end) {
+        table[split + first] |= fine.low(first) < mins[range] ? 1 : 0;
+        table[split + end - 1] |= fine.high(end - 1) > maxes[range] ? 1 : 0;
+      }
+    }
     int[] doubtful = scratch.ints.take();
-    Arrays.fill(byBin, 0, Bins.MOST + 1, 0);
-    for (int from = part.from(); from < part.to(); from += Slots.RUN) {
-      int to = Math.min(part.to(), from + Slots.RUN);
-      int listed = bins.count(slots, from, to, byBin, split, doubtful);
+    for (int from = 0; from < count; from += Slots.RUN) {
+      int length = Math.min(count - from, Slots.RUN);
+      bins.fineBins(slots, from, from + length, doubtful);
+      int listed = 0;
+      for (int i = 0; i < length; i++) {
+        int bin = doubtful[i];
+        table[bin]++;
+        doubtful[listed] = slots[from + i];
+        listed += table[split + bin];
+      }
+      bins.values(doubtful, listed, 0, scratch.longs);
       for (int i = 0; i < listed; i++) {
-        add(bins.value(doubtful[i], 0), 1, false, 0);
+        add(scratch.longs[i], step);
       }
       scratch.budget.spend(listed * counts.length / Long.SIZE);
     }
-    for (int bin = 0; bin < bins.size(); bin++) {
-      if ((split >>> bin & 1) == 0) {
-        add(bins.low(bin), byBin[bin], false, 0);
+    for (int range = 0; range < counts.length; range++) {
+      for (int bin = bounds[2 * range]; bin < bounds[2 * range + 1]; bin++) {
+        counts[range] += step * table[bin] * (1 - table[split + bin]);
       }
     }
-    scratch.ints.release(mark);
+    scratch.release(mark);
   }
 }

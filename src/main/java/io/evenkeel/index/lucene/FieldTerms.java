@@ -43,7 +43,7 @@ final class FieldTerms extends Terms {
 
   @Override
   public long getSumDocFreq() {
-    return field.totals().postings();
+    return field.totals().tokens(); // An overestimate, which Lucene uses only to guess costs.
   }
 
   @Override
@@ -123,7 +123,7 @@ final class FieldTerms extends Terms {
     }
 
     private boolean isBelow(int at, BytesRef text) {
-      return field.term(field.numberAt(at), probe).compareTo(text) < 0;
+      return field.termAt(at, probe).compareTo(text) < 0;
     }
 
     @Override
@@ -132,7 +132,7 @@ final class FieldTerms extends Terms {
       rank = (int) Math.min(ord, field.size());
       if (rank < field.size()) {
         number = field.numberAt(rank);
-        field.term(number, term);
+        field.termAt(rank, term);
       }
     }
 

@@ -1,6 +1,7 @@
 package io.evenkeel.index.lucene;
 
 import com.carrotsearch.hppc.IntArrayList;
+import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.index.segment.TokenBuffer;
 import org.apache.lucene.util.IntsRef;
@@ -9,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 /** Finds where terms stand in a listing. It reads its tokens once for all the words of a phrase. */
 @SuppressWarnings("ReferenceEquality") // Identity is what is meant.
 final class Positions {
-  private final TokenBuffer buffer = new TokenBuffer();
+  /** For all the postings of the same reader. */
+  final Postings.Buffer buffer = new Postings.Buffer();
+
+  private final TokenBuffer text = new TokenBuffer();
   private @Nullable TermField field;
   private int slot;
   private IntsRef tokens = new IntsRef();
@@ -18,7 +22,7 @@ final class Positions {
     if (in != field || atSlot != slot) {
       field = in;
       slot = atSlot;
-      tokens = in.tokens(atSlot, buffer);
+      tokens = in.tokens(atSlot, text);
     }
     out.elementsCount = 0;
     int[] numbers = tokens.ints;

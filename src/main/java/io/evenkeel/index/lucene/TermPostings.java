@@ -5,12 +5,10 @@ import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.schema.PositionsOnly;
-import java.util.Arrays;
 
 /** One term's postings, for Lucene. */
 final class TermPostings extends PositionsOnly {
-  private final Postings.Buffer buffer = new Postings.Buffer();
-  private final Slots ofRun = new Slots();
+  private final long[] words = new long[Slots.WORDS];
   private final IntArrayList found = new IntArrayList();
   private final int[] asked = new int[1];
   private final int[] answer = new int[1];
@@ -18,13 +16,14 @@ final class TermPostings extends PositionsOnly {
   private Positions positions;
   private Postings postings;
   private int run;
+  private long summary;
   private int slot;
   private int nextPosition;
 
   TermPostings(TermField field, int number, Positions positions) {
     this.field = field;
     this.positions = positions;
-    postings = field.postings(number, buffer);
+    postings = field.postings(number, positions.buffer);
     run = -1;
     slot = -1;
   }
@@ -33,7 +32,7 @@ final class TermPostings extends PositionsOnly {
   TermPostings over(TermField otherField, int number, Positions otherPositions) {
     field = otherField;
     positions = otherPositions;
-    postings = field.postings(number, buffer);
+    postings = field.postings(number, positions.buffer);
     run = -1;
     slot = -1;
     return this;
@@ -57,9 +56,9 @@ final class TermPostings extends PositionsOnly {
     for (; runs != 0; runs &= runs - 1) {
       load(Long.numberOfTrailingZeros(runs));
       int from = run == first ? target & (Slots.RUN - 1) : 0;
-      for (long words = ofRun.summary & (-1L << (from >>> 6)); words != 0; words &= words - 1) {
-        int word = Slots.lowest(words);
-        long slots = ofRun.words[word] & (word == from >>> 6 ? -1L << from : -1);
+      for (long rest = summary & (-1L << (from >>> 6)); rest != 0; rest &= rest - 1) {
+        int word = Slots.lowest(rest);
+        long slots = words[word] & (word == from >>> 6 ? -1L << from : -1);
         if (slots != 0) {
           slot = (run << Slots.RUN_SHIFT) + (word << 6) + Long.numberOfTrailingZeros(slots);
           return slot;
@@ -73,10 +72,7 @@ final class TermPostings extends PositionsOnly {
   private void load(int wanted) {
     if (run != wanted) {
       run = wanted;
-      int words = Math.min(Slots.WORDS, (field.slots() - (run << Slots.RUN_SHIFT) + 63) >>> 6);
-      Arrays.fill(ofRun.words, -1);
-      ofRun.summary = -1L >>> (Slots.WORDS - words);
-      postings.match(run, ofRun, ofRun);
+      summary = postings.read(run, words);
     }
   }
 
@@ -88,8 +84,8 @@ final class TermPostings extends PositionsOnly {
   @Override
   public int freq() {
     asked[0] = slot;
-    postings.frequencies(asked, 1, answer);
-    return answer[0];
+    postings.presences(asked, 1, answer);
+    return Postings.frequency(answer[0]);
   }
 
   @Override

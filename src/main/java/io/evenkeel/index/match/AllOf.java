@@ -9,8 +9,8 @@ import java.util.List;
 final class AllOf extends Clause {
   private final Clause[] required;
 
-  private AllOf(Clause[] required, long runs, float cost) {
-    super(runs, cost, 0);
+  private AllOf(Clause[] required, float cost) {
+    super(cost, 0);
     this.required = required;
   }
 
@@ -28,10 +28,11 @@ final class AllOf extends Clause {
       return flat.isEmpty() ? ALL : flat.getFirst();
     }
     var required = new Clause[flat.size()];
-    long runs = -1;
     for (int i = 0; i < required.length; i++) {
       Clause clause = flat.get(i);
-      runs &= clause.runs;
+      if (clause.equals(NONE)) {
+        return NONE;
+      }
       int at = i;
       for (; at > 0 && required[at - 1].cost > clause.cost; at--) {
         required[at] = required[at - 1];
@@ -40,14 +41,14 @@ final class AllOf extends Clause {
     }
     float dearest = required[required.length - 1].cost;
     float cost = dearest < READS_SOME_VALUES ? required[0].cost : dearest;
-    return runs == 0 ? NONE : new AllOf(required, runs, cost);
+    return new AllOf(required, cost);
   }
 
   @Override
-  public void match(int run, Slots in, Slots out) {
-    required[0].match(run, in, out);
+  public void match(Slots in, Slots out) {
+    required[0].match(in, out);
     for (int i = 1; i < required.length && !out.isEmpty(); i++) {
-      required[i].match(run, out, out);
+      required[i].match(out, out);
     }
   }
 

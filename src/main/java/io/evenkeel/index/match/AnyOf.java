@@ -3,75 +3,86 @@ package io.evenkeel.index.match;
 import io.evenkeel.index.segment.Slots;
 import java.util.List;
 
-/** The slots that match at least some number of choices. It remembers which matched each. */
+/** The slots that match at least some number of choices. */
 final class AnyOf extends Clause {
   final Clause[] choices;
+
+  /** What each choice matched, if that is remembered. */
   final Slots[] matched;
+
   private final int minimum;
+  private final Scratch scratch;
 
-  /** Entry {@code n} has the slots that more than {@code n} choices matched. */
-  private final Slots[] tallies;
-
-  private final Slots carried;
-
-  private AnyOf(Clause[] choices, int minimum, long runs, float cost, Scratch scratch) {
-    super(runs, cost, 0);
+  private AnyOf(Clause[] choices, int minimum, boolean remembers, float cost, Scratch scratch) {
+    super(cost, 0);
     this.choices = choices;
     this.minimum = minimum;
-    matched = take(choices.length, scratch);
-    tallies = take(minimum, scratch);
-    carried = scratch.sets.take();
+    this.scratch = scratch;
+    matched = take(remembers ? choices.length : 0);
   }
 
-  /** With a minimum of 0 it matches everything, and serves to score. */
-  static AnyOf of(List<Clause> choices, int minimum, Scratch scratch) {
-    long runs = minimum == 0 ? -1 : 0;
+  /**
+   * With a minimum of 0 it matches everything, and serves to score.
+   *
+   * @param remembers whether to keep what each choice matched, which scoring needs
+   */
+  static AnyOf of(List<Clause> choices, int minimum, boolean remembers, Scratch scratch) {
+    var all = new Clause[choices.size()];
     float part = 0;
     float dearest = minimum == 0 ? LAST : 0;
-    for (int i = 0; i < choices.size(); i++) {
-      Clause choice = choices.get(i);
-      runs |= choice.runs;
-      part += choice.cost;
-      dearest = Math.max(dearest, choice.cost);
+    for (int i = 0; i < all.length; i++) {
+      all[i] = choices.get(i);
+      part += all[i].cost;
+      dearest = Math.max(dearest, all[i].cost);
     }
     float cost = Math.max(dearest, Math.min(part, READS_SOME_VALUES));
-    return new AnyOf(choices.toArray(new Clause[0]), minimum, runs, cost, scratch);
+    return new AnyOf(all, minimum, remembers, cost, scratch);
   }
 
-  private static Slots[] take(int count, Scratch scratch) {
+  private Slots[] take(int count) {
     var sets = new Slots[count];
     for (int i = 0; i < count; i++) {
       sets[i] = scratch.sets.take();
+      sets[i].clear();
     }
     return sets;
   }
 
   @Override
-  public void match(int run, Slots in, Slots out) {
-    for (Slots tally : tallies) {
-      tally.summary = 0;
+  public void match(Slots in, Slots out) {
+    if (minimum <= 1 && matched.length > 0) {
+      matchRemembered(in, out);
+      return;
     }
+    int mark = scratch.sets.mark();
+    // Entry n has the slots that more than n choices matched.
+    Slots[] tallies = take(minimum);
+    Slots spare = scratch.sets.take();
+    Slots carried = scratch.sets.take();
     for (int i = 0; i < choices.length; i++) {
-      matched[i].summary = 0;
-      if ((choices[i].runs >>> run & 1) != 0) {
-        choices[i].match(run, in, matched[i]);
-        tally(matched[i]);
+      Slots found = matched.length > 0 ? matched[i] : spare;
+      choices[i].match(in, found);
+      scratch.budget.spend(minimum + Long.bitCount(in.runs));
+      for (int level = Math.min(i, minimum - 1); level > 0; level--) {
+        carried.setAnd(found, tallies[level - 1]);
+        tallies[level].or(carried);
+      }
+      if (minimum > 0) {
+        tallies[0].or(found);
       }
     }
     out.set(minimum == 0 ? in : tallies[minimum - 1]);
+    scratch.sets.release(mark);
   }
 
-  private void tally(Slots slots) {
-    for (int level = minimum - 1; level > 0; level--) {
-      carried.setAnd(slots, tallies[level - 1]);
-      tallies[level].or(carried);
+  private void matchRemembered(Slots in, Slots out) {
+    for (int i = 0; i < choices.length; i++) {
+      choices[i].match(in, matched[i]);
+      scratch.budget.spend(Long.bitCount(in.runs));
     }
-    if (minimum > 0) {
-      if (tallies[0].isEmpty()) {
-        tallies[0].set(slots);
-      } else {
-        tallies[0].or(slots);
-      }
+    out.set(minimum == 0 ? in : matched[choices.length - 1]);
+    for (int i = 0; minimum > 0 && i < choices.length - 1; i++) {
+      out.or(matched[i]);
     }
   }
 
@@ -79,7 +90,7 @@ final class AnyOf extends Clause {
   int pick(int choice, int[] slots, int count, int[] picked, int[] indexes) {
     Slots set = matched[choice];
     int length = 0;
-    for (int i = 0; i < count && !set.isEmpty(); i++) {
+    for (int i = 0, end = set.isEmpty() ? 0 : count; i < end; i++) {
       picked[length] = slots[i];
       indexes[length] = i;
       length += set.has(slots[i]);

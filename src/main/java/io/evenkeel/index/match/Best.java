@@ -29,7 +29,7 @@ final class Best extends Scoring {
     for (int i = 0; i < choices.size(); i++) {
       allCeilings += choices.get(i).ceiling * Sum.SLACK;
     }
-    return new Best(AnyOf.of(choices, minimum, scratch), part, allCeilings, scratch);
+    return new Best(AnyOf.of(choices, minimum, true, scratch), part, allCeilings, scratch);
   }
 
   private static float ceiling(AnyOf any, float part, float allCeilings) {
@@ -91,15 +91,15 @@ final class Best extends Scoring {
 
   /** A slot can reach the target only if some choice is its best, and that one scores enough. */
   @Override
-  public void keepReaching(int run, float target, Slots slots) {
-    super.keepReaching(run, target, slots);
+  public void keepReaching(float target, Slots slots) {
+    super.keepReaching(target, slots);
     if (slots.isEmpty() || target <= 0 || Float.isInfinite(allCeilings)) {
       return;
     }
     int mark = scratch.sets.mark();
     Slots reaching = scratch.sets.take();
     Slots led = scratch.sets.take();
-    reaching.summary = 0;
+    reaching.clear();
     float lower = allCeilings;
     for (int i = 0; i < any.choices.length; i++) {
       Clause choice = any.choices[i];
@@ -111,7 +111,7 @@ final class Best extends Scoring {
       }
       led.setAnd(slots, any.matched[i]);
       if (target > others) {
-        choice.keepReaching(run, target - others, led);
+        choice.keepReaching(target - others, led);
       }
       requireLater(i, target - (choice.ceiling + others), led);
       reaching.or(led);

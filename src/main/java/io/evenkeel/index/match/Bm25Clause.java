@@ -1,5 +1,6 @@
 package io.evenkeel.index.match;
 
+import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.query.plan.Bm25;
@@ -41,21 +42,22 @@ final class Bm25Clause extends Scoring {
   @Override
   public void score(int[] slots, int count, float[] out) {
     int mark = scratch.ints.mark();
-    int[] frequencies = scratch.ints.take();
-    field.lookUpNorms(slots, count, scratch.lengthFactors(averageLength), out);
-    occurrences.frequencies(slots, count, frequencies);
+    int[] presences = scratch.ints.take();
+    occurrences.presences(slots, count, presences);
+    float[] byNorm = scratch.lengthFactors(averageLength);
     for (int i = 0; i < count; i++) {
-      out[i] = Bm25.score(weight, frequencies[i], out[i]);
+      int presence = presences[i];
+      out[i] = Bm25.score(weight, Postings.frequency(presence), byNorm[Postings.norm(presence)]);
     }
     scratch.ints.release(mark);
   }
 
   @Override
-  public void keepReaching(int run, float target, Slots slots) {
-    super.keepReaching(run, target, slots);
+  public void keepReaching(float target, Slots slots) {
+    super.keepReaching(target, slots);
     if (!slots.isEmpty() && target > 0) {
       float saturation = (target / weight - ROUNDING) / stretch(field, averageLength);
-      occurrences.keepSaturated(run, saturation, slots);
+      occurrences.keepSaturated(saturation, slots);
     }
   }
 }

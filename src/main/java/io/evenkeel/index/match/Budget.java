@@ -17,7 +17,7 @@ public final class Budget {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private int steps;
-  private long startedNanos;
+  private long startedNanos = -1;
 
   void restart() {
     steps = 0;

@@ -54,10 +54,10 @@ public final class Circle {
     return touched;
   }
 
-  /** Whether a ball is wholly within. */
-  boolean surrounds(float[] balls, int at) {
+  /** 1 if a ball is wholly within, and otherwise 0. */
+  long surrounds(float[] balls, int at) {
     float room = inner - balls[at + 3 * Slots.WORDS];
-    return room > 0 && squaredTo(balls, at) < room * room;
+    return (long) Float.floatToRawIntBits(squaredTo(balls, at) - room * Math.abs(room)) >>> 63;
   }
 
   private float squaredTo(float[] balls, int at) {

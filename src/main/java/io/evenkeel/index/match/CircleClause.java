@@ -9,25 +9,20 @@ import io.evenkeel.index.segment.Slots;
  * ruled out by their balls. Nearly last, the points are read, in words that the edge passes
  * through.
  */
-public final class CircleClause extends Clause {
+public final class CircleClause extends Filter {
   private final NumberField field;
   private final Circle circle;
-  private final Scratch scratch;
 
   private CircleClause(NumberField field, Circle circle, Scratch scratch) {
-    super(-1, READS_EVERY_VALUE, 0);
+    super(scratch);
     this.field = field;
     this.circle = circle;
-    this.scratch = scratch;
   }
 
   public static Clause of(NumberField field, Circle circle, Scratch scratch) {
     Balls balls = field.balls();
     var exact = new CircleClause(field, circle, scratch);
-    if (balls == null) {
-      return exact;
-    }
-    return AllOf.of(new Near(balls, circle, scratch.margins), exact);
+    return balls == null ? exact : AllOf.of(new Near(balls, circle, scratch.margins), exact);
   }
 
   private static final class Near extends Clause {
@@ -36,58 +31,69 @@ public final class CircleClause extends Clause {
     private final float[] margins;
 
     Near(Balls balls, Circle circle, float[] margins) {
-      super(circle.touched(balls.runs(), 0, margins), -1, 0);
+      super(FIRST, 0);
       this.balls = balls;
       this.circle = circle;
       this.margins = margins;
     }
 
     @Override
-    public void match(int run, Slots in, Slots out) {
-      long near = in.summary & circle.touched(balls.words(), run * Balls.BLOCK, margins);
-      if (near != 0) {
-        out.set(in);
+    public void match(Slots in, Slots out) {
+      long used = 0;
+      long runs = in.runs & (in.runs == 1 ? 1 : circle.touched(balls.runs(), 0, margins));
+      for (; runs != 0; runs &= runs - 1) {
+        int run = Slots.lowest(runs);
+        long near = circle.touched(balls.words(), run * Balls.BLOCK, margins);
+        used |= out.copyRun(in, run, in.summaries[run] & near);
       }
-      out.summary = near;
+      out.runs = used;
     }
+  }
+
+  /** Leaves out the words in which every slot has a point within. */
+  @Override
+  void doubt(Slots candidates, Slots doubtful) {
+    Balls balls = field.balls();
+    long used = 0;
+    for (long runs = candidates.runs; runs != 0; runs &= runs - 1) {
+      int run = Slots.lowest(runs);
+      long words = candidates.summaries[run];
+      if (balls != null) {
+        for (long rest = words & balls.complete()[run]; rest != 0; rest &= rest - 1) {
+          int word = Slots.lowest(rest);
+          words ^= circle.surrounds(balls.words(), run * Balls.BLOCK + word) << word;
+        }
+      }
+      used |= doubtful.copyRun(candidates, run, words);
+    }
+    doubtful.runs = used;
   }
 
   @Override
-  public void match(int run, Slots in, Slots out) {
-    var mark = scratch.mark();
-    Slots doubtful = scratch.sets.take();
-    doubtful.set(in);
-    doubtful.summary &= ~surrounded(run, in.summary);
-    out.set(in);
-    int[] slots = scratch.ints.take();
-    int count = doubtful.list(run, slots, 0);
+  protected int keep(int[] slots, int count) {
+    int mark = scratch.floats.mark();
+    float[] nearest = scratch.floats.take();
+    field.squaredChords(slots, count, circle.x, circle.y, circle.z, nearest);
     float inner = circle.inner * circle.inner;
     float outer = circle.outer * circle.outer;
+    int kept = 0;
     for (int i = 0; i < count; i++) {
       int slot = slots[i];
-      long within = 0;
-      for (int index = field.start(slot), end = field.end(slot); index < end; index++) {
-        float squared = field.squaredChord(index, circle.x, circle.y, circle.z);
-        int surely = Float.floatToRawIntBits(squared - inner) >>> 31;
-        int perhaps = Float.floatToRawIntBits(squared - outer) >>> 31;
-        within |= surely != perhaps && circle.contains(field.value(index)) ? 1 : surely;
-      }
-      doubtful.words[Slots.wordOf(slot)] &= ~(within << slot);
+      int surely = Float.floatToRawIntBits(nearest[i] - inner) >>> 31;
+      int perhaps = Float.floatToRawIntBits(nearest[i] - outer) >>> 31;
+      slots[kept] = slot;
+      kept += surely != perhaps && hasPointWithin(slot) ? 1 : surely;
     }
-    out.andNot(doubtful);
-    scratch.release(mark);
+    scratch.floats.release(mark);
+    return kept;
   }
 
-  /** Those of some words in which every slot has a point within. */
-  private long surrounded(int run, long words) {
-    Balls balls = field.balls();
-    long whole = 0;
-    if (balls != null) {
-      for (long rest = words & balls.complete()[run]; rest != 0; rest &= rest - 1) {
-        int word = Slots.lowest(rest);
-        whole |= (circle.surrounds(balls.words(), run * Balls.BLOCK + word) ? 1L : 0) << word;
+  private boolean hasPointWithin(int slot) {
+    for (int index = field.start(slot); index < field.end(slot); index++) {
+      if (circle.contains(field.value(index))) {
+        return true;
       }
     }
-    return whole;
+    return false;
   }
 }

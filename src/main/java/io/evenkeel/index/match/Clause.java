@@ -5,10 +5,13 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * A query, bound to one segment. It is asked about runs in ascending order, and about each once:
- * first to match, and then perhaps to score some of those matches.
+ * A query, bound to one segment. It is asked once to match, and then perhaps to score some of its
+ * matches.
  */
 public abstract class Clause {
+  /** It rules out most slots without reading anything. */
+  static final float FIRST = -1;
+
   /** The cost of reading a value for some candidates. Below it, cost is the part that matches. */
   static final float READS_SOME_VALUES = 1;
 
@@ -20,9 +23,9 @@ public abstract class Clause {
   static final float LAST = 5;
 
   static final Clause ALL =
-      new Clause(-1, 0, 0) {
+      new Clause(0, 0) {
         @Override
-        public void match(int run, Slots in, Slots out) {
+        public void match(Slots in, Slots out) {
           out.set(in);
         }
 
@@ -31,15 +34,12 @@ public abstract class Clause {
       };
 
   static final Clause NONE =
-      new Clause(0, 0, 0) {
+      new Clause(FIRST, 0) {
         @Override
-        public void match(int run, Slots in, Slots out) {
-          out.summary = 0;
+        public void match(Slots in, Slots out) {
+          out.clear();
         }
       };
-
-  /** A bit for each run in which it may match. */
-  public final long runs;
 
   /** No score is above this. */
   public final float ceiling;
@@ -47,24 +47,23 @@ public abstract class Clause {
   /** Clauses that must all match are asked from the cheapest up. */
   final float cost;
 
-  Clause(long runs, float cost, float ceiling) {
-    this.runs = runs;
+  Clause(float cost, float ceiling) {
     this.cost = cost;
     this.ceiling = ceiling;
   }
 
   /** Sets {@code out}, which may be {@code in}, to the slots of {@code in} that match. */
-  public abstract void match(int run, Slots in, Slots out);
+  public abstract void match(Slots in, Slots out);
 
-  /** Writes the scores of some slots that it has just matched. */
+  /** Writes the scores of a batch of the slots that it matched. */
   public void score(int[] slots, int count, float[] out) {
     Arrays.fill(out, 0, count, 0);
   }
 
-  /** May remove, from slots that it has just matched, any that score less than the target. */
-  public void keepReaching(int run, float target, Slots slots) {
+  /** May remove, from slots that it matched, any that score less than the target. */
+  public void keepReaching(float target, Slots slots) {
     if (ceiling < target) {
-      slots.summary = 0;
+      slots.clear();
     }
   }
 

@@ -24,27 +24,13 @@ public final class Compiler {
   private @Nullable LuceneLeaves lucene;
   private Node.@Nullable Distance lastDistance;
   private @Nullable Circle lastCircle;
-  private int leaves;
 
   public Compiler(Scratch scratch) {
     this.scratch = scratch;
   }
 
-  /** About how many steps of a {@link Budget} the clauses made since the last call take a run. */
-  public int takeSteps() {
-    int steps = leaves;
-    leaves = 0;
-    return steps;
-  }
-
   /** The clause's working memory is taken from the scratch. Unless scored, its scores are 0. */
-  public Clause compile(Node node, Segment segment, boolean scored) {
-    leaves++;
-    Clause clause = clause(node, segment, scored);
-    return clause.runs == 0 ? Clause.NONE : clause;
-  }
-
-  private Clause clause(Node node, Segment in, boolean scored) {
+  public Clause compile(Node node, Segment in, boolean scored) {
     return switch (node) {
       case Node.Term n -> term(n, in, scored);
       case Node.Bool n -> bool(n, in, scored);
@@ -67,7 +53,7 @@ public final class Compiler {
       case Node.AnyPhrase n when n.spellings().stream().allMatch(Compiler::isExact) ->
           phrases(n.field(), n.spellings(), n.weight(), n.averageLength(), in, scored);
       case Node.NumberSet n -> numbers(n.field(), in, f -> anyNumber(f, n.values(), in));
-      case Node.Box n -> numbers(n.field(), in, f -> ValueClause.within(f, n));
+      case Node.Box n -> numbers(n.field(), in, f -> ValueClause.within(f, n, scratch));
       case Node.FunctionScore n -> scored ? rescored(n, in) : compile(n.query(), in, false);
       case Node.MinScore n ->
           new MinScoreClause(compile(n.query(), in, true), n.least(), scored, scratch);
@@ -88,13 +74,8 @@ public final class Compiler {
   }
 
   private @Nullable PostingsClause postings(TermField field, String text, Segment in) {
-    int mark = scratch.buffers.mark();
-    Postings postings = field.postings(scratch.utf8(text), scratch.buffers.take());
-    if (postings == null) {
-      scratch.buffers.release(mark);
-      return null;
-    }
-    return new PostingsClause(postings, in.size());
+    Postings postings = field.postings(scratch.utf8(text), scratch.buffer);
+    return postings == null ? null : new PostingsClause(postings, in.size());
   }
 
   private Clause anyTerm(
@@ -110,7 +91,6 @@ public final class Compiler {
         terms.add(new Counted(term, term));
       }
     }
-    leaves += terms.size();
     return weighed(terms, field, weight, length, scored);
   }
 
@@ -134,18 +114,20 @@ public final class Compiler {
     List<Counted> found = new ArrayList<>(2);
     for (Node spelling : spellings) {
       boolean prefix = spelling instanceof Node.PhrasePrefix;
-      Phrases.find(field, phraseOf(spelling).words(), prefix, in.size(), scratch, found);
+      Phrases.find(field, phraseOf(spelling).words(), prefix, scored, scratch, found);
     }
     return weighed(found, field, weight, length, scored);
   }
 
   private Clause weighed(
       List<Counted> choices, TermField field, float weight, float length, boolean scored) {
-    Counted any = AnyOccurrences.of(choices, scratch);
+    Counted any = AnyOccurrences.of(choices, scored, scratch);
     if (any == null) {
       return Clause.NONE;
     }
-    return scored ? new Bm25Clause(any, field, weight, length, scratch) : any.matcher();
+    return scored && any.matcher() != Clause.NONE
+        ? new Bm25Clause(any, field, weight, length, scratch)
+        : any.matcher();
   }
 
   /** As in Lucene, the score is the sum of the must clauses plus the sum of the should clauses. */
@@ -201,17 +183,19 @@ public final class Compiler {
     } else if (choices.size() == 1 && minimum == 1) {
       return choices.getFirst();
     }
-    return scored ? Best.of(choices, minimum, part, scratch) : AnyOf.of(choices, minimum, scratch);
+    return scored
+        ? Best.of(choices, minimum, part, scratch)
+        : AnyOf.of(choices, minimum, false, scratch);
   }
 
   private static Clause constant(Clause filter, float score, boolean scored) {
-    return scored ? Scoring.constant(filter, score) : filter;
+    return scored && filter != Clause.NONE ? Scoring.constant(filter, score) : filter;
   }
 
   private Clause exists(String name, Segment in) {
     TermField terms = in.terms(name);
     return terms != null
-        ? new PostingsClause(terms.present(scratch.buffers.take()), in.size())
+        ? new PostingsClause(terms.present(scratch.buffer), in.size())
         : numbers(
             name, in, f -> RangeClause.of(f, Long.MIN_VALUE, Long.MAX_VALUE, in.size(), scratch));
   }
@@ -223,15 +207,14 @@ public final class Compiler {
 
   private Clause anyNumber(NumberField field, List<Long> values, Segment in) {
     if (field.bins() != null && values.size() <= MOST_LISTED_TERMS) {
-      leaves += values.size();
       return AnyOf.of(
           values.stream().map(one -> RangeClause.of(field, one, one, in.size(), scratch)).toList(),
           1,
+          false,
           scratch);
     }
     long[] sorted = values.stream().mapToLong(Long::longValue).toArray();
-    leaves += MOST_LISTED_TERMS;
-    return new ValueClause(field, value -> Arrays.binarySearch(sorted, value) >= 0);
+    return new ValueClause(field, value -> Arrays.binarySearch(sorted, value) >= 0, scratch);
   }
 
   private Circle circle(Node.Distance distance) {
@@ -247,7 +230,7 @@ public final class Compiler {
         node.rescoring().parts().stream().map(part -> compile(part.filter(), in, false)).toList();
     return new FunctionClause(
         compile(node.query(), in, true),
-        AnyOf.of(filters, 0, scratch),
+        AnyOf.of(filters, 0, true, scratch),
         node.rescoring(),
         in,
         scratch);

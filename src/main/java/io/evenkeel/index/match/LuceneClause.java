@@ -1,6 +1,5 @@
 package io.evenkeel.index.match;
 
-import io.evenkeel.index.segment.Slots;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.apache.lucene.search.DocIdSetIterator;
@@ -9,51 +8,55 @@ import org.apache.lucene.search.TwoPhaseIterator;
 import org.jspecify.annotations.Nullable;
 
 /** A query that Lucene runs over the segment, asked only about what the other clauses left. */
-final class LuceneClause extends Clause {
+final class LuceneClause extends Filter {
   private final Scorer scorer;
   private final DocIdSetIterator candidates;
   private final @Nullable TwoPhaseIterator check;
-  private final float @Nullable [] scoreBySlot;
-  private final Scratch scratch;
+  private final boolean scored;
+  private final SlotValues scores = new SlotValues();
 
   LuceneClause(Scorer scorer, boolean scored, Scratch scratch) {
-    super(-1, ASKS_LUCENE, scored ? Float.POSITIVE_INFINITY : 0);
+    super(ASKS_LUCENE, scored ? Float.POSITIVE_INFINITY : 0, scratch);
     this.scorer = scorer;
-    this.scratch = scratch;
+    this.scored = scored;
     check = scorer.twoPhaseIterator();
     candidates = check == null ? scorer.iterator() : check.approximation();
-    scoreBySlot = scored ? scratch.floats.take() : null;
   }
 
   @Override
-  public void match(int run, Slots in, Slots out) {
+  protected int keep(int[] slots, int count) {
     int mark = scratch.ints.mark();
-    int[] slots = scratch.ints.take();
-    int count = in.list(run, slots, 0);
-    scratch.budget.spend(count);
-    int found = 0;
+    int[] scoreBits = scratch.ints.take();
+    int kept = 0;
     try {
       for (int i = 0; i < count; i++) {
         int slot = slots[i];
         int next = candidates.docID() < slot ? candidates.advance(slot) : candidates.docID();
         if (next == slot && (check == null || check.matches())) {
-          slots[found++] = slot;
-          if (scoreBySlot != null) {
-            scoreBySlot[slot & (Slots.RUN - 1)] = scorer.score();
-          }
+          scoreBits[kept] = scored ? Float.floatToRawIntBits(scorer.score()) : 0;
+          slots[kept++] = slot;
         }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    out.set(slots, 0, found);
+    scores.add(slots, scoreBits, scored ? kept : 0);
     scratch.ints.release(mark);
+    return kept;
   }
 
   @Override
   public void score(int[] slots, int count, float[] out) {
-    for (int i = 0; i < count; i++) {
-      out[i] = scoreBySlot == null ? 0 : scoreBySlot[slots[i] & (Slots.RUN - 1)];
+    if (!scored) {
+      super.score(slots, count, out);
+      return;
     }
+    int mark = scratch.ints.mark();
+    int[] scoreBits = scratch.ints.take();
+    scores.read(slots, count, scoreBits);
+    for (int i = 0; i < count; i++) {
+      out[i] = Float.intBitsToFloat(scoreBits[i]);
+    }
+    scratch.ints.release(mark);
   }
 }

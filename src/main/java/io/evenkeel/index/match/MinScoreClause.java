@@ -3,43 +3,39 @@ package io.evenkeel.index.match;
 import io.evenkeel.index.segment.Slots;
 
 /** The matches of a query that score at least so much. It must score them to know. */
-final class MinScoreClause extends Clause {
+final class MinScoreClause extends Filter {
   private final Clause query;
   private final float least;
   private final boolean scored;
-  private final Scratch scratch;
 
   MinScoreClause(Clause query, float least, boolean scored, Scratch scratch) {
-    super(query.runs, ASKS_LUCENE, scored ? query.ceiling : 0);
+    super(ASKS_LUCENE, scored ? query.ceiling : 0, scratch);
     this.query = query;
     this.least = least;
     this.scored = scored;
-    this.scratch = scratch;
   }
 
   @Override
-  public void match(int run, Slots in, Slots out) {
-    if ((query.runs >>> run & 1) == 0) {
-      out.summary = 0;
-      return;
-    }
-    query.match(run, in, out);
+  public void match(Slots in, Slots out) {
+    query.match(in, out);
     if (!out.isEmpty()) {
-      query.keepReaching(run, least, out);
+      query.keepReaching(least, out);
     }
+    super.match(out, out);
+  }
+
+  @Override
+  protected int keep(int[] slots, int count) {
     var mark = scratch.mark();
-    int[] slots = scratch.ints.take();
     float[] scores = scratch.floats.take();
-    int count = out.list(run, slots, 0);
-    scratch.budget.spend(count / 8);
     query.score(slots, count, scores);
     int kept = 0;
     for (int i = 0; i < count; i++) {
       slots[kept] = slots[i];
       kept += scores[i] >= least ? 1 : 0;
     }
-    out.set(slots, 0, kept);
     scratch.release(mark);
+    return kept;
   }
 
   @Override
@@ -52,9 +48,9 @@ final class MinScoreClause extends Clause {
   }
 
   @Override
-  public void keepReaching(int run, float target, Slots slots) {
+  public void keepReaching(float target, Slots slots) {
     if (scored) {
-      query.keepReaching(run, target, slots);
+      query.keepReaching(target, slots);
     }
   }
 }

@@ -6,12 +6,12 @@ import io.evenkeel.index.segment.Slots;
 @SuppressWarnings("ReferenceEquality") // Identity is what is meant.
 final class Not extends Clause {
   private final Clause excluded;
-  private final Slots matched;
+  private final Scratch scratch;
 
   private Not(Clause excluded, Scratch scratch) {
-    super(-1, Math.max(excluded.cost, READS_SOME_VALUES), 0);
+    super(Math.max(excluded.cost, READS_SOME_VALUES), 0);
     this.excluded = excluded;
-    matched = scratch.sets.take();
+    this.scratch = scratch;
   }
 
   static Clause of(Clause excluded, Scratch scratch) {
@@ -19,11 +19,12 @@ final class Not extends Clause {
   }
 
   @Override
-  public void match(int run, Slots in, Slots out) {
+  public void match(Slots in, Slots out) {
+    int mark = scratch.sets.mark();
+    Slots matched = scratch.sets.take();
+    excluded.match(in, matched);
     out.set(in);
-    if ((excluded.runs >>> run & 1) != 0) {
-      excluded.match(run, in, matched);
-      out.andNot(matched);
-    }
+    out.andNot(matched);
+    scratch.sets.release(mark);
   }
 }

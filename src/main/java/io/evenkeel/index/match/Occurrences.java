@@ -7,11 +7,12 @@ interface Occurrences {
   /** A clause, and how often what it looks for is in each of its matches. */
   record Counted(Clause matcher, Occurrences occurrences) {}
 
-  void frequencies(int[] slots, int count, int[] out);
+  /** As {@code Postings.presences}. */
+  void presences(int[] slots, int count, int[] out);
 
   /** As {@code Postings.peak}. */
   float peak();
 
   /** As {@code Postings.keepReaching}. */
-  default void keepSaturated(int run, float saturation, Slots slots) {}
+  default void keepSaturated(float saturation, Slots slots) {}
 }

@@ -1,49 +1,45 @@
 package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.PhraseIndex;
-import io.evenkeel.index.segment.Slots;
+import io.evenkeel.index.segment.Postings;
 import java.util.List;
 
 /** Of slots that have all the parts of a phrase, those that have the phrase. It is asked last. */
-final class PhraseCheck extends Clause implements Occurrences {
+final class PhraseCheck extends Filter implements Occurrences {
   private final PhraseIndex.Counter counter;
   private final List<PostingsClause> parts;
-  private final Scratch scratch;
-  private final int[] frequencyBySlot;
+  private final SlotValues found = new SlotValues();
+  private final boolean scored;
 
   /** Each part is in a listing at least as often as the phrase. */
-  PhraseCheck(PhraseIndex.Counter counter, List<PostingsClause> parts, Scratch scratch) {
-    super(-1, READS_TEXT, 0);
+  PhraseCheck(
+      PhraseIndex.Counter counter, List<PostingsClause> parts, boolean scored, Scratch scratch) {
+    super(READS_TEXT, 0, scratch);
     this.counter = counter;
     this.parts = parts;
-    this.scratch = scratch;
-    frequencyBySlot = scratch.ints.take();
+    this.scored = scored;
   }
 
   @Override
-  public void match(int run, Slots in, Slots out) {
+  protected int keep(int[] slots, int count) {
     int mark = scratch.ints.mark();
-    int[] slots = scratch.ints.take();
-    int[] frequencies = scratch.ints.take();
-    int count = in.list(run, slots, 0);
-    scratch.budget.spend(count);
-    counter.count(slots, count, frequencies);
-    int found = 0;
+    int[] presences = scratch.ints.take();
+    counter.count(slots, count, presences);
+    int kept = 0;
     for (int i = 0; i < count; i++) {
-      int slot = slots[i];
-      frequencyBySlot[slot & (Slots.RUN - 1)] = frequencies[i];
-      slots[found] = slot;
-      found += -frequencies[i] >>> 31;
+      int presence = presences[i];
+      slots[kept] = slots[i];
+      presences[kept] = presence;
+      kept += -Postings.frequency(presence) >>> 31;
     }
-    out.set(slots, 0, found);
+    found.add(slots, presences, scored ? kept : 0);
     scratch.ints.release(mark);
+    return kept;
   }
 
   @Override
-  public void frequencies(int[] slots, int count, int[] out) {
-    for (int i = 0; i < count; i++) {
-      out[i] = frequencyBySlot[slots[i] & (Slots.RUN - 1)];
-    }
+  public void presences(int[] slots, int count, int[] out) {
+    found.read(slots, count, out);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.PhraseIndex;
+import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.index.segment.TokenBuffer;
 import java.util.function.IntPredicate;
@@ -40,7 +41,7 @@ final class PhraseScan implements PhraseIndex.Counter {
   @Override
   public void count(int[] slots, int count, int[] out) {
     for (int i = 0; i < count; i++) {
-      out[i] = count(field.tokens(slots[i], buffer));
+      out[i] = Postings.presence(count(field.tokens(slots[i], buffer)), field.norm(slots[i]));
     }
   }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Chooses how one segment is to find one exact phrase. */
 final class Phrases {
   private final TermField field;
-  private final int slots;
+  private final boolean scored;
   private final Scratch scratch;
   private final int[] numbers;
   private final int[] offsets;
@@ -24,9 +24,13 @@ final class Phrases {
   private final List<PostingsClause> words = new ArrayList<>();
 
   private Phrases(
-      TermField field, List<Node.Phrase.Word> given, boolean prefix, int slots, Scratch scratch) {
+      TermField field,
+      List<Node.Phrase.Word> given,
+      boolean prefix,
+      boolean scored,
+      Scratch scratch) {
     this.field = field;
-    this.slots = slots;
+    this.scored = scored;
     this.scratch = scratch;
     numbers = new int[given.size() - (prefix ? 1 : 0)];
     offsets = new int[given.size()];
@@ -51,17 +55,17 @@ final class Phrases {
       TermField field,
       List<Node.Phrase.Word> words,
       boolean prefix,
-      int slots,
+      boolean scored,
       Scratch scratch,
       List<Counted> out) {
-    var phrase = new Phrases(field, words, prefix, slots, scratch);
+    var phrase = new Phrases(field, words, prefix, scored, scratch);
     for (int i = 0; i < phrase.numbers.length; i++) {
-      Postings word = field.postings(scratch.utf8(words.get(i).text()), scratch.buffers.take());
+      Postings word = field.postings(scratch.utf8(words.get(i).text()), scratch.buffer);
       if (word == null) {
         return;
       }
       phrase.numbers[i] = word.number();
-      phrase.words.add(new PostingsClause(word, slots));
+      phrase.words.add(new PostingsClause(word, field.slots()));
     }
     phrase.find(out);
   }
@@ -72,10 +76,10 @@ final class Phrases {
       out.add(scanned(Clause.ALL));
       return;
     }
-    Postings stacked = index.stacked(scratch.buffers.take());
+    Postings stacked = index.stacked(scratch.buffer);
     Clause plain = Clause.ALL;
     if (stacked != null) {
-      var irregular = new PostingsClause(stacked, slots);
+      var irregular = new PostingsClause(stacked, field.slots());
       out.add(scanned(irregular));
       plain = Not.of(irregular, scratch);
     }
@@ -101,11 +105,11 @@ final class Phrases {
           i + 1 < numbers.length && index.isPaired(numbers[i]) && index.isPaired(numbers[i + 1]);
       PostingsClause part = inPair ? null : words.get(i);
       if (startsPair) {
-        Postings pair = index.pair(numbers[i], numbers[i + 1], scratch.buffers.take());
+        Postings pair = index.pair(numbers[i], numbers[i + 1], scratch.buffer);
         if (pair == null) {
           return null;
         }
-        part = new PostingsClause(pair, slots);
+        part = new PostingsClause(pair, field.slots());
       }
       if (part != null) {
         parts.add(part);
@@ -123,7 +127,7 @@ final class Phrases {
   }
 
   private Counted checked(PhraseIndex.Counter counter, List<PostingsClause> parts, Clause among) {
-    var check = new PhraseCheck(counter, parts, scratch);
+    var check = new PhraseCheck(counter, parts, scored, scratch);
     List<Clause> required = new ArrayList<>(parts);
     required.add(among);
     required.add(check);

@@ -6,19 +6,25 @@ import java.util.function.Supplier;
 
 /** Objects that are taken in turn, and given back from the last taken down. */
 public final class Pool<T> {
-  private static final int MOST_KEPT = 256;
+  private static final int MOST_KEPT = 48;
 
   private final Supplier<T> maker;
+  private final Runnable onOutgrown;
   private final List<T> made = new ArrayList<>();
   private int taken;
 
-  Pool(Supplier<T> maker) {
+  /** {@code onOutgrown} is run before it makes more than it keeps between searches. */
+  Pool(Supplier<T> maker, Runnable onOutgrown) {
+    this.onOutgrown = onOutgrown;
     this.maker = maker;
   }
 
   /** One that holds whatever its last user left. */
   public T take() {
     if (taken == made.size()) {
+      if (taken >= MOST_KEPT) {
+        onOutgrown.run();
+      }
       made.add(maker.get());
     }
     return made.get(taken++);

@@ -8,18 +8,18 @@ final class PostingsClause extends Clause implements Occurrences {
   final Postings postings;
 
   PostingsClause(Postings postings, int slots) {
-    super(postings.runs(), postings.count() / (slots + 1f), 0);
+    super(postings.count() / (slots + 1f), 0);
     this.postings = postings;
   }
 
   @Override
-  public void match(int run, Slots in, Slots out) {
-    postings.match(run, in, out);
+  public void match(Slots in, Slots out) {
+    postings.match(in, out);
   }
 
   @Override
-  public void frequencies(int[] slots, int count, int[] out) {
-    postings.frequencies(slots, count, out);
+  public void presences(int[] slots, int count, int[] out) {
+    postings.presences(slots, count, out);
   }
 
   @Override
@@ -28,7 +28,7 @@ final class PostingsClause extends Clause implements Occurrences {
   }
 
   @Override
-  public void keepSaturated(int run, float saturation, Slots slots) {
-    postings.keepReaching(run, saturation, slots);
+  public void keepSaturated(float saturation, Slots slots) {
+    postings.keepReaching(saturation, slots);
   }
 }

@@ -9,7 +9,7 @@ abstract class Scoring extends Clause {
   private final Clause matcher;
 
   Scoring(Clause matcher, float ceiling) {
-    super(matcher.runs, matcher.cost, ceiling);
+    super(matcher.cost, ceiling);
     this.matcher = matcher;
   }
 
@@ -23,8 +23,8 @@ abstract class Scoring extends Clause {
   }
 
   @Override
-  public final void match(int run, Slots in, Slots out) {
-    matcher.match(run, in, out);
+  public final void match(Slots in, Slots out) {
+    matcher.match(in, out);
   }
 
   @Override

@@ -1,54 +1,75 @@
 package io.evenkeel.index.match;
 
+import io.evenkeel.index.segment.Batch;
 import io.evenkeel.index.segment.Postings;
+import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TokenBuffer;
 import io.evenkeel.query.plan.Bm25;
+import java.util.concurrent.Semaphore;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 
-/** One thread's working memory, reused from search to search. Its arrays hold a run each. */
+/** One thread's working memory, reused from search to search. Its arrays hold a batch each. */
 public final class Scratch {
   private static final int LENGTH_TABLES = 8;
 
-  /** How much of each pool was taken at some moment. */
-  public record Mark(int sets, int buffers, int ints, int floats) {}
+  /**
+   * A search that outgrows its thread's pools waits for one of these. With the limit on clauses, it
+   * then takes 70 MB at most, so the threads together cannot exhaust the heap.
+   */
+  private static final Semaphore LARGE_SEARCHES = new Semaphore(2);
 
-  public final Pool<Slots> sets = new Pool<>(Slots::new);
-  public final Pool<int[]> ints = new Pool<>(() -> new int[Slots.RUN + Slots.LIST_SPARE]);
-  public final Pool<float[]> floats = new Pool<>(() -> new float[Slots.RUN]);
-  public final long[] longs = new long[Slots.RUN];
+  /** How much of each pool was taken at some moment. */
+  public record Mark(int sets, int batches, int ints, int floats) {}
+
+  public final Pool<Slots> sets = new Pool<>(() -> new Slots(Segment.MAX_SLOTS), this::outgrown);
+  public final Pool<Batch> batches = new Pool<>(Batch::new, this::outgrown);
+  public final Pool<int[]> ints = new Pool<>(() -> new int[Batch.CAPACITY], this::outgrown);
+  public final Pool<float[]> floats = new Pool<>(() -> new float[Batch.CAPACITY], this::outgrown);
+  public final long[] longs = new long[Batch.CAPACITY];
+  public final Postings.Buffer buffer = new Postings.Buffer();
   public final TokenBuffer tokens = new TokenBuffer();
   public final BytesRefBuilder bytes = new BytesRefBuilder();
   public final Budget budget = new Budget();
+  final Pool<double[]> doubles = new Pool<>(() -> new double[Batch.CAPACITY], this::outgrown);
   final float[] margins = new float[Slots.WORDS];
-  final Pool<double[]> doubles = new Pool<>(() -> new double[Slots.RUN]);
-  final Pool<Postings.Buffer> buffers = new Pool<>(Postings.Buffer::new);
 
   private final float[] averageLengths = new float[LENGTH_TABLES];
   private final float[][] lengthFactors = new float[LENGTH_TABLES][];
-
   private int nextTable;
+  private boolean large;
 
-  /** Gives everything back, for a new search. */
+  private void outgrown() {
+    if (!large) {
+      LARGE_SEARCHES.acquireUninterruptibly();
+      large = true;
+    }
+  }
+
+  /** Gives everything back, at the end of a search. */
   public void clear() {
     sets.clear();
+    batches.clear();
     ints.clear();
     floats.clear();
     doubles.clear();
-    buffers.clear();
     budget.restart();
+    if (large) {
+      large = false;
+      LARGE_SEARCHES.release();
+    }
   }
 
   /** Names all that has been taken so far. */
   public Mark mark() {
-    return new Mark(sets.mark(), buffers.mark(), ints.mark(), floats.mark());
+    return new Mark(sets.mark(), batches.mark(), ints.mark(), floats.mark());
   }
 
   /** Gives back all that was taken since the mark. */
   public void release(Mark mark) {
     sets.release(mark.sets);
-    buffers.release(mark.buffers);
+    batches.release(mark.batches);
     ints.release(mark.ints);
     floats.release(mark.floats);
   }

@@ -54,12 +54,12 @@ final class Sum extends Scoring {
   }
 
   @Override
-  public void keepReaching(int run, float target, Slots slots) {
-    super.keepReaching(run, target, slots);
+  public void keepReaching(float target, Slots slots) {
+    super.keepReaching(target, slots);
     for (int i = 0; i < parts.size() && !slots.isEmpty(); i++) {
       float own = target - (ceiling - parts.get(i).ceiling);
       if (own > 0) {
-        parts.get(i).keepReaching(run, own, slots);
+        parts.get(i).keepReaching(own, slots);
       }
     }
   }

@@ -1,24 +1,23 @@
 package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.NumberField;
-import io.evenkeel.index.segment.Slots;
 import io.evenkeel.query.plan.Node;
 import java.util.function.LongPredicate;
 import org.apache.lucene.geo.GeoEncodingUtils;
 
 /** The slots that have a number or a point that passes a test, found by reading each. */
-final class ValueClause extends Clause {
+final class ValueClause extends Filter {
   private final NumberField field;
   private final LongPredicate test;
 
-  ValueClause(NumberField field, LongPredicate test) {
-    super(-1, READS_EVERY_VALUE, 0);
+  ValueClause(NumberField field, LongPredicate test, Scratch scratch) {
+    super(scratch);
     this.field = field;
     this.test = test;
   }
 
   /** A box, which rounds as Lucene's does. No stored point is as far as 90 north or 180 east. */
-  static Clause within(NumberField field, Node.Box box) {
+  static Clause within(NumberField field, Node.Box box, Scratch scratch) {
     long bottom =
         box.bottom() == 90 ? Long.MAX_VALUE : GeoEncodingUtils.encodeLatitudeCeil(box.bottom());
     long left =
@@ -35,25 +34,22 @@ final class ValueClause extends Clause {
           return latitude >= bottom
               && latitude <= top
               && (crossesDateLine ? fromLeft || toRight : fromLeft && toRight);
-        });
+        },
+        scratch);
   }
 
   @Override
-  public void match(int run, Slots in, Slots out) {
-    long used = 0;
-    for (long words = in.summary; words != 0; words &= words - 1) {
-      int word = Slots.lowest(words);
-      int first = (run << Slots.RUN_SHIFT) + (word << 6);
-      long passed = 0;
-      for (long rest = in.words[word]; rest != 0; rest &= rest - 1) {
-        int slot = first + Long.numberOfTrailingZeros(rest);
-        for (int index = field.start(slot), end = field.end(slot); index < end; index++) {
-          passed |= test.test(field.value(index)) ? 1L << slot : 0;
-        }
+  protected int keep(int[] slots, int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int slot = slots[i];
+      int passed = 0;
+      for (int index = field.start(slot), end = field.end(slot); index < end; index++) {
+        passed |= test.test(field.value(index)) ? 1 : 0;
       }
-      out.words[word] = passed;
-      used |= Slots.bit(passed, word);
+      slots[kept] = slot;
+      kept += passed;
     }
-    out.summary = used;
+    return kept;
   }
 }

@@ -2,7 +2,6 @@ package io.evenkeel.index.rank;
 
 import io.evenkeel.index.match.Circle;
 import io.evenkeel.index.match.CircleClause;
-import io.evenkeel.index.match.Clause;
 import io.evenkeel.index.match.Scratch;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Slots;
@@ -39,15 +38,10 @@ final class ByDistance extends Measure {
   }
 
   @Override
-  void keepUpTo(int run, SortValue last, Slots matches) {
+  void keepUpTo(SortValue last, Slots matches) {
     if (field != null && !key.descending() && Double.isFinite(last.asDouble())) {
       var circle = new Circle(key.latitude(), key.longitude(), last.asDouble() + SPARE_METERS);
-      Clause within = CircleClause.of(field, circle, scratch);
-      if ((within.runs >>> run & 1) == 0) {
-        matches.summary = 0;
-      } else {
-        within.match(run, matches, matches);
-      }
+      CircleClause.of(field, circle, scratch).match(matches, matches);
     }
   }
 }

@@ -35,14 +35,14 @@ final class ByDistances extends Measure {
 
   /** Keeps the matches that are near enough to any origin. */
   @Override
-  void keepUpTo(int run, SortValue last, Slots matches) {
+  void keepUpTo(SortValue last, Slots matches) {
     int mark = scratch.sets.mark();
     Slots kept = scratch.sets.take();
     Slots near = scratch.sets.take();
-    kept.summary = 0;
+    kept.clear();
     for (ByDistance origin : each) {
       near.set(matches);
-      origin.keepUpTo(run, last, near);
+      origin.keepUpTo(last, near);
       kept.or(near);
     }
     matches.set(kept);

@@ -1,5 +1,6 @@
 package io.evenkeel.index.rank;
 
+import io.evenkeel.index.match.Filter;
 import io.evenkeel.index.match.Scratch;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
@@ -58,32 +59,35 @@ final class ByKeyword extends Measure {
   }
 
   @Override
-  void keepUpTo(int run, SortValue last, Slots matches) {
-    keepBeyond(run, last, key.descending(), matches);
+  void keepUpTo(SortValue last, Slots matches) {
+    keepBeyond(last, key.descending(), matches);
   }
 
   @Override
-  void keepFrom(int run, SortValue first, Slots matches) {
-    keepBeyond(run, first, !key.descending(), matches);
+  void keepFrom(SortValue first, Slots matches) {
+    keepBeyond(first, !key.descending(), matches);
   }
 
-  private void keepBeyond(int run, SortValue bound, boolean upwards, Slots matches) {
+  private void keepBeyond(SortValue bound, boolean upwards, Slots matches) {
     String text = bound.text();
     if (field == null || !field.isNumberedInOrder() || text == null) {
       return;
     }
     int cut = field.ceiling(new BytesRef(text), bytes);
-    int mark = scratch.ints.mark();
-    int[] slots = scratch.ints.take();
-    int kept = 0;
-    for (int i = 0, count = matches.list(run, slots, 0); i < count; i++) {
-      int number = pick(field, slots[i]);
-      boolean beyond = upwards ? number >= cut : number <= cut;
-      slots[kept] = slots[i];
-      kept += (number < 0 ? key.missing().number() > 0 == upwards : beyond) ? 1 : 0;
-    }
-    matches.set(slots, 0, kept);
-    scratch.ints.release(mark);
+    TermField terms = field;
+    new Filter(scratch) {
+      @Override
+      protected int keep(int[] slots, int count) {
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+          int number = pick(terms, slots[i]);
+          boolean beyond = upwards ? number >= cut : number <= cut;
+          slots[kept] = slots[i];
+          kept += (number < 0 ? (key.missing().number() > 0) == upwards : beyond) ? 1 : 0;
+        }
+        return kept;
+      }
+    }.match(matches, matches);
   }
 
   @Override

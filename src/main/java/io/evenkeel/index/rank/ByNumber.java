@@ -24,35 +24,42 @@ final class ByNumber extends Measure {
 
   @Override
   long number(int slot, float score) {
-    if (bins != null) {
-      return bins.value(slot, key.missing());
-    } else if (field == null || field.start(slot) == field.end(slot)) {
+    if (field == null || field.start(slot) == field.end(slot)) {
       return key.missing();
     }
     return field.value(key.useMax() ? field.end(slot) - 1 : field.start(slot));
   }
 
   @Override
-  void keepUpTo(int run, SortValue last, Slots matches) {
-    keepBeyond(run, last.number(), key.descending(), matches);
+  void numbers(int[] slots, float[] scores, int count, long[] out) {
+    if (bins == null) {
+      super.numbers(slots, scores, count, out);
+    } else {
+      bins.values(slots, count, key.missing(), out);
+    }
   }
 
   @Override
-  void keepFrom(int run, SortValue first, Slots matches) {
-    keepBeyond(run, first.number(), !key.descending(), matches);
+  void keepUpTo(SortValue last, Slots matches) {
+    keepBeyond(last.number(), key.descending(), matches);
   }
 
-  private void keepBeyond(int run, long bound, boolean upwards, Slots matches) {
+  @Override
+  void keepFrom(SortValue first, Slots matches) {
+    keepBeyond(first.number(), !key.descending(), matches);
+  }
+
+  private void keepBeyond(long bound, boolean upwards, Slots matches) {
     if (bins == null) {
       return;
     }
-    int cut = upwards ? bins.firstReaching(bound) : bins.firstAbove(bound);
+    int cut = upwards ? bins.cuts().firstReaching(bound) : bins.cuts().firstAbove(bound);
     if (upwards ? key.missing() < bound : key.missing() > bound) {
-      bins.match(run, upwards ? cut : 0, upwards ? bins.size() : cut, matches, matches);
+      bins.match(upwards ? cut : 0, upwards ? bins.cuts().size() : cut, matches, matches);
     } else {
       int mark = scratch.sets.mark();
       Slots beyond = scratch.sets.take();
-      bins.match(run, upwards ? 0 : cut, upwards ? cut : bins.size(), matches, beyond);
+      bins.match(upwards ? 0 : cut, upwards ? cut : bins.cuts().size(), matches, beyond);
       matches.andNot(beyond);
       scratch.sets.release(mark);
     }
@@ -63,19 +70,19 @@ final class ByNumber extends Measure {
     if (bins == null) {
       return null;
     }
-    float wanted = part * bins.below(bins.size());
+    float wanted = part * bins.cuts().below(bins.cuts().size());
     if (key.descending()) {
-      int end = after == null ? bins.size() : bins.firstReaching(after.number());
+      int end = after == null ? bins.cuts().size() : bins.cuts().firstReaching(after.number());
       for (int bin = end - 1; bin > 0; bin--) {
-        if (bins.below(end) - bins.below(bin) >= wanted) {
-          return SortValue.of(bins.low(bin));
+        if (bins.cuts().below(end) - bins.cuts().below(bin) >= wanted) {
+          return SortValue.of(bins.cuts().low(bin));
         }
       }
     } else {
-      int start = after == null ? 0 : bins.firstAbove(after.number());
-      for (int bin = start; bin < bins.size() - 1; bin++) {
-        if (bins.below(bin + 1) - bins.below(start) >= wanted) {
-          return SortValue.of(bins.high(bin));
+      int start = after == null ? 0 : bins.cuts().firstAbove(after.number());
+      for (int bin = start; bin < bins.cuts().size() - 1; bin++) {
+        if (bins.cuts().below(bin + 1) - bins.cuts().below(start) >= wanted) {
+          return SortValue.of(bins.cuts().high(bin));
         }
       }
     }

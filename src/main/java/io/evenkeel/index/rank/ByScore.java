@@ -33,9 +33,9 @@ final class ByScore extends Measure {
   }
 
   @Override
-  void keepUpTo(int run, SortValue last, Slots matches) {
+  void keepUpTo(SortValue last, Slots matches) {
     if (descending) {
-      query.keepReaching(run, (float) last.asDouble(), matches);
+      query.keepReaching((float) last.asDouble(), matches);
     }
   }
 

@@ -47,10 +47,10 @@ abstract class Measure {
   }
 
   /** May remove matches that sort after the value, but none that equal it. */
-  abstract void keepUpTo(int run, SortValue last, Slots matches);
+  abstract void keepUpTo(SortValue last, Slots matches);
 
   /** May remove matches that sort before the value, but none that equal it. */
-  void keepFrom(int run, SortValue first, Slots matches) {}
+  void keepFrom(SortValue first, Slots matches) {}
 
   /**
    * A value that the wanted part of all matches after the cursor is likely to reach, or null. It

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenkeel.index.match.Scratch;
 import io.evenkeel.index.segment.Segment;
-import io.evenkeel.index.segment.TokenBuffer;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.plan.SortValue;
@@ -14,7 +13,6 @@ import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
-import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
 
 /** The best rows so far that come after the plan's cursor, in a heap with the worst on top. */
@@ -55,7 +53,7 @@ final class TopRows {
     return isFull() ? heap[0].rank : Long.MAX_VALUE;
   }
 
-  /** Considers a row whose rank is from the cursor's to the limit. */
+  /** Considers a row whose rank is not before the cursor's. */
   void offer(Row.Source source, int slot, float score, long rank, long tieBreak) {
     if (decidedByRank && isFull() && rank == heap[0].rank && tieBreak > heap[0].tieBreak) {
       return;
@@ -134,22 +132,20 @@ final class TopRows {
   }
 
   private static int compareIds(Row a, Row b) {
-    var tokens = new TokenBuffer();
-    return id(a, idNumber(a, tokens), new BytesRefBuilder())
-        .compareTo(id(b, idNumber(b, tokens), new BytesRefBuilder()));
+    return id(a, new BytesRefBuilder()).compareTo(id(b, new BytesRefBuilder()));
   }
 
-  private static int idNumber(Row row, TokenBuffer tokens) {
-    IntsRef only = row.source.shown().ids().tokens(row.slot, tokens);
-    return only.ints[only.offset];
-  }
-
-  private static BytesRef id(Row row, int number, BytesRefBuilder buffer) {
-    return row.source.shown().ids().term(number, buffer);
+  private static BytesRef id(Row row, BytesRefBuilder buffer) {
+    return row.source.shown().segment().id(row.slot, buffer);
   }
 
   /** Writes the rows in order, which uses them up. */
   void write(AnswerWriter out, Scratch scratch) {
+    int sum = 0;
+    for (int i = 0; i < size; i++) {
+      sum += heap[i].source.shown().segment().touchId(heap[i].slot);
+    }
+    scratch.buffer.touched = sum;
     for (int end = size - 1; end > 0; end--) {
       Row last = heap[end];
       heap[end] = heap[0];
@@ -163,7 +159,7 @@ final class TopRows {
         out.sortNumber(row.rank ^ flip);
       }
       Segment segment = row.source.shown().segment();
-      BytesRef id = id(row, idNumber(row, scratch.tokens), scratch.bytes);
+      BytesRef id = id(row, scratch.bytes);
       int owner = row.source.shown().owner(row.slot);
       out.hit(
           row.score, row.tieBreak, owner, segment.seqNo(row.slot), id.bytes, id.offset, id.length);

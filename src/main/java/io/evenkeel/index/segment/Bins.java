@@ -1,66 +1,40 @@
 package io.evenkeel.index.segment;
 
-/** A field's numbers cut into up to 64 ranges, in ascending order. A slot has one value at most. */
+/**
+ * A field of which a slot has one number at most, cut twice. The coarse bins have bitmaps, to
+ * filter and sort by. The fine ones are a byte for each slot, to count by.
+ */
 public abstract class Bins {
   public static final int MOST = 64;
 
-  private final long[] lows;
-  private final long[] highs;
-  private final int[] below;
+  /** This is also the fine bin of a slot that has no value. */
+  public static final int MOST_FINE = 255;
 
-  /** For each bin, its least and greatest value, and for one more, the slots in all lower bins. */
-  protected Bins(long[] lows, long[] highs, int[] below) {
-    this.lows = lows;
-    this.highs = highs;
-    this.below = below;
+  private final Cuts cuts;
+  private final Cuts fine;
+
+  protected Bins(Cuts cuts, Cuts fine) {
+    this.cuts = cuts;
+    this.fine = fine;
   }
 
-  public final int size() {
-    return lows.length;
+  public final Cuts cuts() {
+    return cuts;
   }
 
-  public final long low(int bin) {
-    return lows[bin];
+  public final Cuts fine() {
+    return fine;
   }
 
-  public final long high(int bin) {
-    return highs[bin];
-  }
+  /** Sets {@code out} to the slots of {@code in} whose coarse bin is from one up to the other. */
+  public abstract void match(int fromBin, int toBin, Slots in, Slots out);
 
-  /** How many slots are in lower bins. {@code bin} may be {@link #size}. */
-  public final int below(int bin) {
-    return below[bin];
-  }
+  /** Writes the value of each slot, or {@code missing}. */
+  public abstract void values(int[] slots, int count, long missing, long[] out);
 
-  /** The first bin with a value of at least that, or {@link #size}. */
-  public final int firstReaching(long value) {
-    return firstReaching(highs, value);
-  }
+  /** Writes the fine bin of each slot from one index up to another, from the start of the array. */
+  public abstract void fineBins(int[] slots, int from, int to, int[] out);
 
-  /** The same for bins with these greatest values. */
-  public static int firstReaching(long[] highs, long value) {
-    int bin = 0;
-    for (int step = MOST; step > 0; step >>>= 1) {
-      bin += bin + step <= highs.length && highs[bin + step - 1] < value ? step : 0;
-    }
-    return bin;
-  }
-
-  /** The first bin whose values are all above that, or {@link #size}. */
-  public final int firstAbove(long value) {
-    int bin = firstReaching(value);
-    return bin < lows.length && lows[bin] <= value ? bin + 1 : bin;
-  }
-
-  /** Sets {@code out} to the slots of {@code in} whose bin is from one up to the other. */
-  public abstract void match(int run, int fromBin, int toBin, Slots in, Slots out);
-
-  /** The value of a slot, or {@code missing}. */
-  public abstract long value(int slot, long missing);
-
-  /**
-   * Counts slots by bin, with those that have no value under {@link #MOST}. It also lists the slots
-   * of the bins in {@code listed}, and returns how many they are.
-   */
-  public abstract int count(int[] slots, int from, int to, int[] counts, long listed, int[] list);
+  /** How many of all the segment's slots, dead ones too, have a value of at most that. */
+  public abstract int countAtMost(long value);
 }

@@ -1,6 +1,5 @@
 package io.evenkeel.index.segment;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.apache.lucene.util.BytesRef;
@@ -26,6 +25,10 @@ public final class MergedTerms {
     private final int[] counts;
     private final BytesRefBuilder buffer = new BytesRefBuilder();
     private BytesRef term = buffer.get();
+
+    /** The first bytes of the term, which settle most comparisons. */
+    private long prefix;
+
     private int rank = -1;
     private int number;
 
@@ -35,11 +38,20 @@ public final class MergedTerms {
       this.counts = counts;
     }
 
+    int compareTo(Cursor other) {
+      int order = Long.compareUnsigned(prefix, other.prefix);
+      return order != 0 ? order : term.compareTo(other.term);
+    }
+
     boolean advance() {
       while (++rank < counts.length) {
         number = field.numberAt(rank);
         if (counts[number] > 0) {
-          term = field.term(number, buffer);
+          term = field.termAt(rank, buffer);
+          prefix = 0;
+          for (int i = 0; i < Math.min(Long.BYTES, term.length); i++) {
+            prefix |= (term.bytes[term.offset + i] & 0xFFL) << (56 - Byte.SIZE * i);
+          }
           return true;
         }
       }
@@ -50,7 +62,7 @@ public final class MergedTerms {
   private MergedTerms() {}
 
   public static Sums visit(List<LiveSegment> segments, String name, Visitor visitor) {
-    var cursors = new PriorityQueue<Cursor>(Comparator.comparing(cursor -> cursor.term));
+    var cursors = new PriorityQueue<Cursor>(Cursor::compareTo);
     int listings = 0;
     long tokens = 0;
     for (int i = 0; i < segments.size(); i++) {
@@ -68,6 +80,7 @@ public final class MergedTerms {
     var term = new BytesRefBuilder();
     while (!cursors.isEmpty()) {
       term.copyBytes(cursors.element().term);
+      long prefix = cursors.element().prefix;
       int count = 0;
       do {
         Cursor cursor = cursors.remove();
@@ -76,7 +89,9 @@ public final class MergedTerms {
         if (cursor.advance()) {
           cursors.add(cursor);
         }
-      } while (!cursors.isEmpty() && cursors.element().term.bytesEquals(term.get()));
+      } while (!cursors.isEmpty()
+          && cursors.element().prefix == prefix
+          && cursors.element().term.bytesEquals(term.get()));
       visitor.term(term.get(), count);
     }
     return new Sums(listings, tokens);

@@ -16,7 +16,18 @@ public abstract class NumberField {
   public abstract long value(int index);
 
   /** The square of the straight distance from a point to a place, on a sphere of radius 1. */
-  public abstract float squaredChord(int index, float x, float y, float z);
+  protected abstract float squaredChord(int index, float x, float y, float z);
+
+  /** Writes that for each slot's nearest point. A slot without one is farther than any. */
+  public void squaredChords(int[] slots, int count, float x, float y, float z, float[] out) {
+    for (int i = 0; i < count; i++) {
+      float nearest = Float.MAX_VALUE;
+      for (int index = start(slots[i]), end = end(slots[i]); index < end; index++) {
+        nearest = Math.min(nearest, squaredChord(index, x, y, z));
+      }
+      out[i] = nearest;
+    }
+  }
 
   /** Only a base has bins, and only where no listing has several numbers. */
   public @Nullable Bins bins() {

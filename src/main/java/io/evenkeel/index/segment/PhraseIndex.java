@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public interface PhraseIndex {
   /** Counts one phrase. */
   interface Counter {
-    /** Writes its frequency in some slots that the anchor has, of the run that it last matched. */
+    /** Writes its {@linkplain Postings presence} in some slots that have all its words. */
     void count(int[] slots, int count, int[] out);
   }
 

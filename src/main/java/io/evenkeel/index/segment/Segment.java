@@ -4,6 +4,8 @@ import io.evenkeel.schema.LuceneLayout;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** Some listings in searchable form, each in a slot. Nothing that it shows ever changes. */
@@ -27,6 +29,14 @@ public abstract class Segment {
 
   /** {@code Hashes.tieBreak} of the listing. */
   public abstract long tieBreak(int slot);
+
+  /** Returns the listing's id, which is valid until the buffer is used again. */
+  public abstract BytesRef id(int slot, BytesRefBuilder buffer);
+
+  /** Brings a listing's id into the cache. Its result means nothing. */
+  public int touchId(int slot) {
+    return 0;
+  }
 
   public abstract long seqNo(int slot);
 

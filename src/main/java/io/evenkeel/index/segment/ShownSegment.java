@@ -1,32 +1,34 @@
 package io.evenkeel.index.segment;
 
-/** The listings of one segment that a search sees: those that are live, and in its shares. */
-public record ShownSegment(LiveSegment live, Sight sight, TermField ids) {
-  /** The sight must see some slot. */
-  public ShownSegment(LiveSegment live, Sight sight) {
-    this(live, sight, live.segment().ids());
-  }
+import java.util.ArrayList;
+import java.util.List;
 
-  public Segment segment() {
-    return live.segment();
-  }
-
-  public long runs() {
-    return sight.runs();
-  }
-
-  /** The shown slots of a run, in a set that must not be changed and may be {@code room}. */
-  public Slots run(int run, Slots room) {
-    Slots[] seen = sight.slots();
-    if (seen == null) {
-      return live.run(run);
+/**
+ * The listings of one segment that a search sees: those that are live, and in its shares.
+ *
+ * @param slots which must not be changed
+ * @param owners for each role, the server whose share its listings are in
+ */
+public record ShownSegment(Segment segment, Slots slots, int[] owners) {
+  /** What a selection sees of some segments, leaving out those of which it sees nothing. */
+  public static List<ShownSegment> of(List<LiveSegment> segments, Selection selection) {
+    List<ShownSegment> shown = new ArrayList<>(segments.size());
+    for (LiveSegment live : segments) {
+      Sight sight = live.segment().sight(selection);
+      Slots slots = live.slots();
+      Slots seen = sight.slots();
+      if (seen != null) {
+        slots = new Slots(seen.isEmpty() ? 0 : live.segment().size());
+        slots.setAnd(live.slots(), seen);
+      }
+      if (!slots.isEmpty()) {
+        shown.add(new ShownSegment(live.segment(), slots, sight.owners()));
+      }
     }
-    room.setAnd(live.run(run), seen[run]);
-    return room;
+    return shown;
   }
 
-  /** The server whose share a shown slot is in. */
   public int owner(int slot) {
-    return sight.owners()[segment().role(slot)];
+    return owners[segment.role(slot)];
   }
 }

@@ -1,6 +1,7 @@
 package io.evenkeel.index.segment;
 
 import io.evenkeel.wire.Hashes;
+import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRef;
@@ -13,14 +14,16 @@ import org.jspecify.annotations.Nullable;
 public abstract class TermField {
   public static final int NO_TERM = -1;
 
+  /** The longest chain of cache misses that {@link #touch} follows. */
+  public static final int LOOKUP_LINKS = 3;
+
   /**
    * What the slots of a field add up to, dead ones included.
    *
    * @param listings how many have a term
    * @param tokens the sum of all terms' frequencies
-   * @param postings the sum of all terms' listings
    */
-  public record Totals(int listings, long tokens, long postings) {}
+  public record Totals(int listings, long tokens) {}
 
   /** The entry of {@link #tokens} that says how far the next term is from the one before. */
   public static int gap(int increment) {
@@ -49,6 +52,12 @@ public abstract class TermField {
     return find(term, Hashes.of(term.bytes, term.offset, term.length));
   }
 
+  /**
+   * Reads what a lookup of that hash will, up to some link of its chain, to bring it into the
+   * cache. It has no branch that depends on what it reads, and its result means nothing.
+   */
+  public abstract int touch(long hash, int link);
+
   /** Returns the term's bytes, which are valid until the buffer is used again. */
   public abstract BytesRef term(int number, BytesRefBuilder buffer);
 
@@ -58,8 +67,20 @@ public abstract class TermField {
   /** Whether each term's number is its place in byte order. */
   public abstract boolean isNumberedInOrder();
 
+  /** The term that has this place in byte order, as {@link #term}. It is quick in sequence. */
+  public BytesRef termAt(int rank, BytesRefBuilder buffer) {
+    return term(numberAt(rank), buffer);
+  }
+
   /** How many slots have the term. */
   public abstract int listings(int number);
+
+  /** The same for every term, in a new array. */
+  public int[] listings() {
+    int[] counts = new int[size()];
+    Arrays.setAll(counts, this::listings);
+    return counts;
+  }
 
   public abstract Postings postings(int number, Postings.Buffer buffer);
 
@@ -77,9 +98,6 @@ public abstract class TermField {
 
   /** Lucene's one-byte form of the length of a slot's text. For keywords it is 1. */
   public abstract byte norm(int slot);
-
-  /** Writes {@code byNorm[norm(slot)]} for each slot. */
-  public abstract void lookUpNorms(int[] slots, int count, float[] byNorm, float[] out);
 
   /** The average length for which {@link Postings#peak} was worked out. */
   public abstract float averageLength();
@@ -118,7 +136,7 @@ public abstract class TermField {
     int high = to;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (term(numberAt(middle), buffer).compareTo(term) < 0) {
+      if (termAt(middle, buffer).compareTo(term) < 0) {
         low = middle + 1;
       } else {
         high = middle;

@@ -17,13 +17,14 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 
 /**
  * Some listings, in a few bases and a delta. New listings go to the delta. When that has enough it
  * is <em>sealed</em>, and folded into a base in the background. Confined to one thread.
  */
+@SuppressWarnings("ReferenceEquality") // Segments and NO_SLOT are told apart by identity.
 public final class Shelf implements AutoCloseable {
   /** The test that spares {@link #removeIf} looking at a segment's slots. */
   public static final IntPredicate NO_SLOT = _ -> false;
@@ -53,11 +54,12 @@ public final class Shelf implements AutoCloseable {
   private final Host host;
 
   /** The bases and the sealed deltas. */
-  private final List<LiveSegment> sealed = new ArrayList<>();
+  private final List<Held> sealed = new ArrayList<>();
 
   private final List<FoldJob> folds = new ArrayList<>();
   private final Postings.Buffer buffer = new Postings.Buffer();
-  private OpenDelta open = new OpenDelta();
+  private Delta delta = new Delta();
+  private Held open = new Held(LiveSegment.of(delta.view()));
   private long openSinceNanos;
   private double changesPerSecond;
   private int changesSinceRate;
@@ -69,7 +71,7 @@ public final class Shelf implements AutoCloseable {
     this.policy = policy;
     this.host = host;
     folder = new BaseFolder(path);
-    folder.openAll().forEach(base -> sealed.add(LiveSegment.of(base)));
+    folder.openAll().forEach(base -> sealed.add(new Held(LiveSegment.of(base))));
     sortSealed();
     openSinceNanos = nowNanos;
     rateAtNanos = nowNanos;
@@ -77,17 +79,25 @@ public final class Shelf implements AutoCloseable {
 
   /** The segments as they are now, largest first. Whoever keeps them must retain them. */
   public List<LiveSegment> segments() {
-    List<LiveSegment> all = new ArrayList<>(sealed);
-    all.add(open.view());
+    List<LiveSegment> all = new ArrayList<>(sealed.size() + 1);
+    sealed.forEach(held -> all.add(held.live()));
+    all.add(open().live());
     return all;
+  }
+
+  private Held open() {
+    if (open.segment().size() < delta.size()) {
+      open.grow(delta.view());
+    }
+    return open;
   }
 
   /** Adds a listing whose id has no live slot. If folding is far behind, it waits for that. */
   public void add(int group, Listing listing, AnalysedListing values, long nowNanos)
       throws IOException {
-    open.delta.add(group, listing, values);
+    delta.add(group, listing, values);
     changesSinceRate++;
-    if (open.delta.fullness() >= 1) {
+    if (delta.fullness() >= 1) {
       while (isBehind()) {
         startFolds();
         if (!folds.isEmpty()) {
@@ -106,30 +116,20 @@ public final class Shelf implements AutoCloseable {
 
   /** Kills the slots of an id, whose hash is given. Returns whether there were any. */
   public boolean remove(BytesRef id, long hash) {
-    return change(live -> live.without(id, hash, buffer), open.delta.hasId(id, hash));
+    int killed = delta.hasId(id, hash) ? open().kill(id, hash, buffer) : 0;
+    for (Held held : sealed) {
+      killed += held.kill(id, hash, buffer);
+    }
+    changesSinceRate += killed;
+    return killed > 0;
   }
 
   /** Kills the live slots that each segment's test accepts. Returns whether there were any. */
   public boolean removeIf(Function<Segment, IntPredicate> tests) {
-    return change(
-        live -> {
-          IntPredicate test = tests.apply(live.segment());
-          return NO_SLOT.equals(test) ? live : live.without(test);
-        },
-        true);
-  }
-
-  private boolean change(UnaryOperator<LiveSegment> kill, boolean inOpenDelta) {
     int killed = 0;
-    for (int i = 0; i < sealed.size(); i++) {
-      LiveSegment before = sealed.get(i);
-      sealed.set(i, kill.apply(before));
-      killed += before.liveCount() - sealed.get(i).liveCount();
-    }
-    if (inOpenDelta) {
-      LiveSegment before = open.view();
-      open.live = kill.apply(before);
-      killed += before.liveCount() - open.live.liveCount();
+    for (Held held : Stream.concat(sealed.stream(), Stream.of(open())).toList()) {
+      IntPredicate test = tests.apply(held.segment());
+      killed += test == NO_SLOT ? 0 : held.kill(test);
     }
     changesSinceRate += killed;
     return killed > 0;
@@ -146,7 +146,7 @@ public final class Shelf implements AutoCloseable {
     for (FoldJob fold : done) {
       finish(fold);
     }
-    if (open.delta.size() >= policy.deltaListings()
+    if (delta.size() >= policy.deltaListings()
         && nowNanos - openSinceNanos >= LEAST_DELTA_NANOS
         && sealedDeltas().isEmpty()) {
       seal(nowNanos);
@@ -155,26 +155,28 @@ public final class Shelf implements AutoCloseable {
   }
 
   private void seal(long nowNanos) {
-    sealed.add(open.view());
-    open = new OpenDelta();
+    sealed.add(open());
+    delta = new Delta();
+    open = new Held(LiveSegment.of(delta.view()));
     openSinceNanos = nowNanos;
   }
 
-  private List<LiveSegment> sealedDeltas() {
+  private List<Held> sealedDeltas() {
     return sealed.stream().filter(live -> !(live.segment() instanceof Base)).toList();
   }
 
   /** Returns whether it dropped a segment that had no live slot. */
   private boolean startFolds() {
-    List<LiveSegment> idle =
+    List<Held> idle =
         sealed.stream()
             .filter(live -> folds.stream().noneMatch(fold -> fold.reads(live.segment())))
             .toList();
     List<LiveSegment> deltas = new ArrayList<>();
     List<LiveSegment> bases = new ArrayList<>();
-    for (LiveSegment live : idle) {
+    for (Held held : idle) {
+      LiveSegment live = held.live();
       if (live.liveCount() == 0) {
-        drop(live);
+        drop(held);
       } else {
         (live.segment() instanceof Base ? bases : deltas).add(live);
       }
@@ -188,7 +190,7 @@ public final class Shelf implements AutoCloseable {
         folds.add(new FoldJob(chosen, folder.newFile(), pace, host.wake));
       }
     }
-    pressed = isBehind() || open.delta.fullness() > 0.5;
+    pressed = isBehind() || delta.fullness() > 0.5;
     return deltas.size() + bases.size() < idle.size();
   }
 
@@ -199,11 +201,12 @@ public final class Shelf implements AutoCloseable {
         fold.finish(
             source ->
                 sealed.stream()
-                    .filter(now -> now.segment().equals(source))
+                    .filter(now -> now.segment() == source)
                     .findAny()
-                    .orElseThrow());
+                    .orElseThrow()
+                    .live());
     sealed.stream().filter(live -> fold.reads(live.segment())).toList().forEach(this::drop);
-    sealed.add(folded);
+    sealed.add(new Held(folded));
     sortSealed();
   }
 
@@ -211,7 +214,7 @@ public final class Shelf implements AutoCloseable {
     sealed.sort(Comparator.comparingInt(live -> -live.segment().size()));
   }
 
-  private void drop(LiveSegment live) {
+  private void drop(Held live) {
     sealed.remove(live);
     if (live.segment() instanceof Base base) {
       BaseFolder.discard(base);
@@ -236,18 +239,5 @@ public final class Shelf implements AutoCloseable {
     folds.clear();
     sealed.forEach(live -> live.segment().release());
     sealed.clear();
-  }
-
-  /** The delta that takes new listings, and which of its slots are live. */
-  private static final class OpenDelta {
-    private final Delta delta = new Delta();
-    private LiveSegment live = LiveSegment.of(delta.view());
-
-    LiveSegment view() {
-      if (live.segment().size() < delta.size()) {
-        live = live.grownTo(delta.view());
-      }
-      return live;
-    }
   }
 }

@@ -1,0 +1,69 @@
+package io.evenkeel.index.base;
+
+import io.evenkeel.index.segment.Slots;
+
+/**
+ * Brings memory into the cache ahead of a loop that will read it.
+ *
+ * <p>A processor looks only a few hundred instructions ahead. A loop that does twenty of them for
+ * each cache line therefore waits for few lines at once, at 40 ns or more each. The loops here do
+ * nothing but read, and get a line every 7 ns. Java has no prefetch instruction, so they add up
+ * what they read, and {@link #keep} stops the compiler from dropping that.
+ */
+final class Fetch {
+  private static final int LINE = 64;
+  private static final long FIRST_OF_EACH_EIGHT = 0x0101_0101_0101_0101L;
+
+  @SuppressWarnings("UnusedVariable")
+  private static volatile int sink;
+
+  private Fetch() {}
+
+  /** It almost never writes, so that threads do not fight over the field. */
+  static void keep(int sum) {
+    if (sum == Integer.MIN_VALUE) {
+      sink = sum;
+    }
+  }
+
+  static void range(long from, long to) {
+    int sum = 0;
+    long first = from & -LINE;
+    for (int line = 0, lines = (int) ((to - first + LINE - 1) / LINE); line < lines; line++) {
+      sum += Memory.u8(first + (long) LINE * line);
+    }
+    keep(sum);
+  }
+
+  /** Fetches an array's entries for a set's words. It has 8 bytes for each word at most. */
+  static void words(long array, int bytesPerWord, Slots set) {
+    int sum = 0;
+    for (long runs = set.runs; runs != 0; runs &= runs - 1) {
+      int run = Slots.lowest(runs);
+      long first = array + (long) bytesPerWord * Slots.WORDS * run;
+      long eights = set.summaries[run];
+      eights |= eights >>> 4;
+      eights |= eights >>> 2;
+      for (eights = (eights | eights >>> 1) & FIRST_OF_EACH_EIGHT;
+          eights != 0;
+          eights &= eights - 1) {
+        sum += Memory.u8(first + (long) bytesPerWord * Long.numberOfTrailingZeros(eights));
+      }
+    }
+    keep(sum);
+  }
+
+  /** Fetches an array's entries for some slots, or for any other indexes that are in order. */
+  static void entries(long array, int bytesEach, int[] indexes, int from, int to) {
+    if (to - from > 1 && (long) bytesEach * (indexes[to - 1] - indexes[from]) / LINE < to - from) {
+      range(
+          array + (long) bytesEach * indexes[from], array + (long) bytesEach * indexes[to - 1] + 1);
+      return;
+    }
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      sum += Memory.u8(array + (long) bytesEach * indexes[i]);
+    }
+    keep(sum);
+  }
+}

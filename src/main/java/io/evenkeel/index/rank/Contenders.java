@@ -1,0 +1,141 @@
+package io.evenkeel.index.rank;
+
+import io.evenkeel.index.segment.Batch;
+import io.evenkeel.index.segment.Segment;
+import io.evenkeel.query.plan.SortValue;
+import java.util.Objects;
+import org.apache.lucene.util.ArrayUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The matches of one segment whose ranks are good enough so far. Most are outranked before the
+ * segment ends, so their tie-breaks, which are a cache miss each, are read only then, and together.
+ * One thread reuses it.
+ */
+final class Contenders {
+  private static final ThreadLocal<Contenders> OWN = ThreadLocal.withInitial(Contenders::new);
+  private static final int CAPACITY = 2 * Batch.CAPACITY;
+
+  private final int[] slots = new int[CAPACITY];
+  private final float[] scores = new float[CAPACITY];
+  private final long[] ranks = new long[CAPACITY];
+  private final long[] numbers = new long[CAPACITY];
+  private int size;
+
+  /** The best ranks of the whole search, in a heap with the worst on top. */
+  private long[] best = {};
+
+  private int bestCount;
+  private int wanted;
+  private long flip;
+  private long cursor;
+  private boolean hasCursor;
+  private @Nullable TopRows top;
+
+  private Contenders() {}
+
+  /**
+   * This thread's, emptied.
+   *
+   * @param hits so many better ranks rule a match out, or 0 if none do, as when hits are collapsed
+   */
+  static Contenders start(TopRows rows, int hits, boolean descending, @Nullable SortValue after) {
+    Contenders own = OWN.get();
+    own.reset(rows, hits, descending, after);
+    return own;
+  }
+
+  private void reset(TopRows rows, int hits, boolean descending, @Nullable SortValue after) {
+    top = rows;
+    wanted = hits;
+    flip = descending ? -1 : 0;
+    hasCursor = after != null;
+    cursor = after == null ? Long.MIN_VALUE : after.number() ^ flip;
+    best = ArrayUtil.growNoCopy(best, hits);
+    bestCount = 0;
+    size = 0;
+  }
+
+  private boolean hasEnough() {
+    return bestCount == wanted && wanted > 0;
+  }
+
+  private TopRows top() {
+    return Objects.requireNonNull(top);
+  }
+
+  /** No match with a rank above this can be a hit. */
+  private long limit() {
+    return Math.min(top().limit(), hasEnough() ? best[0] : Long.MAX_VALUE);
+  }
+
+  /** The last hit's value under the first key, or null while there are too few to say. */
+  @Nullable SortValue last(Row.Source source) {
+    if (top().isDecidedByRank() && wanted > 0) {
+      return hasEnough() || top().isFull() ? SortValue.of(limit() ^ flip) : null;
+    }
+    settle(source);
+    return top().isFull() ? top().worst().values().getFirst() : null;
+  }
+
+  void offer(Row.Source source, Batch batch, float[] batchScores) {
+    if (size + batch.count > CAPACITY) {
+      settle(source);
+    }
+    source.measures().getFirst().numbers(batch.slots, batchScores, batch.count, numbers);
+    long most = limit();
+    for (int i = 0; i < batch.count; i++) {
+      long rank = numbers[i] ^ flip;
+      if (rank <= most && rank >= cursor) {
+        slots[size] = batch.slots[i];
+        scores[size] = batchScores[i];
+        ranks[size++] = rank;
+        // One that ties with the cursor may come before it, and then takes no place.
+        if (wanted > 0 && (rank < most || bestCount < wanted) && !(hasCursor && rank == cursor)) {
+          noteBest(rank);
+          most = limit();
+        }
+      }
+    }
+  }
+
+  private void noteBest(long rank) {
+    int at;
+    if (bestCount < wanted) {
+      for (at = bestCount++; at > 0 && best[(at - 1) / 2] < rank; at = (at - 1) / 2) {
+        best[at] = best[(at - 1) / 2];
+      }
+    } else {
+      at = 0;
+      for (int child = 1; child < wanted; child = 2 * at + 1) {
+        child += child + 1 < wanted && best[child + 1] > best[child] ? 1 : 0;
+        if (best[child] <= rank) {
+          break;
+        }
+        best[at] = best[child];
+        at = child;
+      }
+    }
+    best[at] = rank;
+  }
+
+  /** Passes on those that are still good enough. */
+  void settle(Row.Source source) {
+    long most = limit();
+    int kept = 0;
+    for (int i = 0; i < size; i++) {
+      slots[kept] = slots[i];
+      scores[kept] = scores[i];
+      ranks[kept] = ranks[i];
+      kept += ranks[i] <= most ? 1 : 0;
+    }
+    Segment segment = source.shown().segment();
+    for (int i = 0; i < kept; i++) {
+      numbers[i] = segment.tieBreak(slots[i]);
+    }
+    for (int i = 0; i < kept; i++) {
+      top().offer(source, slots[i], scores[i], ranks[i], numbers[i]);
+    }
+    size = 0;
+  }
+}

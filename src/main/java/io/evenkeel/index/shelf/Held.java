@@ -1,0 +1,68 @@
+package io.evenkeel.index.shelf;
+
+import com.carrotsearch.hppc.IntArrayList;
+import io.evenkeel.index.segment.LiveSegment;
+import io.evenkeel.index.segment.Postings;
+import io.evenkeel.index.segment.Segment;
+import io.evenkeel.index.segment.Slots;
+import io.evenkeel.index.segment.TermField;
+import java.util.function.IntPredicate;
+import org.apache.lucene.util.BytesRef;
+
+/**
+ * A segment on a shelf. Slots that are killed wait in a list until somebody looks, so that a burst
+ * of deletes copies the set of live slots only once.
+ */
+final class Held {
+  private final IntArrayList killed = new IntArrayList();
+  private LiveSegment live;
+
+  Held(LiveSegment live) {
+    this.live = live;
+  }
+
+  Segment segment() {
+    return live.segment();
+  }
+
+  LiveSegment live() {
+    live = live.without(killed);
+    killed.clear();
+    return live;
+  }
+
+  /** Goes on to a later view of a delta. */
+  void grow(Segment later) {
+    live = live.grownTo(later);
+  }
+
+  /** Kills the slots of an id, whose hash is given, and counts those that were live till lately. */
+  int kill(BytesRef id, long hash, Postings.Buffer buffer) {
+    int number = segment().ids().find(id, hash);
+    if (number == TermField.NO_TERM) {
+      return 0;
+    }
+    int before = killed.size();
+    Postings postings = segment().ids().postings(number, buffer);
+    for (long runs = postings.runs(); runs != 0; runs &= runs - 1) {
+      int run = Slots.lowest(runs);
+      for (long words = postings.read(run, buffer.words); words != 0; words &= words - 1) {
+        int word = Slots.lowest(words);
+        for (long rest = buffer.words[word]; rest != 0; rest &= rest - 1) {
+          int slot = (run << Slots.RUN_SHIFT) + (word << 6) + Slots.lowest(rest);
+          if (live.isLive(slot)) {
+            killed.add(slot);
+          }
+        }
+      }
+    }
+    return killed.size() - before;
+  }
+
+  /** Kills the live slots that a test accepts, and counts them. */
+  int kill(IntPredicate test) {
+    int before = live().liveCount();
+    live = live.without(test);
+    return before - live.liveCount();
+  }
+}
