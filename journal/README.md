@@ -65,3 +65,4 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Starting and stopping nodes](starting-nodes.md)
 - [Loading files](loading-files.md)
 - [Tasks and scrolls behind stateless routers](long-operations.md)
+- [What a bulk costs a router](cost-of-a-bulk.md)

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out one request's actions, with the same result as one after another. It blocks. */
@@ -26,7 +27,11 @@ final class Writer {
   /** An update's size does not tell how large the listing that it reads is. */
   private static final int UPDATE_BYTES = 8 << 10;
 
-  private static final int PARALLEL_FROM_JOBS = 32;
+  /**
+   * How much of a slice one thread checks. With a thread for every core, a new router spent most of
+   * its time contending for the compiler's counters: see journal/cost-of-a-bulk.md.
+   */
+  private static final int BYTES_PER_THREAD = 1 << 20;
 
   private final Indexes indexes;
   private final DocumentClient documents;
@@ -47,8 +52,7 @@ final class Writer {
     long sliceBytes = 0;
     for (Action action : actions) {
       slice.add(new Job(action, shown));
-      sliceBytes +=
-          action.body().length() + (action.type() == Action.Type.UPDATE ? UPDATE_BYTES : 0);
+      sliceBytes += weight(action);
       if (sliceBytes >= SLICE_BYTES
           || slice.size() == SLICE_ACTIONS
           || outcomes.size() + slice.size() == actions.size()) {
@@ -145,8 +149,7 @@ final class Writer {
     setbacks.holdBack(
         slice); // Before an update is judged by a listing that lacks the failed write.
     readForUpdates(index, jobs.stream().filter(job -> job.isUpdate() && job.isOpen()).toList());
-    (jobs.size() >= PARALLEL_FROM_JOBS ? jobs.parallelStream() : jobs.stream())
-        .forEach(job -> job.step(() -> job.check(index)));
+    check(index, jobs);
     jobs.forEach(job -> job.step(() -> mapNewFields(index, job)));
     if (first && !confirmRefusals(index, jobs)) {
       return false;
@@ -167,6 +170,19 @@ final class Writer {
       }
     }
     return unchanged;
+  }
+
+  private static void check(OpenIndex index, List<Job> jobs) {
+    long bytes = jobs.stream().mapToLong(job -> weight(job.action())).sum();
+    int threads = (int) Math.max(1, bytes / BYTES_PER_THREAD);
+    IntStream.range(0, threads)
+        .parallel()
+        .mapToObj(i -> jobs.subList(i * jobs.size() / threads, (i + 1) * jobs.size() / threads))
+        .forEach(some -> some.forEach(job -> job.step(() -> job.check(index))));
+  }
+
+  private static long weight(Action action) {
+    return action.body().length() + (action.type() == Action.Type.UPDATE ? UPDATE_BYTES : 0);
   }
 
   /** No server sees a listing that the mapping refused, so the coordinators are asked. */
