@@ -23,4 +23,5 @@ One thread for the whole slice is as cheap, but a lone client with large bulks w
 ## Deleting by query
 
 Fetching each page while the last is being deleted, 10,500 of those listings go in 0.8 s, or 1.6 s on a cluster that has just started.
-The 4.9 s measured before (on three servers) also had the older search index, so the gain of the overlap by itself is not known.
+The 4.9 s measured before (on three servers) also had the older search index, so the gain of the overlap by itself is not known. Once deletes waited for the
+moves that keep the words level (`7544f1c`), three runs took 4.2, 1.6 and 2.8 s, with the machine's load average above 50.

@@ -6,7 +6,8 @@
  * converts the rows and sends them down <em>lanes</em>, each a thread with one bulk request in
  * flight. A row is either loaded or reported with its line.
  *
- * <p>Only {@code Tally} is shared between threads.
+ * <p>One thread parses while another works on the rows, which a {@code Handoff} passes between
+ * them. Only {@code Tally} is used by several at once.
  */
 @NullMarked
 package io.evenkeel.load;

@@ -181,7 +181,7 @@ final class Writer {
         .forEach(some -> some.forEach(job -> job.step(() -> job.check(index))));
   }
 
-  private static long weight(Action action) {
+  private static int weight(Action action) {
     return action.body().length() + (action.type() == Action.Type.UPDATE ? UPDATE_BYTES : 0);
   }
 

@@ -64,7 +64,7 @@ record ByQueryRequest(
     int pageSize = Math.max(1, params.count("scroll_size", DEFAULT_PAGE, SearchParser.MAX_WINDOW));
     ObjectNode search =
         body.retain("query")
-            .put("_source", !deletes)
+            .put("_source", false)
             .put("sort", "_id")
             .put("size", Math.min(pageSize, maxDocs));
     var queryParameters = new HashMap<>(values);
