@@ -2,7 +2,8 @@
 
 The project's one number is complete, correct searches per second per core with p99 under 100 ms.
 Whoever writes the benchmark can bend that number, so the corpus and the mix were fixed before
-Evenkeel could answer a search, and the tool was developed against OpenSearch. docs/bench.md is the
+Evenkeel could answer a search, and the tool was developed against OpenSearch. That was
+[not enough](#searches-from-the-listings-own-text), and figures from before `cbebede` are of the first mix. docs/bench.md is the
 manual. The runs below explain choices; the current figures are in docs/performance.md.
 
 ## The corpus
@@ -21,12 +22,55 @@ JSON. The first JSON writer, a `ByteBuffer` and one array per word, took 34 to 3
 
 The shares of the search mix are a model's judgement of how job boards are used. No query log was at
 hand. Drawing query words from the text's own Zipf curve, as the simple mix does, makes "the" and
-"and" the commonest searches. The full mix draws occupations and skills instead.
+"and" the commonest searches. The full mix takes most from titles, or adds a rare word.
 
 To never repeat a search, the obvious way is to skip those already sent. It was rejected on paper:
 popular shapes run out first, so the mix would drift, and further for the faster engine. Each search
 is nudged by an amount derived from its number instead. The price is an extra date bound on the
 quarter of searches that have no radius.
+
+## Searches from the listings' own text
+
+The first mix flattered the product. Its words were 200 occupations and their skills, its phrases 240, and its radii a menu around
+cities. The kernel of 0.1.0 was a cache, and all of that fitted in it: `bench` gave 1,946 to 3,215 searches/s and 8x OpenSearch. A second
+workload, written apart from the product, made searches from the listings' text and gave 0, 585 and 915, or 2x. Our wrong
+guess was that `unrepeated` covered this. It made every *search* new, but left every *word and phrase* old, and those were what was cached.
+
+Now a search picks one listing and takes its words, phrases and place from it. The tail of the searches is then the tail
+of the corpus, whatever the corpus is, and the same code serves real files. Of a million searches 5% are repeats, where 21% were, and 87% of
+phrases are new.
+
+The test of the new mix was set beforehand: 0.1.0 must do no better on it than on the second workload. It passed at the first try,
+and was frozen at `cbebede` with a checksum in `CorpusTest`. Seed 1000, 2.4M listings, 240 writes/s, 12 cores of an otherwise idle
+32-core AMD EPYC machine, three alternating rounds of `bin/compare` with 20 s steps:
+
+| | 0.1.0, 12 servers | OpenSearch 3.5, 3 shards |
+|---|---|---|
+| Searches/s with p99 under 100 ms | 519, 437, 623 | 269, 339, 284 |
+| The second workload gave | 0, 585, 915 | 234, 292, 292 |
+| Flat out | 878, 629, 1,209 | 778, 699, 671 |
+| Load, listings/s | 10,261 | 7,947 |
+| Correct searches/s in the 30 s after the load | 1 of 300 | 102 of 150 |
+| The same after a restart | 1, 4, 0 of 300 | 148, 148, 137 of 150, with p99 of 2 to 10 s |
+| Seconds from a restart to green | 52, 48, 46 | 15, 15, 14 |
+| The largest node, MiB resident | 1,112, 1,021, 1,058 | 10,085, 10,186, 10,248 |
+
+One weakness is known. Made-up words are drawn independently, so a phrase of four words or more seldom matches beyond
+its own listing and that listing's near-copies. It costs an engine candidates to reject, but few hits. Real text has both.
+
+### Real files
+
+Sending a file's rows as they are would need a checker that knows every field type and analyzer. Instead a file gives only
+titles and descriptions, reduced to words that any standard analyzer keeps whole, and everything else is made up as before. So the one
+checker still judges every answer. The price is that punctuation, markup and the file's own facets are not exercised. On 15,000 listings
+made from 2,108 New York City postings, it rejected none of 2,550 answers of 0.1.0 and 1,144 of OpenSearch that it checked exactly.
+
+### The first seconds
+
+A benchmark that warms up for minutes hid that 0.1.0 answers almost nothing after a load or a restart. But a cold `bench` is slow
+too, and would blame the cluster. Warming it on the cluster would warm both, so it rehearses against a stand-in server in its own
+process, before the load or while the cluster starts. `bin/compare` restarts each engine in every round again, and pays for that
+with a warm-up in every round.
 
 ## Checking under writes
 
@@ -78,7 +122,7 @@ each engine for each run, which left OpenSearch cold.
 \* A short step that no long one confirmed.
 
 Now every step is long, but ends the moment that it cannot hold. Too high a rate costs 1 to 4 s, so the
-search works down, and only one or two steps run their whole time. The engines stay up between rounds.
+search works down, and only one or two steps run their whole time. The engines then stayed up between rounds.
 At `ce08a44`, with seed 211 and 20 s steps on a machine that ran nothing else, all twelve searches finished:
 
 | Searches/s, and flat out in brackets | Evenkeel | OpenSearch |
@@ -131,9 +175,18 @@ At `457aa13`, with seed 93, in single 16 s runs on a busy machine. The peak was 
 
 ## The load generator
 
-Against a stub that answers at once with no hits, the search client sent 20,000 searches/s on 2.2
-cores with a p99 of 2 ms, and the loader averaged 72,000 listings/s. Checking ten hits adds about
-0.1 ms to a search, estimated from the time to make a listing.
+At 30,000 searches/s the generator is a bottleneck of its own. A profile of the rehearsal put 61% of its time in remaking
+the ten hits' listings, and 40% in Zipf draws alone. Three changes followed:
+
+- Searches are made on the client's network threads, and the one thread that keeps the schedule only hands out numbers.
+- A description is made only when a check reads it. A hit that matches by its title, or a search without words, needs none.
+- The Zipf draw has no branch, so that its cache misses overlap.
+
+The last two together took a search from about 540 µs to 210 on a crowded machine. We did not time them apart, and the crowding varied.
+On an idle one, the rehearsal sends and checks 70,000 to 97,000 searches/s on 11 to 12 cores, stand-in included. That is about 140 µs each, or four
+cores for 30,000/s, with ten hits to check in every answer. Checking only a sample of answers would be cheaper, but a rare wrong hit is what it is for.
+
+Flat out used to mean 128 searches in flight, which cannot fill an engine that answers in batches. It is now 50 ms of searches, if that is more.
 
 ## A quiet machine and a busy one
 
