@@ -63,7 +63,7 @@ its own listing and that listing's near-copies. It costs an engine candidates to
 Sending a file's rows as they are would need a checker that knows every field type and analyzer. Instead a file gives only
 titles and descriptions, reduced to words that any standard analyzer keeps whole, and everything else is made up as before. So the one
 checker still judges every answer. The price is that punctuation, markup and the file's own facets are not exercised. On 15,000 listings
-made from 2,108 New York City postings, it rejected none of 2,550 answers of 0.1.0 and 1,144 of OpenSearch that it checked exactly.
+made from 2,108 New York City postings, it rejected none of 2,550 answers of 0.1.0 and 972 of OpenSearch that it checked exactly.
 
 ### The first seconds
 

@@ -17,6 +17,11 @@ final class Soundness {
   /** Takes the replies of {@code GET /_evenkeel/status}, in order. */
   boolean isHealthy(JsonNode status) {
     List<JsonNode> servers = status.path("servers").valueStream().toList();
+    if (!servers.isEmpty()) {
+      // Once a server is drained or lost, its name may come back on a new one.
+      established.retainAll(
+          servers.stream().filter(Soundness::stays).map(Soundness::name).toList());
+    }
     int groups = status.at("/groups/total").asInt();
     boolean inSync =
         groups > 0
@@ -28,10 +33,10 @@ final class Soundness {
     }
     boolean newcomerFills = false;
     for (JsonNode server : servers) {
-      String name = server.path("name").asText();
+      String name = name(server);
       if (server.path("filling").asBoolean()) {
         newcomerFills |= !established.contains(name);
-      } else if (server.path("listings").asLong() > 0) {
+      } else if (stays(server) && server.path("listings").asLong() > 0) {
         established.add(name);
       }
     }
@@ -47,6 +52,14 @@ final class Soundness {
         .filter(each -> !excused.contains(each.path("word")))
         .findFirst()
         .orElse(MissingNode.getInstance());
+  }
+
+  private static String name(JsonNode server) {
+    return server.path("name").asText();
+  }
+
+  private static boolean stays(JsonNode server) {
+    return !server.path("state").asText().equals("draining");
   }
 
   static boolean allVote(JsonNode status) {

@@ -1,6 +1,5 @@
 package io.evenkeel.verify.history;
 
-import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
@@ -173,7 +172,7 @@ public sealed interface Event {
    */
   record Health(
       long time,
-      @JsonAlias("green") boolean healthy,
+      boolean healthy,
       String word,
       double ratio,
       double counted,

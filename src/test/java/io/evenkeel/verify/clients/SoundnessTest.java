@@ -34,6 +34,17 @@ class SoundnessTest {
   }
 
   @Test
+  void aServerThatReturnsIsOldButOneThatTakesADrainedServersNameIsNew() {
+    soundness.isHealthy(status("up", false, 8));
+    soundness.isHealthy(status("down", false, 7));
+    soundness.isHealthy(Json.object());
+    assertThat(soundness.isHealthy(status("up", true, 8))).isTrue();
+
+    soundness.isHealthy(status("draining", false, 8));
+    assertThat(soundness.isHealthy(status("up", true, 8))).isFalse();
+  }
+
+  @Test
   void anUnlevelableWordDoesNotHideTheNextWorst() {
     ObjectNode status = status("up", false, 8);
     status.putArray("unlevelable_words").add("first");
