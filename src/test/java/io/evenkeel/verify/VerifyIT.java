@@ -33,10 +33,7 @@ class VerifyIT {
     var findings = new Findings();
     Checker.check(Recorder.read(dir.resolve("history.jsonl.gz")), findings);
     for (Promise promise : Promise.values()) {
-      if (promise != Promise.CLEAR_ERRORS
-          && promise != Promise.NAMED
-          && promise != Promise.UNCOUNTED
-          && promise != Promise.TOTAL_FITS) {
+      if (promise != Promise.CLEAR_ERRORS && promise != Promise.NAMED) {
         assertThat(findings.checks(promise)).as("checks of %s", promise).isPositive();
       }
     }

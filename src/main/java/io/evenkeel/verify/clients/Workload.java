@@ -22,6 +22,7 @@ public final class Workload implements AutoCloseable {
   private static final Duration POST_PAUSE = Duration.ofSeconds(2);
   private static final Duration FIELD_PAUSE = Duration.ofSeconds(4);
   private static final Duration LOOK_PAUSE = Duration.ofMillis(200);
+  private static final Duration REAP_PAUSE = Duration.ofMillis(300);
   private static final Duration PAGE_PAUSE = Duration.ofMillis(250);
 
   /** More frequent refreshes would hide an index that lags by over 2 s. */
@@ -87,6 +88,7 @@ public final class Workload implements AutoCloseable {
     graveyard.dig();
     keepWriting(REPLAY_PAUSE, _ -> graveyard.replay());
     keepWriting(rarerAsGuest(SWEEP_PAUSE), new Sweeper(session)::step);
+    keepWriting(rarerAsGuest(REAP_PAUSE), new Reaper(session)::step);
     keepWriting(WRITE_PAUSE, population::touchAnchors);
     var pioneer = new Pioneer(session);
     keepWriting(rarerAsGuest(POST_PAUSE), pioneer::postListings);
@@ -119,6 +121,9 @@ public final class Workload implements AutoCloseable {
     } else {
       int shade = random.nextInt(Change.ANY_SHADE, Change.SHADES);
       repeatAtTimes(random, () -> session.search(router, block, shade));
+      if (random.nextInt(4) == 0) {
+        session.count(router, block, shade, random.nextBoolean());
+      }
     }
   }
 

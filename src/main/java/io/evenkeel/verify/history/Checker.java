@@ -114,6 +114,7 @@ public final class Checker {
       case Search search -> {
         checkCoverage(search);
         reads.check(search);
+        totals.check(search);
       }
       case Count count -> {
         checkCoverage(count);

@@ -62,7 +62,8 @@ class CheckerTest {
   void aDeletedListingThatReappearsIsCaught() {
     Write unknown = write(200, Change.delete(ID, 2, NONE), 500, 0);
 
-    assertThat(broken(FIRST, DELETED, search(300, 1, 1))).containsExactly(Promise.STAYS_DELETED);
+    assertThat(broken(FIRST, DELETED, search(300, 1, 1)))
+        .containsExactly(Promise.STAYS_DELETED, Promise.UNCOUNTED);
     assertThat(broken(FIRST, unknown, get(300), get(400, 1)))
         .containsExactly(Promise.STAYS_DELETED);
   }
