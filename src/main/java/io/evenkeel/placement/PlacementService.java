@@ -11,6 +11,7 @@ import io.evenkeel.placement.census.Answers;
 import io.evenkeel.placement.census.CensusTaker;
 import io.evenkeel.placement.counts.Reporter;
 import io.evenkeel.placement.counts.ShareCounter;
+import io.evenkeel.placement.counts.Shedding;
 import io.evenkeel.placement.moves.MoveDriver;
 import io.evenkeel.placement.rule.Gate;
 import io.evenkeel.placement.rule.Loads;
@@ -25,6 +26,9 @@ import io.evenkeel.store.RecordReader;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A server's part in placement, on two threads: one counts words and answers the census, and one
@@ -32,6 +36,7 @@ import java.util.List;
  * handed to {@link #moveWith}. Thread-safe. Close it before the record store.
  */
 public final class PlacementService implements Placer, ChangeListener, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(PlacementService.class);
   private static final Duration WAITS_LOGGED_EVERY = Duration.ofSeconds(10);
 
   /** The parts of a server that placement works with. */
@@ -41,7 +46,8 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
       CoordinatorClient coordinators,
       Network network,
       Tree tree,
-      RecordReader records) {}
+      RecordReader records,
+      Shedding.Work searchWork) {}
 
   private final Host host;
   private final boolean steers;
@@ -49,6 +55,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private final ThreadLoop planning = new ThreadLoop("move-plans");
   private final Loads loads;
   private final ShareCounter counter;
+  private final Shedding shedding;
   private final Reporter reporter;
   private final Watcher watcher;
   private final MoveDriver moves;
@@ -71,7 +78,9 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     counter =
         new ShareCounter(
             host.server(), counting, host.maps(), host.records(), () -> loads.means().words());
-    reporter = new Reporter(host.server(), counting, host.network(), counter, loads::means);
+    shedding = new Shedding(host.searchWork());
+    reporter =
+        new Reporter(host.server(), counting, host.network(), counter, loads::means, shedding);
     watcher = new Watcher(planning, host.network(), loads);
     moves =
         new MoveDriver(
@@ -96,6 +105,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     if (steers) {
       reporter.start();
       host.network().listen(Reporter.Update.class, planning, (_, update) -> reported(update));
+      counting.every(Shedding.PERIOD, this::compareSpeed);
       counting.every(WAITS_LOGGED_EVERY, () -> waits.log(counter.counts()::nameOrHash));
     }
     host.maps().subscribe(counting, this::mapChanged);
@@ -129,6 +139,26 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   public void reset(int group) {
     moves.reset(group);
     counting.execute(() -> counter.recount(group));
+  }
+
+  private void compareSpeed() {
+    shedding.measure();
+    var _ =
+        CompletableFuture.supplyAsync(watcher::usualNanosPerSearch, planning)
+            .thenAcceptAsync(
+                usualNanos -> {
+                  float before = shedding.part();
+                  shedding.compareWith(usualNanos);
+                  if (shedding.part() != before) {
+                    LOG.info(
+                        "A search takes {} us here and {} us nearby, so this server sheds {}% of its share",
+                        Math.round(shedding.nanosPerSearch() / 1e3),
+                        Math.round(usualNanos / 1e3),
+                        Math.round(100 * shedding.part()));
+                    reporter.sendSoon();
+                  }
+                },
+                counting);
   }
 
   private void hurry() {

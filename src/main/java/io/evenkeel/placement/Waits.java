@@ -31,10 +31,12 @@ final class Waits {
   private long count;
   private long countLogged;
   private long longestNanos;
-  private Set<Long> longestFor = Set.of();
+  private long stuckAtNanos;
+  private Set<Long> lastObstacles = Set.of();
 
   Waits(Clock clock) {
     this.clock = clock;
+    stuckAtNanos = clock.nowNanos();
   }
 
   /** Notes that a write was held back, again or for the first time. */
@@ -48,11 +50,13 @@ final class Waits {
     long first = earlier == null ? now : earlier.firstNanos;
     waiting.put(idHash, new Wait(first, now));
     count += earlier == null ? 1 : 0;
-    if (now - first >= Math.min(STUCK_NANOS, longestNanos)) {
-      Set<Long> words = obstacles.get();
-      stuckWords.addAll(now - first >= STUCK_NANOS ? words : Set.of());
-      longestFor = now - first >= longestNanos ? words : longestFor;
-      longestNanos = Math.max(longestNanos, now - first);
+    longestNanos = Math.max(longestNanos, now - first);
+    if (now - first >= STUCK_NANOS && now - stuckAtNanos >= STUCK_NANOS / 8) {
+      stuckAtNanos = now;
+      lastObstacles = obstacles.get();
+      stuckWords.addAll(lastObstacles);
+    } else if (lastObstacles.isEmpty()) {
+      lastObstacles = obstacles.get();
     }
   }
 
@@ -78,12 +82,13 @@ final class Waits {
   synchronized void log(LongFunction<String> nameOf) {
     if (count > countLogged || longestNanos > 0) {
       LOG.info(
-          "{} writes waited for balance. The longest wait was {} ms, for the words {}",
+          "{} writes waited for balance. The longest wait was {} ms, and the words in the way included {}",
           count - countLogged,
           Duration.ofNanos(longestNanos).toMillis(),
-          longestFor.stream().limit(5).map(nameOf::apply).toList());
+          lastObstacles.stream().limit(5).map(nameOf::apply).toList());
       countLogged = count;
       longestNanos = 0;
+      lastObstacles = Set.of();
     }
   }
 }

@@ -16,9 +16,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps a leader's {@link Loads} in step with the map and with the reports that it is sent. */
 final class Watcher {
+  private static final Logger LOG = LoggerFactory.getLogger(Watcher.class);
+
   /** Each request makes a server report at once, and in a new order of turns. */
   private static final long ASK_GAP_NANOS = Duration.ofMillis(40).toNanos();
 
@@ -30,6 +34,7 @@ final class Watcher {
   private volatile List<Address> watched = List.of();
   private @Nullable Watch watch;
   private long indexId;
+  private boolean promised;
 
   Watcher(Clock clock, Network network, Loads loads) {
     this.clock = clock;
@@ -76,6 +81,18 @@ final class Watcher {
     }
   }
 
+  /** The lower median of the watched servers' times for a search, or 0 if none has one. */
+  float usualNanosPerSearch() {
+    double[] times =
+        latest.values().stream()
+            .filter(update -> watch != null && watch.watched().contains(update.server()))
+            .mapToDouble(Update::nanosPerSearch)
+            .filter(nanos -> nanos > 0)
+            .sorted()
+            .toArray();
+    return times.length == 0 ? 0 : (float) times[(times.length - 1) / 2];
+  }
+
   private void take(Update update) {
     Report report = update.report();
     if (report != null && update.indexId() == indexId) {
@@ -89,7 +106,16 @@ final class Watcher {
           watch.watched().stream()
               .map(latest::get)
               .allMatch(update -> update == null || update.report() != null);
-      loads.watch(watch.watched(), watch.upServers(), watch.healthy() && allHelp);
+      if (promised != (watch.healthy() && allHelp)) {
+        promised = !promised;
+        LOG.info(
+            promised
+                ? "Writes are held to the promise of balance"
+                : "No write waits for balance now, because a server is "
+                    + (allHelp ? "away or filling" : "counting its words or cannot publish moves"));
+      }
+      loads.leading(watch.ledPart());
+      loads.watch(watch.watched(), watch.upServers(), promised);
     }
   }
 }

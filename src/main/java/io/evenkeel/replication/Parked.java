@@ -18,6 +18,11 @@ final class Parked {
   /** Asks again for reports and turns that were lost or did not help. */
   private static final Duration RETRY = Duration.ofMillis(50);
 
+  /**
+   * After so many parts have failed again, the room is taken to be used up. They go to the back.
+   */
+  private static final int FAILURES_PER_WAKE = 8;
+
   /** One attempt at one part. */
   interface Waiter {
     /** Whether its request has many writes. Small requests are tried first. */
@@ -53,20 +58,27 @@ final class Parked {
     keepTimer();
   }
 
-  /** Tries all parts again. Any thread may call it. */
+  /** Tries parts again. Any thread may call it. */
   void wake() {
     if (wakeable.compareAndSet(true, false)) {
-      loop.execute(this::retry);
+      loop.execute(() -> retry(FAILURES_PER_WAKE));
     }
   }
 
-  private void retry() {
+  private void retry(int mostFailures) {
     if (entries.isEmpty()) {
       return;
     }
     listen();
     entries.sort(Comparator.comparing(entry -> entry.waiter.bulk()));
-    entries.removeIf(this::ends);
+    var failed = new ArrayList<Entry>();
+    while (!entries.isEmpty() && failed.size() < mostFailures) {
+      Entry entry = entries.removeFirst();
+      if (!ends(entry)) {
+        failed.add(entry);
+      }
+    }
+    entries.addAll(failed);
   }
 
   private boolean ends(Entry entry) {
@@ -87,7 +99,7 @@ final class Parked {
           RETRY,
           () -> {
             timed = false;
-            retry();
+            retry(Integer.MAX_VALUE);
             keepTimer();
           });
     }

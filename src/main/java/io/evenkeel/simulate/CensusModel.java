@@ -3,6 +3,7 @@ package io.evenkeel.simulate;
 import io.evenkeel.placement.rule.Report;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.News;
+import io.evenkeel.placement.steering.Sketch;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.placement.steering.Tally;
 import io.evenkeel.placement.steering.WordList;
@@ -45,16 +46,29 @@ final class CensusModel {
     return means;
   }
 
-  /** Takes a census. With a frozen list, only the means change. */
-  void take(Tally byRank, News news, boolean frozen, long nowNanos) {
+  /**
+   * Takes a census.
+   *
+   * @param frozen whether no word may join the list
+   * @param due whether the list is revised even if no riser is waiting
+   */
+  void take(Tally byRank, News news, boolean frozen, boolean due, long nowNanos) {
+    boolean urgent = list.hear(news, Set.of(), nowNanos);
+    if (frozen || !(urgent || due)) {
+      Tally tally = select(byRank, means.words().hashes());
+      float[] bySlot = new float[ranks.length];
+      for (int slot = 0; slot < bySlot.length; slot++) {
+        bySlot[slot] = (float) tally.mean(slot);
+      }
+      means = Means.of(means.words(), bySlot, Set.of());
+      return;
+    }
     List<Long> common =
         IntStream.range(0, Texts.COUNTED)
             .filter(rank -> byRank.max()[rank] >= means.steeredFrom())
             .mapToObj(Texts::hashOf)
             .toList();
-    var heard = new News(news.changes(), news.writes(), news.written(), common);
-    long[] newcomers = frozen ? new long[0] : list.newcomers(heard, Set.of(), nowNanos);
-    SteeredWords counted = list.words().revised(newcomers, new long[0]);
+    SteeredWords counted = list.withNewcomers(new News(0, 0, Sketch.EMPTY, common), Set.of());
     means = list.update(counted, select(byRank, counted.hashes()), Set.of());
     ranks = Arrays.stream(means.words().hashes()).mapToInt(Texts::rankOf).toArray();
     otherRanks =

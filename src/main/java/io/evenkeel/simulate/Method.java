@@ -6,7 +6,6 @@ import java.util.Locale;
 /** A way of placing listings: the product's, hashing, or the product's with parts left out. */
 enum Method {
   EVENKEEL("Evenkeel", Mode.GUARDED, true),
-  FIXED_CREDITS("Fixed credits", Mode.FIXED_CREDITS, true),
   HASHING("Hashing", Mode.BLIND, false),
   /** With no weight on a chooser's own choices, it makes no difference who chooses. */
   ROUTERS_CHOOSE("Routers choose", Mode.BLIND, false),

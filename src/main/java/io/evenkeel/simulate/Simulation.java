@@ -29,8 +29,12 @@ import java.util.stream.Stream;
  * the end of their round or, as often, a round later. The ratio is read after every round.
  */
 final class Simulation {
-  /** Loading adds this part of the corpus per tick, once that is more than the usual rate. */
-  private static final int LOAD_ONE_IN = 100;
+  /** Loading adds this part of the corpus per tick, and up to so many times the usual writes. */
+  private static final int LOAD_ONE_IN = 10;
+
+  private static final int FASTEST_LOAD = 8;
+
+  private static final int REVISED_EVERY_TICKS = 5;
 
   /** Leaders work in this many runs, in parallel. Each run fills one sketch. */
   private static final int SUBTREES = 24;
@@ -70,10 +74,10 @@ final class Simulation {
     membership = new Membership(world.map(), world.shelves(), random.split());
     groups =
         IntStream.range(0, world.shelves().size()).mapToObj(id -> new GroupRun(world, id)).toList();
-    roundNanos = Watch.coversAll(membership.servers()) ? SMALL_ROUND_NANOS : CENSUS_NANOS;
+    roundNanos = isSmall() ? SMALL_ROUND_NANOS : CENSUS_NANOS;
     census = new CensusModel(world.counts());
     truth = world.counts().tally(membership.up());
-    census.take(truth, News.NONE, false, 0);
+    census.take(truth, News.NONE, /* frozen= */ false, /* due= */ true, 0);
     ratios.add(0.0);
     observe();
   }
@@ -87,7 +91,8 @@ final class Simulation {
   void load(long listings) {
     long usual = (long) Traffic.WRITES_PER_SERVER * membership.servers();
     for (long loaded = 0; loaded < listings; ) {
-      int batch = (int) Math.min(listings - loaded, Math.max(usual, loaded / LOAD_ONE_IN));
+      long step = Math.min(loaded / LOAD_ONE_IN, FASTEST_LOAD * usual);
+      int batch = (int) Math.min(listings - loaded, Math.max(usual, step));
       run(Traffic.of(batch, 0, 0), /* sketches= */ false);
       loaded += batch;
     }
@@ -140,6 +145,10 @@ final class Simulation {
     }
   }
 
+  private boolean isSmall() {
+    return Watch.coversAll(membership.servers());
+  }
+
   private static boolean anyLeft(GroupRun group) {
     return !group.waiting.isEmpty();
   }
@@ -186,6 +195,7 @@ final class Simulation {
               .sorted()
               .toList();
       boolean whole = led.stream().allMatch(membership::hasAllCopies);
+      leader.loads.leading(Watch.ledPart(led.size(), groups.size(), up.size()));
       leader.watch(Watch.coversAll(up.size()) ? up : partners, up.size(), whole && !filling);
     }
   }
@@ -217,7 +227,8 @@ final class Simulation {
     boolean steers = method != Method.HASHING;
     boolean counts = steers && nowNanos % CENSUS_NANOS == 0;
     if (counts) {
-      census.take(truth, news, method == Method.FIXED_LIST, nowNanos);
+      boolean due = !sketches || tick % REVISED_EVERY_TICKS == 0 || (pressed && isSmall());
+      census.take(truth, news, method == Method.FIXED_LIST, due, nowNanos);
       news = News.NONE;
       if (risingSteeredAt < 0
           && census.means().words().slotOf(Texts.hashOf(Texts.RISING_WORD)) >= 0) {

@@ -118,12 +118,13 @@ public final class CensusTaker {
 
   private void take() {
     next = null;
+    boolean writesWait = hurried;
     hurried = false;
     list = tree.isRoot() ? list : null;
     WordList current = list;
     CompletableFuture<?> done;
     if (current != null) {
-      done = ask(new Poll(current.words().id()), polled -> countIfDue(current, polled));
+      done = ask(new Poll(current.words().id()), polled -> countIfDue(current, polled, writesWait));
     } else {
       done = tree.isRoot() ? ask(new Describe(), this::inherit) : completedFuture(null);
     }
@@ -146,12 +147,13 @@ public final class CensusTaker {
     return completedFuture(null);
   }
 
-  private CompletableFuture<Void> countIfDue(WordList current, Polled polled) {
+  private CompletableFuture<Void> countIfDue(WordList current, Polled polled, boolean writesWait) {
     ClusterMap map = maps.current();
     Set<Long> pinned = pinnedIn(map);
-    long[] newcomers = current.newcomers(polled.news(), pinned, loop.nowNanos());
+    boolean urgent = current.hear(polled.news(), pinned, loop.nowNanos());
+    urgent |= writesWait && !polled.news().common().isEmpty();
     changes += polled.news().changes();
-    if (newcomers.length == 0
+    if (!urgent
         && changes * CHANGED_ONE_IN <= listings
         && loop.nowNanos() - countedAtNanos < COUNT_EVERY_NANOS
         && !polled.otherList()
@@ -162,7 +164,7 @@ public final class CensusTaker {
     changes = 0;
     countedAtNanos = loop.nowNanos();
     SteeredWords shared = polled.otherList() ? SteeredWords.NONE : current.words();
-    SteeredWords counted = current.words().revised(newcomers, new long[0]);
+    SteeredWords counted = current.withNewcomers(polled.news(), pinned);
     return ask(
         new Count(Revision.between(shared, counted), true),
         answer -> {

@@ -10,10 +10,10 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Decides when a server has finished filling: no group is changing hands, the server has nearly the
- * mean number of listings, and the words are level again. Either of the last two is given up when
- * it stops improving, and no word's count ever starts a filling. So a cluster that is not level
- * cannot hide behind this state.
+ * Decides when a server has finished filling: it has nearly the mean number of listings, and the
+ * words are level again. Either is given up when it stops improving although no group is changing
+ * hands, and no word's count ever starts a filling. So a cluster that is not level cannot hide
+ * behind this state.
  */
 public final class Fills {
   private static final double FULL_SHARE = 0.95;
@@ -34,10 +34,6 @@ public final class Fills {
       boolean groupsChanging,
       long nowNanos) {
     fills.keySet().retainAll(listings.keySet());
-    if (groupsChanging) {
-      fills.clear();
-      return List.of();
-    }
     var done = new ArrayList<Integer>();
     new TreeMap<>(listings)
         .forEach(
@@ -46,7 +42,7 @@ public final class Fills {
               // One that was away while the others lost listings has too many.
               double share = 1 - Math.abs(1 - count / mean);
               // Below the floor no word is tracked, and there is nothing to wait for.
-              if (mean < Means.FLOOR || fill.isOver(share, worstRatio, nowNanos)) {
+              if (mean < Means.FLOOR || fill.isOver(share, worstRatio, groupsChanging, nowNanos)) {
                 done.add(server);
               }
             });
@@ -57,9 +53,9 @@ public final class Fills {
     private final Gap total = new Gap();
     private final Gap words = new Gap();
 
-    boolean isOver(double share, double worstRatio, long nowNanos) {
-      boolean filling = total.isClosing(FULL_SHARE - share, nowNanos);
-      boolean levelling = words.isClosing(worstRatio - Gate.LIMIT, nowNanos);
+    boolean isOver(double share, double worstRatio, boolean groupsChanging, long nowNanos) {
+      boolean filling = total.isClosing(FULL_SHARE - share, groupsChanging, nowNanos);
+      boolean levelling = words.isClosing(worstRatio - Gate.LIMIT, groupsChanging, nowNanos);
       return !filling && !levelling;
     }
   }
@@ -72,12 +68,12 @@ public final class Fills {
     private double least = Double.POSITIVE_INFINITY;
     private long gainedAtNanos;
 
-    boolean isClosing(double size, long nowNanos) {
+    boolean isClosing(double size, boolean groupsChanging, long nowNanos) {
       if (size <= 0) {
         least = Double.POSITIVE_INFINITY;
         return false;
       }
-      if (size <= least - LEAST_GAIN) {
+      if (groupsChanging || size <= least - LEAST_GAIN) {
         least = size;
         gainedAtNanos = nowNanos;
       }

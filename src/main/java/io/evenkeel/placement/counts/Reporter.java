@@ -28,6 +28,9 @@ public final class Reporter {
   private static final long USUAL_GAP_NANOS = Duration.ofMillis(100).toNanos();
   private static final long PRESSED_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** Writes had better wait for a recount that takes less than this, as that of a new copy does. */
+  private static final long BRIEF_RECOUNT_NANOS = Duration.ofMillis(500).toNanos();
+
   /** A report goes out this often anyway, for smaller changes and in case one was lost. */
   private static final Duration PERIOD = Duration.ofSeconds(5);
 
@@ -40,8 +43,10 @@ public final class Reporter {
    * @param report null if the server cannot help to keep the promise now, because it is counting
    *     its words again or its moves are not being published
    * @param pressed whether some leader's writes are waiting
+   * @param nanosPerSearch see {@link Shedding}
    */
-  public record Update(int server, long indexId, @Nullable Report report, boolean pressed)
+  public record Update(
+      int server, long indexId, @Nullable Report report, boolean pressed, float nanosPerSearch)
       implements Message {
     @Override
     public boolean bulky() {
@@ -54,6 +59,7 @@ public final class Reporter {
   private final Network network;
   private final ShareCounter counter;
   private final Supplier<Means> means;
+  private final Shedding shedding;
   private final List<Integer> leaders = new ArrayList<>();
   private List<Address> watchers = List.of();
   private long sentAtNanos;
@@ -65,7 +71,13 @@ public final class Reporter {
   private long dueNanos;
 
   public Reporter(
-      int self, Loop loop, Network network, ShareCounter counter, Supplier<Means> means) {
+      int self,
+      Loop loop,
+      Network network,
+      ShareCounter counter,
+      Supplier<Means> means,
+      Shedding shedding) {
+    this.shedding = shedding;
     this.self = self;
     this.loop = loop;
     this.network = network;
@@ -131,8 +143,20 @@ public final class Reporter {
 
   private void send() {
     timer = null;
+    long recounting = counter.recountingForNanos();
+    if (!counter.exact().isDone() && recounting < BRIEF_RECOUNT_NANOS) {
+      dueNanos = loop.nowNanos() + BRIEF_RECOUNT_NANOS - recounting;
+      timer = loop.schedule(Duration.ofNanos(BRIEF_RECOUNT_NANOS - recounting), this::send);
+      return;
+    }
     sentCounts = counter.exact().isDone() && !counter.movesAreStalled();
-    var update = new Update(self, counter.indexId(), sentCounts ? report() : null, isPressed());
+    var update =
+        new Update(
+            self,
+            counter.indexId(),
+            sentCounts ? report() : null,
+            isPressed(),
+            shedding.nanosPerSearch());
     watchers.forEach(watcher -> network.send(watcher, update));
     sentAtNanos = loop.nowNanos();
     changesSent = counter.changes();
@@ -152,6 +176,6 @@ public final class Reporter {
         now.steeredFrom(),
         counter.progress(),
         turns,
-        0);
+        shedding.part());
   }
 }

@@ -83,6 +83,7 @@ public final class ShareCounter {
   private RecordReader.@Nullable Scan scan;
   private CompletableFuture<Void> exact = CompletableFuture.completedFuture(null);
   private Runnable listener = () -> {};
+  private long recountingSinceNanos;
   private long changes;
   private long changesAtNews;
   private long sketched;
@@ -104,6 +105,11 @@ public final class ShareCounter {
   /** Completes, on the loop, when no group is waiting to be recounted. */
   public CompletableFuture<Void> exact() {
     return exact;
+  }
+
+  /** How long ago the last recount began. */
+  long recountingForNanos() {
+    return loop.nowNanos() - recountingSinceNanos;
   }
 
   void onChange(Runnable task) {
@@ -202,6 +208,7 @@ public final class ShareCounter {
       toRecount.remove(group);
     } else if (toRecount.add(group) && exact.isDone()) {
       exact = new CompletableFuture<>();
+      recountingSinceNanos = loop.nowNanos();
       loop.execute(this::continueRecount);
     }
   }

@@ -37,6 +37,9 @@ public final class MoveDriver {
   /** How often groups look again while they have anything left to do. */
   private static final Duration PERIOD = Duration.ofMillis(250);
 
+  /** A change that an epoch left in flight has been reported by then, or never will be. */
+  private static final Duration LANDING = Duration.ofSeconds(2);
+
   private static final long KNOWN_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 12, 48 << 20);
 
   /**
@@ -75,7 +78,7 @@ public final class MoveDriver {
     before.forEach(
         (group, epoch) -> {
           if (!epoch.equals(epochs.get(group))) {
-            tools.loads().abandon(group, /* onlyMoves= */ false);
+            tools.loop().schedule(LANDING, tools.loads().abandoning(group));
           }
         });
     IndexInfo index = maps.current().index();
@@ -164,7 +167,7 @@ public final class MoveDriver {
           plan(map, id, group, started);
         } catch (StoreException failure) {
           LOG.warn("Could not read listings to move; trying again", failure);
-          tools.loads().abandon(id, /* onlyMoves= */ true);
+          tools.loads().abandonMoves(id);
         }
       }
       unfinished |= !group.planner.isContent() || !map.group(id).leavingOwners().isEmpty();
@@ -197,7 +200,7 @@ public final class MoveDriver {
   private void moved(int group, int count) {
     moving.remove(group);
     if (count == 0) {
-      tools.loads().abandon(group, /* onlyMoves= */ true);
+      tools.loads().abandonMoves(group);
     } else {
       planSoon();
     }

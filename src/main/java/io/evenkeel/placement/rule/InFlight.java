@@ -4,7 +4,9 @@ import io.evenkeel.placement.steering.SteeredWords;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * A leader's changes that their servers' reports do not include yet, summed by word into the views.
@@ -15,7 +17,7 @@ final class InFlight {
   private static final int RECENT = 32;
 
   /** A rare word turns up this often among them by chance. */
-  static final int BY_CHANCE = 2;
+  private static final int BY_CHANCE = 2;
 
   record Entry(int group, Report.Progress at, View view, WordChange change) {}
 
@@ -24,12 +26,12 @@ final class InFlight {
   private SteeredWords list = SteeredWords.NONE;
   private int[] recentUses = new int[1];
 
-  /** By slot, the listings in flight that add the word to any server, and that delete it. */
+  /** By slot, the listings in flight that add the word to any server, and that take it from any. */
   int[] gains = new int[1];
 
   int[] losses = new int[1];
 
-  /** The writes in flight that take any word away. */
+  /** The changes in flight that take any word away. */
   int losers;
 
   void add(Entry entry) {
@@ -49,6 +51,10 @@ final class InFlight {
   /** The share of the latest changes that had the word, beyond what chance explains. */
   float recentRate(int slot) {
     return (float) (recentUses[slot] - BY_CHANCE) / RECENT;
+  }
+
+  Set<Entry> of(int group) {
+    return entries.stream().filter(entry -> entry.group() == group).collect(Collectors.toSet());
   }
 
   void removeIf(Predicate<Entry> landed) {
@@ -86,13 +92,12 @@ final class InFlight {
       }
     }
     view.gainers += change.gainsAny() ? sign : 0;
-    // Only a write has a position. What a move takes from one server, it gives to another.
-    int fromAll = entry.at().position() > 0 ? sign : 0;
+    // A move lowers the mean too, while its source has counted it and its target has not.
     for (int slot : change.lost) {
       view.losses[slot] += sign;
-      losses[slot] += fromAll;
+      losses[slot] += sign;
     }
-    losers += change.lost.length > 0 ? fromAll : 0;
+    losers += change.lost.length > 0 ? sign : 0;
   }
 
   private void countUses(WordChange change, int sign) {

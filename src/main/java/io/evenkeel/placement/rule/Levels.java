@@ -2,6 +2,7 @@ package io.evenkeel.placement.rule;
 
 import static io.evenkeel.placement.steering.SteeredWords.TOTAL;
 
+import com.carrotsearch.hppc.IntArrayList;
 import io.evenkeel.placement.steering.Means;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +23,8 @@ final class Levels {
   /** Words are held to their limits from a little below the last tracked rank, which shifts. */
   private static final float RANK_MARGIN = 0.95f;
 
+  private static final float WARM = 1.12f;
+
   final float[] mean;
 
   /** The mean that limits are taken from. It trusts a rise only when all servers show it. */
@@ -37,6 +40,9 @@ final class Levels {
 
   /** The highest count on a watched server. */
   final int[] most;
+
+  /** The slots of the few words that are well over their means on some watched server. */
+  final IntArrayList warm = new IntArrayList();
 
   /** The same floor for a word that is not steered. */
   float usualFloor;
@@ -89,6 +95,12 @@ final class Levels {
       float distance = Math.min(Math.max(floor[slot] - mean[slot], 0), scale);
       level[slot] = mean[slot] + UNTRACKED_ALLOWANCE * distance;
       step[slot] = 1 / scale;
+    }
+    warm.clear();
+    for (int slot = 1; slot < mean.length; slot++) {
+      if (most[slot] > WARM * mean[slot] && most[slot] > WARM * floor[slot]) {
+        warm.add(slot);
+      }
     }
   }
 

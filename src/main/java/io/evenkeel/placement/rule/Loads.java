@@ -7,6 +7,7 @@ import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ public final class Loads {
   private final IntObjectHashMap<View> byServer = new IntObjectHashMap<>();
   private List<View> watched = List.of();
   private int servers = 1;
+  private float ledPart = 1;
   private boolean promised;
   private Means means = Means.NONE;
   private Levels levels = new Levels(1);
@@ -63,6 +65,11 @@ public final class Loads {
     byServer.clear();
     next.forEach(view -> byServer.put(view.server, view));
     rebase();
+  }
+
+  /** Takes how many groups this server leads, as a multiple of the usual number. */
+  public synchronized void leading(float part) {
+    ledPart = part;
   }
 
   /** Forgets all reports, which were of another index. */
@@ -115,10 +122,19 @@ public final class Loads {
     }
   }
 
-  /** Forgets a group's changes in flight, which may never land: its moves, or all of them. */
-  public synchronized void abandon(int group, boolean onlyMoves) {
-    inFlight.removeIf(
-        entry -> entry.group() == group && (!onlyMoves || entry.at().position() == 0));
+  /** Forgets a group's moves in flight, which were not logged. */
+  public synchronized void abandonMoves(int group) {
+    inFlight.removeIf(entry -> entry.group() == group && entry.at().position() == 0);
+  }
+
+  /** Returns a task that forgets whatever is left of the group's changes that are in flight now. */
+  public synchronized Runnable abandoning(int group) {
+    Set<InFlight.Entry> doubtful = inFlight.of(group);
+    return () -> {
+      synchronized (this) {
+        inFlight.removeIf(doubtful::contains);
+      }
+    };
   }
 
   /** A different set of reports must not pass for a change in the counts. */
@@ -148,6 +164,10 @@ public final class Loads {
 
   int servers() {
     return servers;
+  }
+
+  float ledPart() {
+    return ledPart;
   }
 
   boolean isPromised() {

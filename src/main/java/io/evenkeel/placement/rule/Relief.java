@@ -5,6 +5,7 @@ import static io.evenkeel.placement.steering.SteeredWords.TOTAL;
 import com.carrotsearch.hppc.IntIntHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,11 +18,20 @@ import org.jspecify.annotations.Nullable;
  * share the work on a word, and take only what is over, unless their writes keep adding to it.
  */
 public final class Relief {
-  /** A word is hot this far over its mean. */
-  private static final float HOT_PART = 0.2f;
+  /** A common word is hot this far over its mean. */
+  private static final float LEAST_HOT = 0.15f;
 
-  /** The rule itself leaves the rarest tracked words up to this many listings over their means. */
-  private static final float HOT_LISTINGS = 7.5f;
+  /**
+   * Rarer words are allowed more, because the rule itself leaves them about this many standard
+   * deviations of chance over their means. Moves below that only trade one excess for another.
+   */
+  private static final float HOT_DEVIATIONS = 2.4f;
+
+  /** No word drifts further than the rarest tracked ones, which are so many listings over. */
+  private static final float RAREST_EXCESS = 9.5f;
+
+  /** A word is hot from here whatever its drift, so that writes keep some slack. */
+  private static final float MOST_HOT = 0.24f;
 
   /** Members whose totals differ by this part of the mean are levelled. So a new server fills. */
   private static final float UNEVEN = 0.06f;
@@ -116,12 +126,18 @@ public final class Relief {
       }
       WordChange listing = gate.resolve(WordChange.adding(words));
       int target = bestTarget(source, listing);
-      if (target != server) {
-        loads.charge(group, at, target, listing);
-        loads.charge(group, at, server, WordChange.removing(words));
-        loads.inFlight.note(listing);
-        countOff(source, listing.gained);
+      if (target == server) {
+        return server;
       }
+      WordChange leaving = gate.resolve(WordChange.removing(words));
+      // Relief must go on when several servers are at a word's limit, so only levelling asks this.
+      if (!hasHotWord(source, listing.gained) && !gate.fits(server, leaving)) {
+        return server;
+      }
+      loads.charge(group, at, target, listing);
+      loads.charge(group, at, server, leaving);
+      loads.inFlight.note(listing);
+      countOff(source, listing.gained);
       return target;
     }
   }
@@ -152,10 +168,13 @@ public final class Relief {
     // totals cures that at a measured pace, so only what is over on top of it is hot.
     float fullness = (view.counts[TOTAL] + 1) / (levels.mean[TOTAL] + 1);
     float crowding = loads.isPromised() ? 1 : Math.max(1, fullness - UNEVEN);
-    for (int slot = 1; slot < words.length; slot++) {
-      float scale = levels.mean[slot] > levels.floor[slot] ? levels.mean[slot] : levels.floor[slot];
-      if (view.counts[slot] + view.gains[slot] > scale * (1 + HOT_PART)) {
-        float hot = crowding * (scale + Math.max(HOT_PART * scale, HOT_LISTINGS));
+    float mostHot = Math.clamp(RAREST_EXCESS / levels.usualFloor, LEAST_HOT, MOST_HOT);
+    for (int i = 0; i < levels.warm.size(); i++) {
+      int slot = levels.warm.get(i);
+      float scale = Math.max(levels.mean[slot], levels.floor[slot]);
+      if (view.counts[slot] + view.gains[slot] > scale * (1 + LEAST_HOT)) {
+        float part = Math.clamp(HOT_DEVIATIONS / (float) Math.sqrt(scale), LEAST_HOT, mostHot);
+        float hot = crowding * scale * (1 + part);
         // The moves for a burst are decided with its writes, before any report shows them.
         boolean bursting = loads.isBursting(slot);
         float over = view.counts[slot] + (bursting ? view.gains[slot] : 0) - hot;
@@ -164,7 +183,7 @@ public final class Relief {
         }
       }
     }
-    if (gap(view, TOTAL) > UNEVEN * levels.mean[TOTAL] + 2 * HOT_LISTINGS) {
+    if (gap(view, TOTAL) > UNEVEN * levels.mean[TOTAL] + 2 * RAREST_EXCESS) {
       want(source, TOTAL, levellingLeft > 0 ? Float.MAX_VALUE : 0);
       allLevel = false;
     }
@@ -208,6 +227,11 @@ public final class Relief {
       }
     }
     return false;
+  }
+
+  private static boolean hasHotWord(Source source, int[] slots) {
+    return Arrays.stream(slots)
+        .anyMatch(slot -> slot != TOTAL && source.wanted().containsKey(slot));
   }
 
   private void countOff(Source source, int[] slots) {

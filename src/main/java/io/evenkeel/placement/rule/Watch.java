@@ -13,6 +13,7 @@ import java.util.stream.Stream;
  * @param watchers the servers that need its counts
  * @param leaders the leaders of its groups, which can change its counts
  * @param upServers how many servers the means are over
+ * @param ledPart how many groups it leads, as a multiple of the usual number
  * @param healthy whether the promise applies to the groups that it leads
  */
 public record Watch(
@@ -20,6 +21,7 @@ public record Watch(
     List<Integer> watchers,
     List<Integer> leaders,
     int upServers,
+    float ledPart,
     boolean healthy) {
   /** A server has about this many neighbours anyway in a large cluster. */
   private static final int SMALL_CLUSTER = 24;
@@ -30,6 +32,10 @@ public record Watch(
   /** Whether every leader of such a cluster watches every server, and so knows the exact means. */
   public static boolean coversAll(int upServers) {
     return upServers <= SMALL_CLUSTER;
+  }
+
+  public static float ledPart(int led, int groups, int upServers) {
+    return groups == 0 || upServers == 0 ? 1 : (float) Math.max(1, led) * upServers / groups;
   }
 
   /**
@@ -58,7 +64,15 @@ public record Watch(
             && watched.stream().noneMatch(id -> map.server(id).filling())
             && filling * NOTICED_ONE_IN < up.size();
     List<Integer> watchers =
-        all ? Stream.concat(up.stream(), leaders.stream()).distinct().toList() : leaders;
-    return new Watch(watched, watchers, leaders, up.size(), healthy);
+        all
+            ? map.servers().stream().filter(ServerInfo::live).map(ServerInfo::id).toList()
+            : leaders;
+    return new Watch(
+        watched,
+        watchers,
+        leaders,
+        up.size(),
+        ledPart(led.size(), map.groups().size(), up.size()),
+        healthy);
   }
 }

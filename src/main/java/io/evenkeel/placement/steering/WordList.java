@@ -2,6 +2,7 @@ package io.evenkeel.placement.steering;
 
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,15 +29,26 @@ public final class WordList {
     return list;
   }
 
-  /** Takes the servers' news, and returns the words that should join the list, ascending. */
-  public long[] newcomers(News news, Set<Long> pinned, long nowNanos) {
+  /**
+   * Takes the servers' news, and says whether a riser or a pinned word is waiting to join. The
+   * other newcomers are in the servers' reports meanwhile, and can wait for the next count.
+   */
+  public boolean hear(News news, Set<Long> pinned, long nowNanos) {
     risers.note(news, nowNanos);
-    return Stream.of(news.common(), pinned, risers.words())
+    return newcomers(List.of(), pinned).length > 0;
+  }
+
+  /** The list with the words that should join it, which are to be counted. */
+  public SteeredWords withNewcomers(News news, Set<Long> pinned) {
+    return list.revised(newcomers(news.common(), pinned), new long[0]);
+  }
+
+  private long[] newcomers(List<Long> common, Set<Long> pinned) {
+    return Stream.of(common, pinned, risers.words())
         .flatMap(Collection::stream)
         .mapToLong(Long::longValue)
         .filter(word -> list.slotOf(word) < 0)
         .distinct()
-        .sorted()
         .toArray();
   }
 

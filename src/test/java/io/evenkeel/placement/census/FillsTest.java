@@ -13,11 +13,9 @@ class FillsTest {
   private final Fills fills = new Fills();
 
   @Test
-  void aServerNearTheMeanIsDoneAsSoonAsTheLastGroupHasChanged() {
-    Map<Integer, Integer> listings = Map.of(7, 960, 8, 940);
-
-    assertThat(fills.finished(listings, 1_000, LEVEL, true, 0)).isEmpty();
-    assertThat(fills.finished(listings, 1_000, LEVEL, false, 1_000_000_000L)).containsExactly(7);
+  void whileGroupsChangeHandsAServerIsDoneOnlyWhenItIsNearTheMean() {
+    assertThat(fills.finished(Map.of(7, 960, 8, 940), 1_000, LEVEL, true, 0)).containsExactly(7);
+    assertThat(fills.finished(Map.of(8, 940), 1_000, LEVEL, true, 60_000_000_000L)).isEmpty();
   }
 
   @Test

@@ -36,7 +36,7 @@ class PlannerTest {
   void aHotWordLeavesForTheMemberWithLeastOfItUntilItIsNotHot() {
     stock(0, 50, 2);
     stock(0, 50, 1);
-    var leader = new Leaders(counts(9_000, 125, 90), counts(9_000, 95, 90), counts(9_000, 80, 90));
+    var leader = new Leaders(counts(9_000, 129, 90), counts(9_000, 91, 90), counts(9_000, 80, 90));
 
     assertThat(level(leader))
         .hasSize(5)
@@ -48,7 +48,7 @@ class PlannerTest {
     stock(0, 50, 1);
     var leader = new Leaders(counts(9_000, 100), counts(9_000, 100), counts(9_000, 100));
     leader.turns = List.of(0, 1, 2, 3, 4);
-    leader.report(0, 0, counts(9_000, 125), counts(9_000, 95), counts(9_000, 80));
+    leader.report(0, 0, counts(9_000, 129), counts(9_000, 91), counts(9_000, 80));
 
     assertThat(level(leader)).hasSize(1);
   }
@@ -60,7 +60,7 @@ class PlannerTest {
     assertThat(
             level(
                 new Leaders(
-                    counts(9_000, 123, 52), counts(9_000, 88, 124), counts(9_000, 89, 124))))
+                    counts(9_000, 126, 44), counts(9_000, 87, 128), counts(9_000, 87, 128))))
         .isEmpty();
   }
 

@@ -82,8 +82,8 @@ class WordListTest {
     List<Long> common =
         counts.keySet().stream().filter(word -> counts.get(word) >= means.steeredFrom()).toList();
     var news = new News(writes, writes, Sketch.of(written), common);
-    long[] newcomers = list.newcomers(news, pinned, Duration.ofSeconds(++seconds).toNanos());
-    SteeredWords counted = list.words().revised(newcomers, new long[0]);
+    list.hear(news, pinned, Duration.ofSeconds(++seconds).toNanos());
+    SteeredWords counted = list.withNewcomers(news, pinned);
     means = list.update(counted, tally(counted.hashes()), pinned);
   }
 }
