@@ -63,6 +63,9 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private final Waits waits;
   private final Admitter admitter;
 
+  // For the planning thread.
+  private boolean reconsidering;
+
   // For the counting thread.
   private final OwnGroups ownGroups;
   private ClusterMap lastMap = ClusterMap.EMPTY;
@@ -185,9 +188,18 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
         });
   }
 
+  /** Acts after the reports that are already waiting, on all of them together. */
   private void reconsider() {
-    admitter.roomMayHaveCome();
-    moves.planSoon();
+    if (!reconsidering) {
+      reconsidering = true;
+      planning.execute(
+          () -> {
+            reconsidering = false;
+            loads.digest();
+            admitter.roomMayHaveCome();
+            moves.planSoon();
+          });
+    }
   }
 
   /** Its cost is in step with this server's own groups, unless a server has changed. */

@@ -28,7 +28,7 @@ public final class Reporter {
   private static final long USUAL_GAP_NANOS = Duration.ofMillis(100).toNanos();
   private static final long PRESSED_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** Writes had better wait for a recount that takes less than this, as that of a new copy does. */
+  /** Writes had better wait for a recount that takes less than this. */
   private static final long BRIEF_RECOUNT_NANOS = Duration.ofMillis(500).toNanos();
 
   /** A report goes out this often anyway, for smaller changes and in case one was lost. */

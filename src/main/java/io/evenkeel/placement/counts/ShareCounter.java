@@ -62,8 +62,8 @@ public final class ShareCounter {
     long position;
     long generation;
 
-    /** Whether the group has replaced this server, whose old copy does not show that. */
-    boolean leftBehind;
+    /** Whether this server serves none of the group, whatever an old copy of it here says. */
+    boolean servesNone;
 
     /** The latest version of each listing that moves in a later generation. */
     final Map<String, Listing> moving = new HashMap<>();
@@ -171,11 +171,11 @@ public final class ShareCounter {
     listener.run();
   }
 
-  /** Follows the index, the published moves, and which groups have replaced this server. */
+  /** Follows the index, the published moves, and which groups this server serves. */
   public void mapChanged(ClusterMap map) {
     followIndex();
     for (var each : List.copyOf(shares.entrySet())) {
-      if (isLeftBehind(map, each.getKey()) != each.getValue().leftBehind) {
+      if (servesNone(map, each.getKey()) != each.getValue().servesNone) {
         recount(each.getKey());
       } else {
         publish(each.getKey(), each.getValue(), map);
@@ -202,9 +202,9 @@ public final class ShareCounter {
     changes += 1 + counts.clear(group);
     var share = new Share();
     share.scannedAt = Long.MAX_VALUE;
-    share.leftBehind = isLeftBehind(maps.current(), group);
+    share.servesNone = servesNone(maps.current(), group);
     shares.put(group, share);
-    if (share.leftBehind) {
+    if (share.servesNone) {
       toRecount.remove(group);
     } else if (toRecount.add(group) && exact.isDone()) {
       exact = new CompletableFuture<>();
@@ -292,12 +292,13 @@ public final class ShareCounter {
     }
   }
 
-  private boolean isLeftBehind(ClusterMap map, int id) {
+  private boolean servesNone(ClusterMap map, int id) {
     if (id >= map.groups().size()) {
       return false;
     }
     Group group = map.group(id);
-    return !group.members().contains(self) && group.replicaOn(self) == null;
+    return !group.owners().contains(self)
+        || (!group.members().contains(self) && group.replicaOn(self) == null);
   }
 
   /** A new index starts empty, since no write to it is applied before the map here has it. */
@@ -342,10 +343,6 @@ public final class ShareCounter {
       share.position = scan.position();
       ClusterMap map = maps.current();
       share.generation = group < map.groups().size() ? map.group(group).generation() : 0;
-      // A new member's copy holds nothing that it serves, and need not be read.
-      if (group >= map.groups().size() || !map.group(group).owners().contains(self)) {
-        return endScan();
-      }
     }
     for (int i = 0; i < SLICE; i++) {
       Listing listing = scan.next();

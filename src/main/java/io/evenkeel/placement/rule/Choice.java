@@ -9,6 +9,8 @@ final class Choice {
   /** How sharply the cost favours the worst word. */
   private static final float SHARPNESS = 30;
 
+  private static final double TWOS_PER_E = 1 / Math.log(2);
+
   private final Loads loads;
   private final boolean herds;
 
@@ -21,26 +23,41 @@ final class Choice {
   int best(int[] candidates, int[] slots) {
     Levels levels = loads.levels();
     float[] worst = new float[candidates.length];
-    double[] cost = new double[candidates.length];
-    float least = Float.MAX_VALUE;
+    int first = 0;
     for (int i = 0; i < candidates.length; i++) {
       View view = loads.view(candidates[i]);
-      worst[i] = view == null ? Float.MAX_VALUE : -Float.MAX_VALUE;
-      for (int at = 0; view != null && at < slots.length; at++) {
-        float load = load(levels, view, slots[at], estimate(view, slots[at]) + 1);
-        worst[i] = Math.max(worst[i], load);
-        cost[i] += cost(levels, slots[at], load);
-      }
-      least = Math.min(least, worst[i]);
+      worst[i] = view == null ? Float.MAX_VALUE : worstLoad(levels, view, slots);
+      first = worst[i] < worst[first] ? i : first;
     }
-    int best = -1;
+    int best = first;
+    double least = Double.NaN;
     for (int i = 0; i < candidates.length; i++) {
       // Worst loads that differ by less than one listing of the rarest tracked word are a tie.
-      if (worst[i] <= least + 1 / levels.usualFloor && (best < 0 || cost[i] < cost[best])) {
-        best = i;
+      if (i != first && worst[i] - worst[first] <= 1 / levels.usualFloor) {
+        least = Double.isNaN(least) ? costOfPlacing(levels, candidates[first], slots) : least;
+        double cost = costOfPlacing(levels, candidates[i], slots);
+        best = cost < least ? i : best;
+        least = Math.min(least, cost);
       }
     }
     return candidates[best];
+  }
+
+  private float worstLoad(Levels levels, View view, int[] slots) {
+    float worst = -Float.MAX_VALUE;
+    for (int slot : slots) {
+      worst = Math.max(worst, load(levels, view, slot, estimate(view, slot) + 1));
+    }
+    return worst;
+  }
+
+  private double costOfPlacing(Levels levels, int server, int[] slots) {
+    View view = loads.view(server);
+    double sum = 0;
+    for (int at = 0; view != null && at < slots.length; at++) {
+      sum += cost(levels, slots[at], load(levels, view, slots[at], estimate(view, slots[at]) + 1));
+    }
+    return sum;
   }
 
   /** The cost that a listing with these words adds to the server by arriving. */
@@ -91,7 +108,7 @@ final class Choice {
    * are nearly its logarithm.
    */
   private static double roughExp(float x) {
-    double twos = Math.max(-900, Math.min(900, x / Math.log(2)));
+    double twos = Math.max(-900, Math.min(900, x * TWOS_PER_E));
     return Double.longBitsToDouble((long) ((twos + Double.MAX_EXPONENT) * (1L << 52)));
   }
 }

@@ -38,6 +38,9 @@ final class Levels {
 
   final float[] step;
 
+  /** One over the mean number of listings. */
+  float perListing;
+
   /** The highest count on a watched server. */
   final int[] most;
 
@@ -86,6 +89,7 @@ final class Levels {
       mean[slot] = watchesAll ? seen : Math.max(0, counted[slot] + seen - atCensus[slot]);
       sureMean[slot] = watchesAll ? seen : Math.min(mean[slot], counted[slot]);
     }
+    perListing = 1 / Math.max(1, mean[TOTAL]);
     float shrunk = Math.min(1, (mean[TOTAL] + 1) / (counted[TOTAL] + 1));
     usualFloor = Math.max(Means.FLOOR, RANK_MARGIN * shrunk * census.trackedFrom());
     Arrays.fill(floor, usualFloor);

@@ -1,7 +1,5 @@
 package io.evenkeel.placement.rule;
 
-import static io.evenkeel.placement.steering.SteeredWords.TOTAL;
-
 import com.carrotsearch.hppc.IntObjectHashMap;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
@@ -144,6 +142,11 @@ public final class Loads {
     outdated = true;
   }
 
+  /** Works out what follows from the latest reports, so that the next write need not. */
+  public synchronized void digest() {
+    levels();
+  }
+
   Levels levels() {
     if (outdated) {
       outdated = false;
@@ -176,7 +179,7 @@ public final class Loads {
 
   /** The share of this leader's changes that are expected to have the word. */
   float rate(int slot) {
-    return Math.max(inFlight.recentRate(slot), levels.mean[slot] / Math.max(1, levels.mean[TOTAL]));
+    return Math.max(inFlight.recentRate(slot), levels.mean[slot] * levels.perListing);
   }
 
   boolean isContended(int slot) {
@@ -185,8 +188,7 @@ public final class Loads {
 
   /** Whether the writes being taken now have the word far more often than listings do. */
   boolean isBursting(int slot) {
-    return inFlight.recentRate(slot)
-        >= CONTENDED_RATE + 2 * levels.mean[slot] / Math.max(1, levels.mean[TOTAL]);
+    return inFlight.recentRate(slot) >= CONTENDED_RATE + 2 * levels.mean[slot] * levels.perListing;
   }
 
   /** What is added to a slow server's count, so that it looks level when it serves less. */

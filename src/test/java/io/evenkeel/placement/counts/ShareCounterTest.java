@@ -94,6 +94,21 @@ class ShareCounterTest {
     world.runFor(Duration.ofSeconds(1));
 
     assertThat(counter.counts().count(SteeredWords.EVERY_LISTING)).isZero();
+
+    // It becomes a member again, and replays the log in which its listings went elsewhere.
+    Group left = maps.current().group(0);
+    maps.apply(
+        new Command.DropOwner(0, left.epoch(), left.generation(), self, maps.current().version()));
+    maps.apply(new Command.SetMembers(0, staying, group.members()));
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(maps.current().group(0).members()).contains(self);
+    assertThat(maps.current().group(0).owners()).doesNotContain(self);
+    for (Listing old : List.copyOf(store.groups.get(0).values())) {
+      var moved = new Change(old, old.withOwner(Owner.of(self + 1)));
+      counter.apply(0, ++store.positions[0], List.of(moved));
+    }
+
+    assertThat(counter.counts().count(SteeredWords.EVERY_LISTING)).isZero();
   }
 
   private void publish(int id) {
