@@ -196,7 +196,7 @@ public record SearchParser(
     int size = options.integer("size", usualSize, 0, Integer.MAX_VALUE);
     checkWindow((long) from + size, maxWindow);
     List<SortField> sort = new SortParser(context).parse(options.list("sort"));
-    List<SortKey> keys = sort.stream().map(SortField::key).toList();
+    List<SortKey> keys = sort.isEmpty() ? List.of() : sort.stream().map(SortField::key).toList();
     boolean wantsScores =
         options.flag("track_scores", false)
             || keys.isEmpty()

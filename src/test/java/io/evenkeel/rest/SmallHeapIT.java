@@ -109,6 +109,24 @@ class SmallHeapIT {
     assertThat(atOnce(400, Request.get("/_search?size=45"))).isSubsetOf(200, 429);
   }
 
+  @Test
+  void deepPipelinesOfLargePagesAreAnsweredOrRefused() throws IOException {
+    byte[] pipeline = "GET /_search?size=600 HTTP/1.1\r\n\r\n".repeat(100).getBytes(UTF_8);
+    var sockets = new ArrayList<Socket>();
+    try {
+      for (int i = 0; i < 75; i++) {
+        sockets.add(new Socket(InetAddress.getLoopbackAddress(), ports.port()));
+        sockets.getLast().getOutputStream().write(pipeline);
+      }
+      for (Socket socket : sockets) {
+        assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+            .isIn("HTTP/1.1 200", "HTTP/1.1 429");
+      }
+    } finally {
+      IOUtils.close(sockets);
+    }
+  }
+
   private static Request wildcards(int count) {
     return Request.post(
         "/jobs/_search",

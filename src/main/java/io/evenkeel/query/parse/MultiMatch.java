@@ -46,23 +46,36 @@ final class MultiMatch {
     float boost = ParseContext.boost(options, outer);
     float tieBreaker = QueryParser.tieBreaker(options, type.tieBreaker);
     List<Node> choices =
-        combine(context, match, fields, type == Type.CROSS_FIELDS, tieBreaker, boost);
+        type == Type.CROSS_FIELDS
+            ? across(context, match, fields, tieBreaker, boost)
+            : each(match, fields, boost);
     boolean noTerms = choices.isEmpty() && !fields.boosts().isEmpty();
     return match.orZeroTerms(noTerms ? null : Nodes.disMax(choices, tieBreaker), boost);
   }
 
-  /** A node per field. With {@code cross}, the text fields that share an analyzer count as one. */
-  private static List<Node> combine(
+  /** A node for each field in which the text has terms. */
+  private static List<Node> each(Match match, FieldList fields, float boost) {
+    List<Node> choices = new ArrayList<>(fields.boosts().size());
+    for (Map.Entry<Mapped.Leaf, Float> field : fields.boosts().entrySet()) {
+      Node node = match.in(field.getKey(), ParseContext.boost(boost, field.getValue()));
+      if (node != null) {
+        choices.add(node);
+      }
+    }
+    return choices;
+  }
+
+  /** As {@link #each}, but the text fields that share an analyzer count as one. */
+  private static List<Node> across(
       ParseContext context,
       Match match,
       FieldList fields,
-      boolean cross,
       float tieBreaker,
       float boost) {
     Map<Object, List<Mapped.Leaf>> groups = new LinkedHashMap<>();
     for (Mapped.Leaf field : fields.boosts().keySet()) {
       Analyzer analyzer =
-          cross && field.type() instanceof FieldType.Text ? match.analyzerOf(field) : null;
+          field.type() instanceof FieldType.Text ? match.analyzerOf(field) : null;
       groups
           .computeIfAbsent(analyzer == null ? field.path() : analyzer, _ -> new ArrayList<>())
           .add(field);

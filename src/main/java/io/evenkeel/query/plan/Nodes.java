@@ -36,8 +36,9 @@ public final class Nodes {
   }
 
   public static Node disMax(List<Node> choices, float tieBreaker) {
-    List<Node> real = choices.stream().filter(node -> !(node instanceof Node.None)).toList();
-    return real.size() <= 1 || tieBreaker == 1 ? anyOf(real) : new Node.DisMax(real, tieBreaker);
+    List<Node> real = new ArrayList<>(choices);
+    real.removeIf(Node.None.class::isInstance);
+    return real.size() <= 1 || tieBreaker == 1 ? anyOf(real) : new Node.DisMax(List.copyOf(real), tieBreaker);
   }
 
   /** As {@link Node.Bool}. Without a required clause, one optional clause at least must match. */

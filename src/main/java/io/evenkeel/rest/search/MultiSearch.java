@@ -1,5 +1,6 @@
 package io.evenkeel.rest.search;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -44,7 +45,7 @@ final class MultiSearch {
 
   /** A search that has started, with the hits that it asks for and what it has been charged. */
   private record Running(
-      SearchLog.Entry entry, CompletableFuture<Answer> answer, int hits, long bytes) {}
+      SearchLog.Entry entry, CompletableFuture<Answer> answer, int hits, AtomicLong bytes) {}
 
   /** So that one {@code _msearch} does not look like an overload. */
   private static final int SEARCHES_AT_ONCE = 64;
@@ -90,8 +91,8 @@ final class MultiSearch {
   }
 
   private void start(Item item) {
-    long bytes = (long) Searches.PARSED_BYTES_PER_BYTE * item.body().length();
-    request.memory().accept(bytes);
+    var bytes = new AtomicLong((long) Searches.PARSED_BYTES_PER_BYTE * item.body().length());
+    request.memory().accept(bytes.get());
     byte[] body = item.body().toArray();
     var entry = log.new Entry(System.nanoTime(), item.params(), body);
     var size = new AtomicInteger();
@@ -101,7 +102,8 @@ final class MultiSearch {
             parser -> {
               SearchRequest search = parser.search(body, Map.of());
               size.set(search.size());
-              return search;
+              bytes.addAndGet(Searches.runningBytes(search));
+              return Searches.reserved(request, search);
             });
     var started = new Running(entry, answer, size.get(), bytes);
     running.add(started);
@@ -117,7 +119,7 @@ final class MultiSearch {
     } catch (CompletionException failure) {
       Errors.write(json, Errors.explain(failure));
     }
-    request.memory().accept(-oldest.bytes());
+    request.memory().accept(-oldest.bytes().get());
     json.flush(); // This is where the response's limits are checked.
   }
 

@@ -1,5 +1,7 @@
 package io.evenkeel.rest.search;
 
+import io.evenkeel.query.aggs.AggregationParser;
+import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.http.JsonBody;
 import io.evenkeel.http.Params;
 import io.evenkeel.http.RestRequest;
@@ -18,6 +20,11 @@ import java.util.function.Function;
 public final class Searches {
   /** What a parsed search holds while it waits, at worst: each short value becomes a string. */
   static final int PARSED_BYTES_PER_BYTE = 12;
+
+  /** What a running search holds for a hit, an ordinary listing included, and for a bucket. */
+  private static final int BYTES_PER_HIT = 2048;
+
+  private static final int BYTES_PER_BUCKET = 32;
 
   private final Searcher searcher;
   private final SearchLog log;
@@ -59,7 +66,7 @@ public final class Searches {
           () -> new Scrolls(searcher).first(request), request.workers());
     }
     var entry = log.new Entry(request.startNanos(), params, request.body());
-    return run(request, entry, parser -> parser.search(request.body(), params.values()))
+    return run(request, entry, parser -> reserved(request, parser.search(request.body(), params.values())))
         .thenApply(
             answer -> {
               request.memory().accept(answer.sourceBytes());
@@ -67,6 +74,18 @@ public final class Searches {
               return RestResponse.object(
                   200, answer.isQuickToWrite(), json -> entry.write(answer, fields, json));
             });
+  }
+
+  /** Charges for a search before it runs: by the time its answer can be weighed, it is held. */
+  static SearchRequest reserved(RestRequest request, SearchRequest search) {
+    request.memory().accept(runningBytes(search));
+    return search;
+  }
+
+  static long runningBytes(SearchRequest search) {
+    double buckets = AggregationParser.mostBuckets(search.plan().aggs());
+    return (long) BYTES_PER_HIT * search.plan().topN()
+        + BYTES_PER_BUCKET * (long) Math.min(buckets, AggPlan.MAX_BUCKETS);
   }
 
   private CompletableFuture<RestResponse> count(RestRequest request) {
