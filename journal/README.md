@@ -60,6 +60,9 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [One derived codec for every message](message-codec.md)
 - [Connections in a large cluster](connections.md)
 - [The router's HTTP front end](http-front-end.md)
+- [What one request may cost](request-costs.md)
+- [A router's CPU, and its first seconds](router-cpu.md)
+- [Finding the slow server and the slow search](vitals.md)
 - [JVM options](jvm-options.md)
 - [Keeping a server under 1 GB](server-memory.md)
 - [Starting and stopping nodes](starting-nodes.md)

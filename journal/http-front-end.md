@@ -6,7 +6,7 @@ machine. They explain choices and are not results.
 
 ## Two kinds of handler
 
-Searches and gets are parsed and rendered on the connection's I/O thread, and stored listings are
+Searches are parsed on the connection's I/O thread and rendered [off it](router-cpu.md#threads), and stored listings are
 spliced into the response as bytes. `pretty` and `filter_path` are a second pass over the finished
 JSON, so the first pass never parses a listing. Everything else blocks a virtual thread.
 
@@ -14,11 +14,6 @@ A write has many steps that wait: create the index, read for an update, commit n
 retry on a conflict, refresh. As chained futures that is hard to read and to keep in order. It was
 not built that way, so there is no measured comparison. A write waits for three fsyncs, which hides
 two changes of thread.
-
-A CPU profile of the job mix put HTTP's own decoding, routing and encoding at about 15% of the
-router. Parsing the query took 15 to 24%, and filtering `_source` 13 to 20%. The pool of I/O threads
-went from one per core to one per four cores, so that fewer are woken for one request each. That
-change was not measured on its own.
 
 ## Bounding memory
 
@@ -41,7 +36,7 @@ twelve of 30 MiB at once, all ended in a 200 or a 429. Two guesses were wrong:
    would have fitted, were all refused: they reached the limit within microseconds of each other. A
    refusal now frees the claim at once, and items are charged by the thousand.
 
-What is still not bounded is the listings that a request reads: 10,000 hits of 2 MiB each.
+Responses and connections are in [What one request may cost](request-costs.md).
 
 ## A router's map can be behind
 

@@ -75,7 +75,7 @@ many servers on a machine. G1 is the default. Where memory is plentiful, ZGC is 
 nor was this comparison at 200,000 listings.
 
 Transparent huge pages are on for servers: they made the search kernel 8% faster, for about 15 MB
-more when idle. They cost a router 48 MB, with no gain measured, so they are off there.
+more when idle. They cost a router 48 MB, and are [on there too](router-cpu.md#what-each-change-gained).
 
 ### At full size
 
@@ -116,8 +116,7 @@ An archive of the classes that a real cluster loads was tried twice, on seven no
 
 It works, but needs a training run and then 11 s to write 66 MB, again after every change to the
 jar. A first `demo` would lose more than it gains, and a long-lived node gains a second once.
-Dropping the optimizing compiler saved more, for one line. The AOT cache has the same costs and
-was not measured.
+Dropping the optimizing compiler saved more, for one line. The [AOT cache](router-cpu.md#the-first-seconds) has the same costs.
 
 ## The vector module: not used
 

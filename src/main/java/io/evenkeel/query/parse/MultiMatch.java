@@ -67,15 +67,10 @@ final class MultiMatch {
 
   /** As {@link #each}, but the text fields that share an analyzer count as one. */
   private static List<Node> across(
-      ParseContext context,
-      Match match,
-      FieldList fields,
-      float tieBreaker,
-      float boost) {
+      ParseContext context, Match match, FieldList fields, float tieBreaker, float boost) {
     Map<Object, List<Mapped.Leaf>> groups = new LinkedHashMap<>();
     for (Mapped.Leaf field : fields.boosts().keySet()) {
-      Analyzer analyzer =
-          field.type() instanceof FieldType.Text ? match.analyzerOf(field) : null;
+      Analyzer analyzer = field.type() instanceof FieldType.Text ? match.analyzerOf(field) : null;
       groups
           .computeIfAbsent(analyzer == null ? field.path() : analyzer, _ -> new ArrayList<>())
           .add(field);

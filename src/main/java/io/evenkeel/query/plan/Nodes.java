@@ -38,7 +38,9 @@ public final class Nodes {
   public static Node disMax(List<Node> choices, float tieBreaker) {
     List<Node> real = new ArrayList<>(choices);
     real.removeIf(Node.None.class::isInstance);
-    return real.size() <= 1 || tieBreaker == 1 ? anyOf(real) : new Node.DisMax(List.copyOf(real), tieBreaker);
+    return real.size() <= 1 || tieBreaker == 1
+        ? anyOf(real)
+        : new Node.DisMax(List.copyOf(real), tieBreaker);
   }
 
   /** As {@link Node.Bool}. Without a required clause, one optional clause at least must match. */

@@ -70,7 +70,7 @@ public record Scrolls(Searcher searcher) {
     parameters.keySet().retainAll(SearchParser.PARAMETERS);
     ObjectNode body = request.json();
     var matches = new Matches(searcher, index, searcher.clock().millis(), body, parameters);
-    List<SortField> sort = check(matches).sortFields();
+    List<SortField> sort = Searches.reserved(request, check(matches)).sortFields();
     if (sort.stream().noneMatch(field -> field.key() instanceof SortKey.Id)) {
       breakTiesById(body, parameters, sort.isEmpty());
     }
@@ -126,6 +126,7 @@ public record Scrolls(Searcher searcher) {
     var matches =
         new Matches(searcher, indexOf(id), id.nowMillis(), parse(id.body()), id.parameters());
     JsonNode after = id.after() == null ? null : parse(id.after()).get("sort");
+    Searches.reserved(request, matches.check());
     return answer(request, id, matches.page(after));
   }
 

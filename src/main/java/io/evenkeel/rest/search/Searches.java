@@ -1,7 +1,5 @@
 package io.evenkeel.rest.search;
 
-import io.evenkeel.query.aggs.AggregationParser;
-import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.http.JsonBody;
 import io.evenkeel.http.Params;
 import io.evenkeel.http.RestRequest;
@@ -10,6 +8,8 @@ import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.aggs.AggregationParser;
+import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.rest.Limits;
 import io.evenkeel.runtime.Futures;
 import java.util.List;
@@ -66,7 +66,10 @@ public final class Searches {
           () -> new Scrolls(searcher).first(request), request.workers());
     }
     var entry = log.new Entry(request.startNanos(), params, request.body());
-    return run(request, entry, parser -> reserved(request, parser.search(request.body(), params.values())))
+    return run(
+            request,
+            entry,
+            parser -> reserved(request, parser.search(request.body(), params.values())))
         .thenApply(
             answer -> {
               request.memory().accept(answer.sourceBytes());
