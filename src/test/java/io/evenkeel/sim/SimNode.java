@@ -12,7 +12,10 @@ import java.util.Queue;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
-/** One boot of one simulated process: its loop, its clock and its end of the network. */
+/**
+ * One boot of one simulated process: its loop, its clock and its end of the network. It has one
+ * core, and a task takes no time but what it {@linkplain #work says}.
+ */
 public final class SimNode extends Receivers implements Loop {
   private final SimWorld world;
   private final Address address;
@@ -26,6 +29,7 @@ public final class SimNode extends Receivers implements Loop {
   private boolean alive = true;
   private boolean silent;
   private boolean paused;
+  private long busyUntilNanos;
   private long sent;
   private long received;
 
@@ -91,6 +95,18 @@ public final class SimNode extends Receivers implements Loop {
     timerDelayNanos = by.toNanos();
   }
 
+  /**
+   * Makes the running task take that much longer. Its clock moves on, what it sends afterwards
+   * leaves later, and other tasks wait.
+   */
+  public void work(Duration time) {
+    busyUntilNanos = world.nowNanos() + busyForNanos() + time.toNanos();
+  }
+
+  private long busyForNanos() {
+    return Math.max(0, busyUntilNanos - world.nowNanos());
+  }
+
   public long messagesSent() {
     return sent;
   }
@@ -101,7 +117,8 @@ public final class SimNode extends Receivers implements Loop {
 
   @Override
   public long nowNanos() {
-    return world.nowNanos() + (long) (world.nowNanos() * clockDrift) + clockOffsetNanos;
+    long trueNanos = world.nowNanos() + busyForNanos();
+    return trueNanos + (long) (trueNanos * clockDrift) + clockOffsetNanos;
   }
 
   @Override
@@ -127,7 +144,7 @@ public final class SimNode extends Receivers implements Loop {
           }
         };
     world.afterNanos(
-        (long) Math.ceil(delay.toNanos() / (1 + clockDrift)) + timerDelayNanos,
+        (long) Math.ceil(delay.toNanos() / (1 + clockDrift)) + timerDelayNanos + busyForNanos(),
         () -> runNow(unlessCancelled));
     return () -> pending[0] = null;
   }
@@ -141,7 +158,7 @@ public final class SimNode extends Receivers implements Loop {
   public void send(Address to, Message message) {
     if (alive) {
       sent++;
-      world.transmit(this, to, message);
+      world.transmit(this, to, message, busyForNanos());
     }
   }
 
@@ -166,7 +183,9 @@ public final class SimNode extends Receivers implements Loop {
   }
 
   private void runNext() {
-    if (!paused && !due.isEmpty()) {
+    if (busyForNanos() > 0) {
+      world.afterNanos(busyForNanos(), this::runNext);
+    } else if (!paused && !due.isEmpty()) {
       world.enter(address);
       due.remove().run();
     }

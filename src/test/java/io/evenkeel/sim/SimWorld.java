@@ -204,7 +204,7 @@ public final class SimWorld {
     events.add(new Event(nowNanos + Math.max(0, delayNanos), order++, task));
   }
 
-  void transmit(SimNode sender, Address to, Message message) {
+  void transmit(SimNode sender, Address to, Message message, long leavesInNanos) {
     if (nowNanos / 1_000_000 >= TRACE_FROM_MILLIS) {
       System.err.println(sender.self().host() + " > " + to.host() + " " + message);
     }
@@ -217,7 +217,7 @@ public final class SimWorld {
             ? Math.max(0, bulkHeldUntilNanos.getOrDefault(sender.self(), 0L) - nowNanos)
             : 0;
     for (int copies = random.nextDouble() < weather.repeatRate ? 2 : 1; copies > 0; copies--) {
-      afterNanos(heldNanos + delayNanos(), () -> arrive(sender, to, message, bytes));
+      afterNanos(leavesInNanos + heldNanos + delayNanos(), () -> arrive(sender, to, message, bytes));
     }
   }
 

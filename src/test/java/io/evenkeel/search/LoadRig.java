@@ -1,0 +1,166 @@
+package io.evenkeel.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.evenkeel.fanout.ShareIndex;
+import io.evenkeel.fanout.ShareServer;
+import io.evenkeel.index.Share;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.Layout;
+import io.evenkeel.map.LocalCoordinator;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.query.SearchParser;
+import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.plan.NoStatistics;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.AnswerWriter;
+import io.evenkeel.replication.RemoteDocuments;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.sim.SimNode;
+import io.evenkeel.sim.SimWorld;
+import io.evenkeel.tree.Tree;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The real admission and fan-out, on two routers over twelve simulated servers of one core each. A
+ * search costs a server 200 µs, half of it in proportion to the shares that it answers.
+ */
+final class LoadRig {
+  /** Searches a second, with a twentieth of each core left for the frames themselves. */
+  static final int PEAK = 4_750;
+
+  private static final int SERVERS = 12;
+  private static final int SHARES_EACH = 12;
+  private static final Duration FRAME_COST = Duration.ofNanos(200_000);
+  private static final int HALF_SEARCH_NANOS = 100_000;
+  private static final IndexInfo INDEX = new IndexInfo(1, "jobs", Schema.define(new byte[0]), 1, 0);
+
+  /** What became of the searches that began in one spell. */
+  static final class Outcomes {
+    final Histogram answeredMillis = new Histogram(2);
+    int offered;
+    int refused;
+
+    long answered() {
+      return answeredMillis.getTotalCount();
+    }
+
+    long p99Millis() {
+      return answeredMillis.getValueAtPercentile(99);
+    }
+
+    @Override
+    public String toString() {
+      return "%d offered, %d answered, %d refused; p99 %d ms, slowest %d ms"
+          .formatted(offered, answered(), refused, p99Millis(), answeredMillis.getMaxValue());
+    }
+  }
+
+  final SimWorld world = new SimWorld(1);
+  final List<SimNode> servers = new ArrayList<>();
+  final double[] slowness = new double[SERVERS];
+  private final List<SimNode> routerNodes = new ArrayList<>();
+  private final List<SearchService> routers = new ArrayList<>();
+  private final SearchRequest blank =
+      new SearchParser("jobs", Schema.parse(INDEX.definition()), new NoStatistics(), 0)
+          .search("{\"size\": 0}".getBytes(UTF_8), Map.of());
+  private int searches;
+
+  LoadRig() {
+    Arrays.fill(slowness, 1);
+    world.encodeMessages(false);
+    ClusterMap laidOut = Layout.example(SERVERS, SERVERS * SHARES_EACH / 3, 3, 1);
+    var map =
+        new ClusterMap(laidOut.version(), laidOut.servers(), laidOut.groups(), INDEX, List.of());
+    var maps = new LocalCoordinator(map, world::nowNanos);
+    for (ServerInfo server : map.servers()) {
+      SimNode node = world.boot(server.address());
+      servers.add(node);
+      ShareServer.serve(
+          server.id(),
+          node,
+          node.calls(),
+          maps,
+          (_, shares) -> open(server.id(), shares),
+          (_, _) -> true,
+          new ShareServer.Threads(node, node));
+    }
+    for (int i = 0; i < 2; i++) {
+      SimNode node = world.boot(new Address("router", i));
+      var documents = new RemoteDocuments(node, node, node, node.calls(), maps);
+      var tree = new Tree(node.self(), maps, node.calls());
+      routerNodes.add(node);
+      routers.add(new SearchService(node, node, node.calls(), maps, tree, documents));
+    }
+  }
+
+  /** Sends searches at random moments. The last few may end only in the next spell. */
+  Outcomes offer(double timesPeak, int seconds, @Nullable Duration timeout) {
+    var outcomes = new Outcomes();
+    long endNanos = world.nowNanos() + Duration.ofSeconds(seconds).toNanos();
+    while (world.nowNanos() < endNanos) {
+      search(timeout, outcomes);
+      double gapSeconds = world.random().nextExponential() / (timesPeak * PEAK);
+      world.runFor(Duration.ofNanos((long) (gapSeconds * 1e9)));
+    }
+    return outcomes;
+  }
+
+  private void search(@Nullable Duration timeout, Outcomes outcomes) {
+    int router = searches++ % routers.size();
+    var request =
+        new SearchRequest(
+            Plan.of(new Node.NumberRange("n", 0, searches), 0),
+            0,
+            0,
+            blank.source(),
+            blank.shown(),
+            List.of(),
+            null,
+            blank.aggregations(),
+            timeout);
+    long startNanos = world.nowNanos();
+    outcomes.offered++;
+    routers
+        .get(router)
+        .search(INDEX, _ -> request, null, routerNodes.get(router))
+        .whenComplete(
+            (result, failure) -> {
+              if (failure != null) {
+                outcomes.refused++;
+              } else if (result.merged().total() == SERVERS * SHARES_EACH) {
+                outcomes.answeredMillis.recordValue((world.nowNanos() - startNanos) / 1_000_000);
+              }
+            });
+  }
+
+  private ShareIndex.Snapshot open(int server, List<Share> shares) {
+    servers.get(server).work(FRAME_COST);
+    double halves = 1 + (double) shares.size() / SHARES_EACH;
+    var cost = Duration.ofNanos((long) (HALF_SEARCH_NANOS * halves * slowness[server]));
+    return new ShareIndex.Snapshot() {
+      @Override
+      public List<Integer> refused() {
+        return List.of();
+      }
+
+      @Override
+      public void search(Plan plan, AnswerWriter answer) {
+        servers.get(server).work(cost);
+        answer.total(shares.size());
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+}

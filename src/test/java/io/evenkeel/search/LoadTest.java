@@ -1,0 +1,71 @@
+package io.evenkeel.search;
+
+import static io.evenkeel.search.LoadRig.PEAK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.search.LoadRig.Outcomes;
+import io.evenkeel.sim.SimNode;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Overload and failures under load, in simulated time. */
+class LoadTest {
+  private final LoadRig rig = new LoadRig();
+
+  @ParameterizedTest
+  @CsvSource({"2, 30000", "5, 30000", "2, 50", "5, 50"})
+  void moreLoadLowersNoRateOfAnswersAndEndsAtOnce(int timesPeak, int timeoutMillis) {
+    Duration timeout = Duration.ofMillis(timeoutMillis);
+    rig.offer(0.5, 1, timeout);
+    rig.offer(timesPeak, 2, timeout);
+
+    Outcomes overload = rig.offer(timesPeak, 3, timeout);
+    rig.offer(0.5, 1, timeout);
+    Outcomes after = rig.offer(0.5, 2, timeout);
+
+    System.out.println("XX " + timesPeak + " " + timeoutMillis + " " + overload);
+    assertThat(overload.answered()).as("%s", overload).isGreaterThan((long) (0.9 * 3 * PEAK));
+    assertAllQuick(after);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"killed", "frozen", "cut off", "at half speed"})
+  void oneServersFailureAtSevenTenthsOfThePeakFailsNoSearch(String failure) {
+    rig.offer(0.7, 3, null);
+    SimNode victim = rig.servers.get(3);
+    switch (failure) {
+      case "killed" -> victim.crash(false);
+      case "frozen" -> victim.pause();
+      case "cut off" -> rig.world.isolate(victim.self());
+      default -> rig.slowness[3] = 2;
+    }
+
+    assertAllQuick(rig.offer(0.7, 5, null));
+  }
+
+  @Test
+  void aZoneIsLostAndReturnsAtHalfThePeakAndEverySearchIsAnswered() {
+    List<SimNode> zone = List.of(0, 3, 6, 9).stream().map(rig.servers::get).toList();
+    rig.offer(0.5, 3, null);
+
+    zone.forEach(SimNode::pause);
+    Outcomes without = rig.offer(0.5, 4, null);
+    zone.forEach(SimNode::resume);
+    Outcomes back = rig.offer(0.5, 2, null);
+
+    assertAllQuick(without);
+    assertAllQuick(back);
+  }
+
+  private void assertAllQuick(Outcomes outcomes) {
+    rig.world.runFor(Duration.ofMillis(250));
+    System.out.println("XX " + outcomes);
+    assertThat(outcomes.answered()).as("%s", outcomes).isEqualTo(outcomes.offered);
+    assertThat(outcomes.p99Millis()).as("%s", outcomes).isLessThan(100);
+    assertThat(outcomes.answeredMillis.getMaxValue()).as("%s", outcomes).isLessThan(250);
+  }
+}
