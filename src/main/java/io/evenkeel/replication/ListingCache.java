@@ -2,72 +2,78 @@ package io.evenkeel.replication;
 
 import static java.util.Objects.requireNonNull;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.evenkeel.replication.ClientMessage.Finding;
+import io.evenkeel.store.Listing;
+import io.evenkeel.wire.ByteReader;
+import io.evenkeel.wire.ByteWriter;
+import io.evenkeel.wire.Codec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The listings that a router has fetched often, each as the excerpt last asked for. None is shown
+ * The listings that a router has fetched lately, each as the excerpt last asked for. None is shown
  * until a member has confirmed, for that very read, that it is unchanged. So the cache saves a disk
- * read and the bytes, not the check.
+ * read and the bytes, not the check. Confined to one thread.
  */
 final class ListingCache {
-  /** A listing, and the group's epoch and commit at which it was last known to be the newest. */
-  static final class Kept {
-    final ReadResult.Found found;
-    final long excerptNumber;
-    final long epoch;
-    long position;
+  private static final Codec<Listing> LISTINGS = Codec.of(Listing.class);
 
-    Kept(ReadResult.Found found, long excerptNumber, long epoch, long position) {
-      this.excerptNumber = excerptNumber;
-      this.found = found;
-      this.epoch = epoch;
-      this.position = position;
-    }
-  }
+  /**
+   * A listing, and the group's epoch and commit at which it was last known to be the newest.
+   *
+   * @param address where it is in the ring
+   */
+  record Kept(ReadResult.Found found, long epoch, long position, long address) {}
 
-  private static final int OVERHEAD_BYTES = 300;
-
-  private final @Nullable Cache<String, Kept> byId;
+  private final ByteRing ring;
+  private final ByteWriter entry = new ByteWriter();
 
   ListingCache(long bytes) {
-    byId =
-        bytes == 0
-            ? null
-            : Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .maximumWeight(bytes)
-                .weigher(ListingCache::weigh)
-                .build();
+    ring = new ByteRing(bytes);
   }
 
-  @Nullable Kept find(long indexId, String id, long excerptNumber) {
-    Kept kept = byId == null ? null : byId.getIfPresent(id);
-    return kept != null
-            && kept.found.listing().indexId() == indexId
-            && kept.excerptNumber == excerptNumber
-        ? kept
+  @Nullable Kept find(long indexId, String id, long hash, long excerptNumber) {
+    long address = ring.find(hash);
+    if (address == ByteRing.NOWHERE) {
+      return null;
+    }
+    ByteReader in = ring.read(address);
+    long position = in.readLong();
+    long epoch = in.readUnsigned();
+    if (in.readUnsigned() != excerptNumber) {
+      return null;
+    }
+    Listing listing = LISTINGS.read(in);
+    return listing.indexId() == indexId && listing.id().equals(id)
+        ? new Kept(new ReadResult.Found(listing), epoch, position, address)
         : null;
   }
 
   /** Learns from a finding, and returns the result that it stands for. */
-  ReadResult resolve(String id, long excerptNumber, @Nullable Kept offered, Finding finding) {
+  ReadResult resolve(long excerptNumber, @Nullable Kept offered, Finding finding) {
     ReadResult result = finding.result();
-    if (result == null) {
-      requireNonNull(offered).position = Math.max(offered.position, finding.position());
-      return offered.found;
+    if (result instanceof ReadResult.Found found) {
+      put(found.listing(), excerptNumber, finding);
     }
-    if (byId != null && result instanceof ReadResult.Found found) {
-      byId.put(id, new Kept(found, excerptNumber, finding.epoch(), finding.position()));
-    } else if (byId != null && result instanceof ReadResult.Absent && offered != null) {
-      byId.invalidate(id);
+    if (result != null) {
+      return result;
     }
-    return result;
+    // A listing that is still in use is written again before the ring comes round to it.
+    if (ring.isOld(requireNonNull(offered).address)) {
+      put(offered.found.listing(), excerptNumber, finding);
+    } else if (finding.position() > offered.position) {
+      ring.replaceFirstLong(offered.address, finding.position());
+    }
+    return offered.found;
   }
 
-  private static int weigh(String id, Kept kept) {
-    return OVERHEAD_BYTES + id.length() + requireNonNull(kept.found.listing().source()).length;
+  private void put(Listing listing, long excerptNumber, Finding finding) {
+    if (requireNonNull(listing.source()).length < ByteRing.LARGEST_ENTRY) {
+      entry.clear();
+      entry.writeLong(finding.position());
+      entry.writeUnsigned(finding.epoch());
+      entry.writeUnsigned(excerptNumber);
+      LISTINGS.write(entry, listing);
+      ring.put(listing.hash(), entry.view());
+    }
   }
 }

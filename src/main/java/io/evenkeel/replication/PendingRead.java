@@ -32,21 +32,23 @@ final class PendingRead {
     final PendingRead read;
     final int slot;
     final String id;
+    final long hash;
     final int group;
     ListingCache.@Nullable Kept kept;
     int tries;
     int lastServer = -1;
     long dueNanos;
 
-    private Lookup(PendingRead read, int slot, String id, int group) {
+    private Lookup(PendingRead read, int slot, String id, ClusterMap map) {
       this.read = read;
       this.slot = slot;
       this.id = id;
-      this.group = group;
+      hash = Hashes.of(id);
+      group = ClusterMap.groupIndex(hash, map.groups().size());
     }
 
     Wanted wanted() {
-      return kept == null ? new Wanted(id, 0, 0) : new Wanted(id, kept.epoch, kept.position);
+      return kept == null ? new Wanted(id, 0, 0) : new Wanted(id, kept.epoch(), kept.position());
     }
 
     boolean open() {
@@ -80,7 +82,7 @@ final class PendingRead {
     Arrays.fill(results, ReadResult.UNCONFIRMED);
     lookups = new ArrayList<>(unanswered);
     for (String id : ids) {
-      lookups.add(new Lookup(this, lookups.size(), id, map.groupOf(Hashes.of(id)).id()));
+      lookups.add(new Lookup(this, lookups.size(), id, map));
     }
   }
 

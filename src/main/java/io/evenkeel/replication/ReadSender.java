@@ -108,7 +108,7 @@ final class ReadSender {
     for (PendingRead read; (read = arrivals.poll()) != null; ) {
       reads.add(read);
       for (Lookup lookup : read.lookups) {
-        lookup.kept = cache.find(read.indexId, lookup.id, read.excerptNumber);
+        lookup.kept = cache.find(read.indexId, lookup.id, lookup.hash, read.excerptNumber);
         if (lookup.kept == null) {
           route(map, lookup);
         } else {
@@ -205,8 +205,7 @@ final class ReadSender {
       Lookup lookup = message.lookups.get(i);
       if (lookup.open()) {
         ReadResult result =
-            cache.resolve(
-                lookup.id, lookup.read.excerptNumber, lookup.kept, reply.findings().get(i));
+            cache.resolve(lookup.read.excerptNumber, lookup.kept, reply.findings().get(i));
         answer(map, lookup, message.to.server, result);
       }
     }
