@@ -5,7 +5,7 @@ package io.evenkeel.fanout;
  * as all its plans together. {@link PlanCost} chooses.
  */
 public enum Lane {
-  CHEAP(512, 4),
+  CHEAP(256, 3),
   COSTLY(16, 2);
 
   /** A frame with this many jobs is full. */

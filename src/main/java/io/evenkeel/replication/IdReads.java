@@ -32,6 +32,9 @@ import org.slf4j.LoggerFactory;
 final class IdReads {
   private static final Logger LOG = LoggerFactory.getLogger(IdReads.class);
 
+  /** A large read goes to the back of the queue this often, so that it holds up no small one. */
+  private static final int IDS_PER_TURN = 16;
+
   private final Reads reads;
   private final Host host;
   private final Address from;
@@ -90,9 +93,13 @@ final class IdReads {
   /** Reads the ids that have no finding yet. The polls say, by group, whether each settled. */
   private void readRest(Map<Integer, CompletableFuture<Boolean>> polls) {
     var doubted = new TreeSet<Integer>();
+    int left = IDS_PER_TURN;
     try {
       for (int i = 0; i < findings.length; i++) {
-        if (findings[i] == null) {
+        if (findings[i] == null && request.bulky() && doubted.isEmpty() && left-- == 0) {
+          host.parts.readers().execute(() -> readRest(polls));
+          return;
+        } else if (findings[i] == null) {
           findings[i] = read(request.ids().get(i).id(), polls, doubted);
         }
       }

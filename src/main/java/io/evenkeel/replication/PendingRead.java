@@ -23,9 +23,14 @@ final class PendingRead {
   private static final long MAX_BYTES_OF_ALL = 2 * MAX_BYTES;
 
   /** Calls this small always go through: the limit on waiting requests bounds them. */
-  private static final long SMALL_BYTES = 1 << 20;
+  private static final long SMALL_BYTES = MAX_BYTES_OF_ALL / 8192;
 
   private static final int MOST_URGENT_IDS = 200;
+
+  /** What all of a router's open calls have gathered. */
+  static final class Gathered {
+    private long bytes;
+  }
 
   /** One id, and how far the asking has got. */
   static final class Lookup {
@@ -62,17 +67,20 @@ final class PendingRead {
   final long excerptNumber;
   final long deadlineNanos;
   final List<Lookup> lookups;
+  private final Gathered gathered;
   private final ReadResult[] results;
   private int unanswered;
   private long bytes;
 
   PendingRead(
+      Gathered gathered,
       ClusterMap map,
       long indexId,
       List<String> ids,
       Excerpt excerpt,
       long excerptNumber,
       long deadlineNanos) {
+    this.gathered = gathered;
     this.indexId = indexId;
     this.excerpt = excerpt;
     this.excerptNumber = excerptNumber;
@@ -91,10 +99,13 @@ final class PendingRead {
     return results.length > MOST_URGENT_IDS;
   }
 
+  /** Gives up if this call is too large, or if it is not small and all together are too large. */
   void accept(int slot, ReadResult result) {
     results[slot] = result;
     if (result instanceof ReadResult.Found(Listing listing)) {
-      bytes += requireNonNull(listing.source()).length;
+      int length = requireNonNull(listing.source()).length;
+      bytes += length;
+      gathered.bytes += length;
     }
     if (bytes > MAX_BYTES) {
       fail(
@@ -102,29 +113,26 @@ final class PendingRead {
               "the listings asked for exceed the limit of "
                   + (MAX_BYTES >> 20)
                   + " MiB for one request; ask for fewer at a time"));
+    } else if (bytes > SMALL_BYTES && gathered.bytes > MAX_BYTES_OF_ALL) {
+      fail(ApiException.overloaded("too many large reads are under way"));
     } else if (--unanswered == 0) {
       finish();
     }
   }
 
-  /** Gives up if this call is large, and those that are open hold too much between them. */
-  void refuseIfCrowded(List<PendingRead> all) {
-    if (heldBytes() > SMALL_BYTES
-        && all.stream().mapToLong(PendingRead::heldBytes).sum() > MAX_BYTES_OF_ALL) {
-      fail(ApiException.overloaded("too many large reads are under way"));
-    }
-  }
-
-  private long heldBytes() {
-    return done.isDone() ? 0 : bytes;
-  }
-
   void finish() {
+    release();
     done.complete(Arrays.asList(results));
   }
 
   private void fail(ApiException refusal) {
     Arrays.fill(results, ReadResult.UNCONFIRMED);
+    release();
     done.completeExceptionally(refusal);
+  }
+
+  private void release() {
+    gathered.bytes -= bytes;
+    bytes = 0;
   }
 }

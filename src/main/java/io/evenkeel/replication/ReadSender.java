@@ -215,7 +215,6 @@ final class ReadSender {
   private void answer(ClusterMap map, Lookup lookup, int server, ReadResult result) {
     if (!(result instanceof ReadResult.Unconfirmed)) {
       lookup.read.accept(lookup.slot, result);
-      lookup.read.refuseIfCrowded(reads);
     } else if (server == lookup.lastServer) {
       if (lookup.tries < map.group(lookup.group).inSync().size()) {
         route(map, lookup);

@@ -34,6 +34,7 @@ public final class RemoteDocuments implements DocumentClient {
   private final WriteSender writes;
   private final ReadSender reads;
   private final RefreshSender refreshes;
+  private final PendingRead.Gathered gathered = new PendingRead.Gathered();
   private final Excerpts excerpts = new Excerpts();
 
   /** Reads by id run on {@code readLoop}, where writes and the map do not hold them up. */
@@ -67,7 +68,7 @@ public final class RemoteDocuments implements DocumentClient {
       return completedFuture(Collections.nCopies(ids.size(), ReadResult.UNCONFIRMED));
     }
     var read =
-        new PendingRead(
+        new PendingRead(gathered,
             map,
             indexId,
             ids,

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Workers implements Executor, AutoCloseable {
   private final ThreadFactory factory;
+  private final Runnable onStart;
   private final int most;
   private final long patienceNanos;
   private final ReentrantLock lock = new ReentrantLock();
@@ -29,7 +30,13 @@ public final class Workers implements Executor, AutoCloseable {
 
   /** A thread ends once it has been idle for {@code patience}. */
   public Workers(String name, int most, Duration patience) {
+    this(name, most, patience, () -> {});
+  }
+
+  /** Each thread first runs {@code onStart}. */
+  public Workers(String name, int most, Duration patience, Runnable onStart) {
     this.factory = Thread.ofPlatform().name(name + "-", 0).daemon().factory();
+    this.onStart = onStart;
     this.most = most;
     this.patienceNanos = patience.toNanos();
   }
@@ -55,6 +62,7 @@ public final class Workers implements Executor, AutoCloseable {
   }
 
   private void work() {
+    onStart.run();
     Condition woken = lock.newCondition();
     for (Runnable task = next(woken); task != null; task = next(woken)) {
       ThreadLoop.run(task);

@@ -63,6 +63,11 @@ final class Admission {
     }
     noteArrival();
     shed = true;
+    if (limit == BURST_LIMIT) {
+      // A burst that fills the whole queue is overload, and there is no need to wait and see.
+      calmWindows = 0;
+      limit = tightLimit(lastFinished);
+    }
     return true;
   }
 
@@ -86,15 +91,19 @@ final class Admission {
     timedOut += byTimeout ? 1 : 0;
   }
 
+  private static int tightLimit(int finishedInAWindow) {
+    return Math.clamp(finishedInAWindow / WINDOWS_PER_QUEUE, LEAST_LIMIT, BURST_LIMIT);
+  }
+
   private void noteArrival() {
     arrivals++;
     runningAtArrivals += running;
   }
 
   private void endWindow(long nowNanos) {
-    int tight = Math.clamp(finished / WINDOWS_PER_QUEUE, LEAST_LIMIT, BURST_LIMIT);
+    int tight = tightLimit(finished);
     standingWindows = runningAtArrivals > (long) tight * arrivals ? standingWindows + 1 : 0;
-    boolean tooLong = running > WINDOWS_PER_QUEUE * tight || running >= BURST_LIMIT;
+    boolean tooLong = running > WINDOWS_PER_QUEUE * tight;
     boolean standing = running > tight && standingWindows >= (tooLong ? 1 : STANDING_WINDOWS);
     long windows = (nowNanos - windowStartNanos) / WINDOW_NANOS;
     if (standing || (shed && calmWindows < CALM_WINDOWS && windows == 1)) {

@@ -1,5 +1,6 @@
 package io.evenkeel.server;
 
+import io.evenkeel.runtime.Background;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.fanout.Lane;
@@ -178,7 +179,7 @@ public final class ServerNode implements AutoCloseable {
     ThreadLoop relay = loop("relay");
     var threads =
         new ShareServer.Threads(
-            pool("search", SEARCH_THREADS), pool("costly-search", SEARCH_THREADS));
+            pool("search", SEARCH_THREADS), pool("costly-search", SEARCH_THREADS, Background::enter));
     Relay ranges = Relay.serve(relay, calls, maps);
     var shares =
         ShareServer.serve(self, relay, calls, maps, new ServedShares(index), replication, threads);
@@ -201,7 +202,11 @@ public final class ServerNode implements AutoCloseable {
   }
 
   private Workers pool(String name, int threads) {
-    var pool = new Workers(name, threads, Duration.ofSeconds(5));
+    return pool(name, threads, () -> {});
+  }
+
+  private Workers pool(String name, int threads, Runnable onStart) {
+    var pool = new Workers(name, threads, Duration.ofSeconds(5), onStart);
     closers.push(pool::close);
     return pool;
   }

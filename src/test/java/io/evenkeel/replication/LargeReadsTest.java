@@ -49,10 +49,11 @@ class LargeReadsTest {
   void aThirdReadNearTheLimitGetsA429WhileTwoAreOpen() {
     ReadResult large = rig.await(rig.router.read(rig.indexId(), List.of("a"), TIMEOUT)).getFirst();
     int fitting = (int) (PendingRead.MAX_BYTES / MIB);
+    var gathered = new PendingRead.Gathered();
     var reads = new ArrayList<PendingRead>();
     for (int i = 0; i < 3; i++) {
       var read =
-          new PendingRead(
+          new PendingRead(gathered,
               Layout.example(3, 1, 3, 1),
               1,
               Collections.nCopies(fitting, "a"),
@@ -62,7 +63,6 @@ class LargeReadsTest {
       reads.add(read);
       for (int slot = 1; slot < fitting && !read.done.isDone(); slot++) {
         read.accept(slot, large);
-        read.refuseIfCrowded(reads);
       }
     }
 
@@ -74,8 +74,6 @@ class LargeReadsTest {
 
   @Test
   void aReadPastTheLimitIsRefusedAndLaterOnesWork() {
-    // Once cached, the listing is shared, so the test itself needs little memory.
-    rig.get("a");
     int fitting = (int) (PendingRead.MAX_BYTES / MIB);
     var tooMany = rig.router.read(rig.indexId(), Collections.nCopies(fitting + 1, "a"), TIMEOUT);
 

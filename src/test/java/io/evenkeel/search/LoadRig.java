@@ -1,5 +1,7 @@
 package io.evenkeel.search;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenkeel.fanout.ShareIndex;
@@ -73,6 +75,10 @@ final class LoadRig {
   private final SearchRequest blank =
       new SearchParser("jobs", Schema.parse(INDEX.definition()), new NoStatistics(), 0)
           .search("{\"size\": 0}".getBytes(UTF_8), Map.of());
+
+  /** How many searches have been answered in full, whenever they began. */
+  int answered;
+
   private int searches;
 
   LoadRig() {
@@ -85,6 +91,7 @@ final class LoadRig {
     for (ServerInfo server : map.servers()) {
       SimNode node = world.boot(server.address());
       servers.add(node);
+      Executor searching = oneAtATime(node);
       ShareServer.serve(
           server.id(),
           node,
@@ -92,7 +99,7 @@ final class LoadRig {
           maps,
           (_, shares) -> open(server.id(), shares),
           (_, _) -> true,
-          new ShareServer.Threads(node, node));
+          new ShareServer.Threads(searching, searching));
     }
     for (int i = 0; i < 2; i++) {
       SimNode node = world.boot(new Address("router", i));
@@ -101,6 +108,18 @@ final class LoadRig {
       routerNodes.add(node);
       routers.add(new SearchService(node, node, node.calls(), maps, tree, documents));
     }
+  }
+
+  /** Frames queue for a thread of their own, so that a ping waits for one at most. */
+  private static Executor oneAtATime(SimNode node) {
+    return new Executor() {
+      private CompletableFuture<Void> last = CompletableFuture.completedFuture(null);
+
+      @Override
+      public void execute(Runnable frame) {
+        last = last.thenCompose(_ -> node.after(Duration.ZERO)).thenRunAsync(frame, node);
+      }
+    };
   }
 
   /** Sends searches at random moments. The last few may end only in the next spell. */
@@ -138,6 +157,7 @@ final class LoadRig {
               if (failure != null) {
                 outcomes.refused++;
               } else if (result.merged().total() == SERVERS * SHARES_EACH) {
+                answered++;
                 outcomes.answeredMillis.recordValue((world.nowNanos() - startNanos) / 1_000_000);
               }
             });

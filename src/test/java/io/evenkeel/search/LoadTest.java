@@ -21,14 +21,16 @@ class LoadTest {
   void moreLoadLowersNoRateOfAnswersAndEndsAtOnce(int timesPeak, int timeoutMillis) {
     Duration timeout = Duration.ofMillis(timeoutMillis);
     rig.offer(0.5, 1, timeout);
-    rig.offer(timesPeak, 2, timeout);
+    rig.offer(timesPeak, 1, timeout);
 
-    Outcomes overload = rig.offer(timesPeak, 3, timeout);
+    for (int second = 1; second < 5; second++) {
+      int before = rig.answered;
+      rig.offer(timesPeak, 1, timeout);
+      assertThat(rig.answered - before).as("second " + second).isGreaterThan(PEAK * 9 / 10);
+    }
     rig.offer(0.5, 1, timeout);
     Outcomes after = rig.offer(0.5, 2, timeout);
 
-    System.out.println("XX " + timesPeak + " " + timeoutMillis + " " + overload);
-    assertThat(overload.answered()).as("%s", overload).isGreaterThan((long) (0.9 * 3 * PEAK));
     assertAllQuick(after);
   }
 
@@ -63,7 +65,6 @@ class LoadTest {
 
   private void assertAllQuick(Outcomes outcomes) {
     rig.world.runFor(Duration.ofMillis(250));
-    System.out.println("XX " + outcomes);
     assertThat(outcomes.answered()).as("%s", outcomes).isEqualTo(outcomes.offered);
     assertThat(outcomes.p99Millis()).as("%s", outcomes).isLessThan(100);
     assertThat(outcomes.answeredMillis.getMaxValue()).as("%s", outcomes).isLessThan(250);
