@@ -16,13 +16,12 @@ import io.evenkeel.runtime.Request;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One request for some units. If it is overdue, or a relay's reply leaves owners out, a second
- * {@link Attempt} at the same units races it. The first complete answer counts, or else the fuller.
- * A request is never taken back, so work cannot be passed round for ever.
+ * One request for some units. If it is overdue, a second {@link Attempt} at the same units races
+ * it. The first answer counts, and the shares that it leaves out are asked for elsewhere. A request
+ * is never taken back, so work cannot be passed round for ever.
  */
 final class Ask {
   private static final Counter HEDGED =
@@ -73,7 +72,13 @@ final class Ask {
   private Request<Reply> request() {
     if (units.getFirst() instanceof Unit.Range range) {
       List<Integer> owners = range.owners();
-      return new AskRange(gather.frame, glossary.known(), owners.getFirst(), owners.getLast());
+      List<Integer> late =
+          range.candidates(peers.map()).stream()
+              .limit(range.regulars())
+              .filter(relay -> relay != server && peers.lateness.isLate(peers.address(relay)))
+              .toList();
+      return new AskRange(
+          gather.frame, glossary.known(), owners.getFirst(), owners.getLast(), late);
     }
     List<Share> shares = new ArrayList<>(units.size());
     units.forEach(unit -> shares.add(((Unit.Single) unit).share()));
@@ -85,10 +90,11 @@ final class Ask {
     return !settled && attempt.matters();
   }
 
-  /** Whether that server is working on these units, or has had its say, here or further up. */
-  boolean involves(int other) {
+  /** Whether that server has yet to answer for the unit, here or further up. */
+  boolean isAwaiting(int other, Unit unit) {
     Ask above = attempt.parent();
-    return (other == server && (open || reply != null)) || (above != null && above.involves(other));
+    return (other == server && open && units.contains(unit))
+        || (above != null && above.isAwaiting(other, unit));
   }
 
   void check() {
@@ -116,15 +122,10 @@ final class Ask {
     }
     if (second == null && peers.lateness.budget().allowsMore()) {
       HEDGED.inc(units.getFirst().owners().size());
+      second = new Attempt(gather, this);
       // About half of a request's cost is fixed, and half follows its shares.
-      peers.lateness.budget().spend((1 + tryAgain()) / 2.0);
+      peers.lateness.budget().spend((1 + second.start(units)) / 2.0);
     }
-  }
-
-  /** Returns how many requests that took. */
-  private int tryAgain() {
-    second = new Attempt(gather, this);
-    return second.start(units);
   }
 
   private void ended(@Nullable Reply got, @Nullable Throwable failure) {
@@ -161,62 +162,35 @@ final class Ask {
     }
   }
 
+  /** What a relay leaves out is asked for directly, since the fault may be in the relay's links. */
   private void take(Reply got) {
     open = false;
     reply = got;
+    second = null;
     glossary = glossary.with(got.glossary());
     peers.get(server).glossary = glossary;
     gather.wasLast(got.coverage().slowest());
-    List<Unit> refused = new ArrayList<>();
-    if (!got.refusedGroups().isEmpty()) {
-      units = new ArrayList<>(units);
-      units.removeIf(unit -> isIn(unit, got.refusedGroups()) && refused.add(unit));
-      gather.failed(server, refused, false);
-    }
-    peers.outages.answered(units);
-    if (leftOut() == 0) {
-      second = null;
-      if (units.getFirst() instanceof Unit.Range range) {
-        range.wasAnsweredBy(server);
-      }
-      settle(refused);
-    } else if (isBelieved()) {
-      settle(List.of());
-    } else if (second == null) {
-      var _ = tryAgain();
+    List<Unit> leftOut = got.leftOut().stream().<Unit>map(Unit.Single::new).toList();
+    peers.outages.answered(units, leftOut);
+    if (units.getFirst() instanceof Unit.Range range) {
+      range.wasAnsweredBy(server);
+      gather.failed(server, List.of(), got.coverage().outdated());
     } else {
-      decide();
+      gather.failed(server, leftOut, false);
     }
+    settle(leftOut);
   }
 
-  private static boolean isIn(Unit unit, List<Integer> groups) {
-    return unit instanceof Unit.Single(Share share) && groups.contains(share.group());
-  }
-
-  /**
-   * A relay that leaves owners out may be at fault itself, through its own links, so it is believed
-   * only if another has done the same. Each may have waited once for the owners. A frame that took
-   * much longer, or that is outdated, tells nothing about the next.
-   */
-  private boolean isBelieved() {
-    Ask other = attempt.parent();
-    while (other != null && other.reply == null) {
-      other = other.attempt.parent();
+  /** For a frame that was answered in full. */
+  void blameIfItLeftOwnersOut() {
+    if (!coverage().missing().isEmpty()) {
+      peers.lateness.blame(address);
     }
-    if (other != null
-        && !coverage().outdated()
-        && gather.ageNanos() < 3 * peers.lateness.patienceNanos()) {
-      peers.outages.confirm(units.getFirst(), Math.min(leftOut(), other.leftOut()));
-    }
-    return other != null || peers.outages.isConfirmed(units.getFirst(), leftOut());
   }
 
   /** Settles, if the second attempt is complete or nothing better can come. */
   void decide() {
-    if (second != null && second.isSettled() && (!open || second.missingOwners() == 0)) {
-      if (reply != null && second.missingOwners() < leftOut()) {
-        peers.lateness.blame(address);
-      }
+    if (second != null && second.isSettled() && (!open || second.isComplete())) {
       settle(List.of());
     }
   }
@@ -227,14 +201,13 @@ final class Ask {
   }
 
   /** As {@link Attempt#collect}. */
-  void collect(List<Ask> counted, Set<Integer> missing) {
-    if (second != null && (reply == null || second.missingOwners() < leftOut())) {
-      second.collect(counted, missing);
-    } else if (reply != null) {
+  void collect(List<Ask> counted, List<Unit> leftOut) {
+    if (reply != null) {
       counted.add(this);
-      missing.addAll(coverage().missing());
+    } else if (second != null) {
+      second.collect(counted, leftOut);
     } else {
-      units.forEach(unit -> missing.addAll(unit.owners()));
+      leftOut.addAll(units);
     }
   }
 
@@ -244,9 +217,5 @@ final class Ask {
 
   Coverage coverage() {
     return requireNonNull(reply).coverage();
-  }
-
-  private int leftOut() {
-    return coverage().missing().size();
   }
 }

@@ -1,6 +1,7 @@
 package io.evenkeel.fanout;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Lateness;
 import java.util.ArrayList;
@@ -9,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,17 +79,17 @@ final class Attempt {
     }
   }
 
-  /** Adds the asks whose replies count, and the owners of whatever those leave out. */
-  void collect(List<Ask> counted, Set<Integer> missing) {
-    asks.forEach(ask -> ask.collect(counted, missing));
-    postponed.forEach(unit -> missing.addAll(unit.owners()));
-    givenUp.forEach(unit -> missing.addAll(unit.owners()));
+  /** Adds the asks whose replies count, and the units that those leave out. */
+  void collect(List<Ask> counted, List<Unit> leftOut) {
+    asks.forEach(ask -> ask.collect(counted, leftOut));
+    leftOut.addAll(postponed);
+    leftOut.addAll(givenUp);
   }
 
-  int missingOwners() {
-    var missing = new TreeSet<Integer>();
-    collect(new ArrayList<>(), missing);
-    return missing.size();
+  boolean isComplete() {
+    List<Unit> leftOut = new ArrayList<>();
+    collect(new ArrayList<>(), leftOut);
+    return leftOut.isEmpty();
   }
 
   private void reportIfSettled() {
@@ -128,14 +128,19 @@ final class Attempt {
     byServer.forEach(this::send);
   }
 
+  /** Each range is a request of its own, and all the shares are one. */
   private void send(int server, List<Unit> units) {
-    if (units.size() > 1 && units.getFirst() instanceof Unit.Range) {
-      units.forEach(range -> send(server, List.of(range)));
-    } else {
-      unsettledAsks++;
-      asks.add(new Ask(gather, this, server, units));
-      asks.getLast().send();
+    units.stream().filter(Unit.Range.class::isInstance).forEach(each -> ask(server, List.of(each)));
+    units.removeIf(Unit.Range.class::isInstance);
+    if (!units.isEmpty()) {
+      ask(server, units);
     }
+  }
+
+  private void ask(int server, List<Unit> units) {
+    unsettledAsks++;
+    asks.add(new Ask(gather, this, server, units));
+    asks.getLast().send();
   }
 
   /**
@@ -155,13 +160,10 @@ final class Attempt {
               + (peers.lateness.isLate(address) ? 4 : 0)
               + (unit.expects(server, map) ? 0 : 2)
               + (asked.contains(server) && unit instanceof Unit.Single ? 0 : 1);
-      // Neighbours in one zone answer all of an owner's groups in the fewest passes.
       boolean better =
           rank < bestRank
               || (rank == bestRank
-                  && rank % 2 == 1
-                  && unit instanceof Unit.Single
-                  && map.server(server).zone().compareTo(map.server(best).zone()) < 0);
+                  && gathersPasses(unit, asked, map.server(server), map.server(best)));
       if (better && mayAsk(server, unit) && !peers.lateness.isLost(address)) {
         best = server;
         bestRank = rank;
@@ -170,18 +172,30 @@ final class Attempt {
     return best;
   }
 
+  /** Where each cover is a pass of its own, neighbours in one zone need the fewest between them. */
+  private static boolean gathersPasses(
+      Unit unit, Set<Integer> asked, ServerInfo server, ServerInfo rival) {
+    return unit instanceof Unit.Single
+        && !asked.contains(server.id())
+        && server.zone().compareTo(rival.zone()) < 0;
+  }
+
   private boolean isLate(int server, ClusterMap map) {
     return peers.lateness.isLate(map.server(server).address());
   }
 
   private boolean mayAsk(int server, Unit unit) {
-    return !gather.hasFailed(server, unit) && (parent == null || !parent.involves(server));
+    return !gather.hasFailed(server, unit) && (parent == null || !parent.isAwaiting(server, unit));
   }
 
-  /** An outdated frame waits only for this node to get a newer map, with which to search again. */
+  /**
+   * An outdated frame waits only for this node to get a newer map, with which to search again. A
+   * share that a relay left out has been waited for already.
+   */
   private void postponeOrGiveUp(Unit unit) {
     boolean hopeless =
         (gather.isOutdated() && peers.map().version() > gather.frame.mapVersion())
+            || (unit instanceof Unit.Single && gather.isRelayed())
             || peers.outages.meet(unit)
             || gather.ageNanos() >= peers.lateness.patienceNanos();
     (hopeless ? givenUp : postponed).add(unit);

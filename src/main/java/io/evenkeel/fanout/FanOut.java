@@ -135,7 +135,7 @@ public final class FanOut {
     if (batch.scope.scope().equals(Scope.ALL)) {
       lastOwners = Math.max(1, cut.owners().size());
     }
-    Pace.Flight flight = pace.sent(loop.nowNanos(), batch.size());
+    Pace.Flight flight = pace.sent(loop.nowNanos(), batch.size(), batch.waitNanos());
     var gather = new Gather(peers, lane, batch, cut, flight, this::sendSoon);
     out.add(gather);
     gather.start();

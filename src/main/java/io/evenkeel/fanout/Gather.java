@@ -133,6 +133,10 @@ final class Gather {
     failures.remove(unit);
   }
 
+  boolean isRelayed() {
+    return cut.units().getFirst() instanceof Unit.Range;
+  }
+
   boolean isOutdated() {
     return outdated;
   }
@@ -141,14 +145,18 @@ final class Gather {
   void finish() {
     done = true;
     List<Ask> counted = new ArrayList<>();
+    List<Unit> leftOut = new ArrayList<>();
+    root.collect(counted, leftOut);
     var missing = new TreeSet<Integer>();
-    root.collect(counted, missing);
+    leftOut.forEach(unit -> missing.addAll(unit.owners()));
     List<AnswerMerger.Input> inputs = new ArrayList<>(counted.size());
     long redefinedBy = 0;
     for (Ask ask : counted) {
       inputs.add(ask.answers());
       redefinedBy = Math.max(redefinedBy, ask.coverage().redefinedBy());
-      outdated |= ask.coverage().outdated();
+      if (missing.isEmpty()) {
+        ask.blameIfItLeftOwnersOut();
+      }
     }
     if (!missing.isEmpty()) {
       peers.outages.prune();
@@ -156,6 +164,7 @@ final class Gather {
     reachMedian(ageNanos());
     PackedAnswers merged = peers.merger.merge(inputs, batch.mostHits());
     var coverage = new Coverage(List.copyOf(missing), outdated, redefinedBy, slowest);
-    batch.answer(new Merged(merged, merged.offsets(batch.size()), cut.owners().size(), coverage));
+    batch.answer(
+        new Merged(merged, merged.offsets(batch.size()), cut.owners().size(), leftOut, coverage));
   }
 }

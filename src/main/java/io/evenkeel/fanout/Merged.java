@@ -1,6 +1,7 @@
 package io.evenkeel.fanout;
 
 import io.evenkeel.query.result.PackedAnswers;
+import java.util.List;
 
 /**
  * A frame's merged answers.
@@ -8,4 +9,5 @@ import io.evenkeel.query.result.PackedAnswers;
  * @param offsets where each job's answer begins, and then where the last ends
  * @param owners how many owners they are for
  */
-record Merged(PackedAnswers answers, int[] offsets, int owners, Coverage coverage) {}
+record Merged(
+    PackedAnswers answers, int[] offsets, int owners, List<Unit> leftOut, Coverage coverage) {}

@@ -16,17 +16,11 @@ final class Outages {
   /** An outage that nobody has met for this long is over. */
   private static final long FORGOTTEN_NANOS = Duration.ofSeconds(5).toNanos();
 
-  /** For this long after two relays have agreed, the word of one is taken. */
-  private static final long CONFIRMED_NANOS = Duration.ofSeconds(2).toNanos();
-
   private record Outage(long firstMetNanos, long lastMetNanos) {}
-
-  private record Confirmation(int leftOut, long atNanos) {}
 
   private final Clock clock;
   private final Lateness lateness;
   private final Map<Unit, Outage> outages = new HashMap<>();
-  private final Map<Integer, Confirmation> confirmedByFirstOwner = new HashMap<>();
 
   Outages(Clock clock, Lateness lateness) {
     this.clock = clock;
@@ -45,9 +39,9 @@ final class Outages {
   }
 
   /** Ends any outage of those units, so that the next is waited for afresh. */
-  void answered(List<Unit> units) {
+  void answered(List<Unit> units, List<Unit> except) {
     if (!outages.isEmpty()) {
-      units.forEach(outages::remove);
+      units.stream().filter(unit -> !except.contains(unit)).forEach(outages::remove);
     }
   }
 
@@ -55,19 +49,5 @@ final class Outages {
   void prune() {
     long now = clock.nowNanos();
     outages.values().removeIf(outage -> now - outage.lastMetNanos >= FORGOTTEN_NANOS);
-  }
-
-  /** Notes that two relays have each left at least that many of the range's owners out. */
-  void confirm(Unit range, int leftOut) {
-    confirmedByFirstOwner.put(
-        range.owners().getFirst(), new Confirmation(leftOut, clock.nowNanos()));
-  }
-
-  /** Whether a relay that leaves that many of the range's owners out can be believed. */
-  boolean isConfirmed(Unit range, int leftOut) {
-    Confirmation last = confirmedByFirstOwner.get(range.owners().getFirst());
-    return last != null
-        && leftOut <= last.leftOut
-        && clock.nowNanos() - last.atNanos < CONFIRMED_NANOS;
   }
 }

@@ -14,7 +14,11 @@ import java.time.Duration;
  * another, none waits.
  */
 final class Pace {
-  private static final long LONGEST_GAP_NANOS = Duration.ofMillis(12).toNanos();
+  private static final long LONGEST_GAP_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** Nor is a gap longer than this part of the time that searches are willing to wait. */
+  private static final int GAPS_PER_WAIT = 5;
+
   private static final long OVERLAP_REMEMBERED_NANOS = Duration.ofMillis(100).toNanos();
 
   /** After this, one more frame may leave, as the messages of those that are out may be lost. */
@@ -67,7 +71,8 @@ final class Pace {
     return Math.max(0, gapNanos - (nowNanos - sentAtNanos));
   }
 
-  Flight sent(long nowNanos, int searches) {
+  Flight sent(long nowNanos, int searches, long waitNanos) {
+    gapNanos = Math.min(gapNanos, waitNanos / GAPS_PER_WAIT);
     sentAtNanos = nowNanos;
     overlappedAtNanos = searches > 1 ? nowNanos : overlappedAtNanos;
     return new Flight();

@@ -18,8 +18,13 @@ final class Protocol {
     }
   }
 
-  /** Asks a relay for every share of the owners from {@code first} to {@code last}. */
-  record AskRange(Frame frame, Glossary.Known known, int first, int last)
+  /**
+   * Asks a relay for every share of the owners from {@code first} to {@code last}.
+   *
+   * @param late the range's relays that the asker finds late, so that one that stands in for
+   *     another need not find that out again
+   */
+  record AskRange(Frame frame, Glossary.Known known, int first, int last, List<Integer> late)
       implements Request<Reply> {
     @Override
     public boolean bulky() {
@@ -30,13 +35,13 @@ final class Protocol {
   /**
    * The packed answer to each job, or no bytes if everything was refused.
    *
-   * @param refusedGroups the groups whose shares a server's answers leave out
+   * @param leftOut the shares that the answers leave out, which the asker may get elsewhere
    * @param newestMap the answering node's map version, from which the asker may catch up
    */
   record Reply(
       byte[] answers,
       Glossary.Supplement glossary,
-      List<Integer> refusedGroups,
+      List<Share> leftOut,
       Coverage coverage,
       long newestMap) {
     static Reply refusal(boolean outdated, long newestMap) {

@@ -5,6 +5,7 @@ import io.evenkeel.fanout.Protocol.Reply;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Lateness;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.wire.ByteWriter;
 import java.util.List;
@@ -21,11 +22,13 @@ public final class Relay {
 
   private final FanOut cheap;
   private final FanOut costly;
+  private final Lateness lateness;
   private final MapWait mapWait;
 
   private Relay(Loop loop, Calls calls, MapSource maps) {
     cheap = new FanOut(loop, calls, maps, Lane.CHEAP, Integer.MAX_VALUE);
     costly = new FanOut(loop, calls, maps, Lane.COSTLY, Integer.MAX_VALUE);
+    lateness = calls.lateness();
     mapWait = new MapWait(loop, maps);
   }
 
@@ -48,6 +51,11 @@ public final class Relay {
     if (fanOut.waitingJobs() > MOST_WAITING) {
       return CompletableFuture.completedFuture(mapWait.refusal());
     }
+    for (int server : ask.late()) {
+      if (server < asOf.servers().size()) {
+        lateness.suspect(asOf.server(server).address());
+      }
+    }
     var reply = new CompletableFuture<Reply>();
     fanOut.submit(
         new Scope.At(new Scope(ask.first(), ask.last(), null), asOf),
@@ -69,7 +77,7 @@ public final class Relay {
     return new Reply(
         own.toByteArray(),
         merged.answers().glossary().beyond(ask.known()),
-        List.of(),
+        merged.leftOut().stream().map(unit -> ((Unit.Single) unit).share()).toList(),
         merged.coverage(),
         mapWait.maps().current().version());
   }

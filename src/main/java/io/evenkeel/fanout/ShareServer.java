@@ -203,13 +203,10 @@ public final class ShareServer {
   }
 
   private Reply reply(AskShares ask, ClusterMap asOf, PackedAnswers answers, List<Share> searched) {
-    List<Integer> refused =
+    List<Share> refused =
         searched.size() == ask.shares().size()
             ? List.of()
-            : ask.shares().stream()
-                .filter(each -> !searched.contains(each))
-                .map(Share::group)
-                .toList();
+            : ask.shares().stream().filter(each -> !searched.contains(each)).toList();
     return new Reply(
         answers.bytes(),
         answers.glossary().beyond(ask.known()),

@@ -68,7 +68,8 @@ public final class RemoteDocuments implements DocumentClient {
       return completedFuture(Collections.nCopies(ids.size(), ReadResult.UNCONFIRMED));
     }
     var read =
-        new PendingRead(gathered,
+        new PendingRead(
+            gathered,
             map,
             indexId,
             ids,

@@ -152,9 +152,16 @@ public final class Lateness {
     return owe(doubtOf(peer, forwardable), FORGIVEN_PERIODS);
   }
 
-  /** Notes a peer that answered worse than another in its place. It is late for a few seconds. */
+  /** Notes a peer that left out what could be had elsewhere. It is late for a few seconds. */
   public void blame(Address peer) {
     var _ = owe(doubtOf(peer, false), FORGOTTEN_PERIODS / 2);
+  }
+
+  /** Takes another node's word that the peer is late, until it has had time to answer a ping. */
+  public void suspect(Address peer) {
+    if (!isLate(peer)) {
+      var _ = owe(doubtOf(peer, false), 1);
+    }
   }
 
   private synchronized Debt owe(Doubt doubt, int periods) {

@@ -1,6 +1,5 @@
 package io.evenkeel.server;
 
-import io.evenkeel.runtime.Background;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.fanout.Lane;
@@ -19,6 +18,7 @@ import io.evenkeel.placement.PlacementService;
 import io.evenkeel.placement.counts.Shedding;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.Replication;
+import io.evenkeel.runtime.Background;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Headroom;
@@ -179,7 +179,8 @@ public final class ServerNode implements AutoCloseable {
     ThreadLoop relay = loop("relay");
     var threads =
         new ShareServer.Threads(
-            pool("search", SEARCH_THREADS), pool("costly-search", SEARCH_THREADS, Background::enter));
+            pool("search", SEARCH_THREADS),
+            pool("costly-search", SEARCH_THREADS, Background::enter));
     Relay ranges = Relay.serve(relay, calls, maps);
     var shares =
         ShareServer.serve(self, relay, calls, maps, new ServedShares(index), replication, threads);

@@ -55,7 +55,8 @@ class FanOutTest {
     searchesTake(Duration.ofMillis(3));
     assertThat(framesOfABusySecond()).as("about 4 ms each").isBetween(120L, 145L);
     searchesTake(Duration.ofMillis(15));
-    assertThat(framesOfABusySecond()).as("at most 12 ms apart").isBetween(80L, 90L);
+    var _ = framesOfABusySecond(); // The gap grows for most of this.
+    assertThat(framesOfABusySecond()).as("at most 20 ms apart").isBetween(48L, 56L);
   }
 
   private void searchesTake(Duration time) {

@@ -104,10 +104,10 @@ class RelaysTest {
     IntStream.range(0, 4).forEach(id -> rig.guards.put(id, (group, _) -> group != 0));
     assertThat(rig.search(Duration.ofSeconds(4)).coverage().missing()).hasSize(3);
     rig.world.runFor(Duration.ofSeconds(1));
-    long before = rig.router.messagesSent();
+    rig.plansRun = 0;
 
     assertThat(rig.search(QUICKLY).coverage().missing()).hasSize(3);
-    assertThat(rig.router.messagesSent() - before).isOne();
+    assertThat(rig.plansRun).as("once on each server").isEqualTo(4);
   }
 
   @Test

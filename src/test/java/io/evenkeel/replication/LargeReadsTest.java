@@ -53,7 +53,8 @@ class LargeReadsTest {
     var reads = new ArrayList<PendingRead>();
     for (int i = 0; i < 3; i++) {
       var read =
-          new PendingRead(gathered,
+          new PendingRead(
+              gathered,
               Layout.example(3, 1, 3, 1),
               1,
               Collections.nCopies(fitting, "a"),

@@ -1,7 +1,5 @@
 package io.evenkeel.search;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenkeel.fanout.ShareIndex;
@@ -13,9 +11,7 @@ import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.SearchParser;
-import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.plan.NoStatistics;
-import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.replication.RemoteDocuments;
@@ -29,6 +25,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -72,9 +70,8 @@ final class LoadRig {
   final double[] slowness = new double[SERVERS];
   private final List<SimNode> routerNodes = new ArrayList<>();
   private final List<SearchService> routers = new ArrayList<>();
-  private final SearchRequest blank =
-      new SearchParser("jobs", Schema.parse(INDEX.definition()), new NoStatistics(), 0)
-          .search("{\"size\": 0}".getBytes(UTF_8), Map.of());
+  private final SearchParser parser =
+      new SearchParser("jobs", Schema.parse(INDEX.definition()), new NoStatistics(), 0);
 
   /** How many searches have been answered in full, whenever they began. */
   int answered;
@@ -136,22 +133,15 @@ final class LoadRig {
 
   private void search(@Nullable Duration timeout, Outcomes outcomes) {
     int router = searches++ % routers.size();
-    var request =
-        new SearchRequest(
-            Plan.of(new Node.NumberRange("n", 0, searches), 0),
-            0,
-            0,
-            blank.source(),
-            blank.shown(),
-            List.of(),
-            null,
-            blank.aggregations(),
-            timeout);
+    byte[] body =
+        ("{\"size\":0,\"query\":{\"ids\":{\"values\":[" + searches + "]}}}").getBytes(UTF_8);
+    Map<String, String> options =
+        timeout == null ? Map.of() : Map.of("timeout", timeout.toMillis() + "ms");
     long startNanos = world.nowNanos();
     outcomes.offered++;
     routers
         .get(router)
-        .search(INDEX, _ -> request, null, routerNodes.get(router))
+        .search(INDEX, _ -> parser.search(body, options), null, routerNodes.get(router))
         .whenComplete(
             (result, failure) -> {
               if (failure != null) {

@@ -217,7 +217,8 @@ public final class SimWorld {
             ? Math.max(0, bulkHeldUntilNanos.getOrDefault(sender.self(), 0L) - nowNanos)
             : 0;
     for (int copies = random.nextDouble() < weather.repeatRate ? 2 : 1; copies > 0; copies--) {
-      afterNanos(leavesInNanos + heldNanos + delayNanos(), () -> arrive(sender, to, message, bytes));
+      afterNanos(
+          leavesInNanos + heldNanos + delayNanos(), () -> arrive(sender, to, message, bytes));
     }
   }
 

@@ -1,0 +1,158 @@
+package io.evenkeel.query.result;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.evenkeel.corpus.Corpus;
+import io.evenkeel.corpus.Searches;
+import io.evenkeel.query.SearchParser;
+import io.evenkeel.query.plan.AggPlan;
+import io.evenkeel.query.plan.NoStatistics;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.SortValue;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.wire.Codec;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Times a relay's merge of 45 servers' answers, and a server's decoding of plans, on one thread
+ * with no network. The plans are the benchmark's. The answers are made up: four hits, and facets as
+ * full as they can be, with a hundred of 20,000 employers from each server.
+ */
+public final class MergeBenchmark {
+  private static final int SERVERS = 45;
+  private static final int FRAME = 200;
+  private static final int FRAMES = 10;
+  private static final int HITS = 4;
+  private static final Codec<Plan> PLANS = Codec.of(Plan.class);
+  private static final Codec<Partial> PARTIALS = Codec.of(Partial.class);
+
+  private final Random random = new Random(1);
+  private final List<Plan> plans = new ArrayList<>();
+  private Object sink = "";
+
+  private MergeBenchmark() {
+    Schema schema =
+        Schema.parse(Schema.define(("{\"mappings\":" + Corpus.mapping() + "}").getBytes(UTF_8)));
+    var parser = new SearchParser("jobs", schema, new NoStatistics(), 0);
+    var searches = new Searches(new Corpus(1, 1_000_000), Searches.Mix.FULL, 1);
+    for (int i = 0; i < FRAME * FRAMES; i++) {
+      plans.add(parser.search(searches.search(i).json().getBytes(UTF_8), Map.of()).plan());
+    }
+  }
+
+  public static void main(String[] args) {
+    new MergeBenchmark().run();
+  }
+
+  private void run() {
+    List<byte[]> encoded = plans.stream().map(PLANS::encode).toList();
+    time(
+        "decoding a plan",
+        frame -> inFrame(encoded, frame).forEach(each -> sink = PLANS.decode(each)));
+
+    List<List<AnswerMerger.Input>> frames =
+        Stream.<List<AnswerMerger.Input>>generate(ArrayList::new).limit(FRAMES).toList();
+    List<List<byte[]>> asObjects =
+        Stream.<List<byte[]>>generate(ArrayList::new).limit(plans.size()).toList();
+    for (int server = 0; server < SERVERS; server++) {
+      var glossary = new Glossary();
+      var copy = new PeerGlossary();
+      for (int frame = 0; frame < FRAMES; frame++) {
+        var writer = new AnswerWriter(glossary);
+        int at = frame * FRAME;
+        for (Plan plan : inFrame(plans, frame)) {
+          Partial partial = answer(plan, server);
+          asObjects.get(at++).add(PARTIALS.encode(partial));
+          writer.begin(plan.withTopN(partial.hits().size()));
+          writer.write(partial);
+          writer.end();
+        }
+        copy = copy.with(glossary.beyond(copy.known()));
+        frames.get(frame).add(new AnswerMerger.Input(writer.finish().bytes(), copy));
+      }
+    }
+    double bytes = frames.stream().flatMap(List::stream).mapToLong(in -> in.answers().length).sum();
+    System.out.printf("an answer has %.0f bytes%n", bytes / SERVERS / plans.size());
+    System.out.printf(
+        "as objects %.0f bytes%n",
+        asObjects.stream().flatMap(List::stream).mapToInt(b -> b.length).average().orElseThrow());
+
+    var merger = new AnswerMerger();
+    time(
+        "merging a search",
+        frame ->
+            sink =
+                merger.merge(
+                    frames.get(frame),
+                    inFrame(plans, frame).stream().mapToInt(Plan::topN).toArray()));
+    time(
+        "merging a search as objects",
+        frame -> {
+          for (int at = frame * FRAME; at < (frame + 1) * FRAME; at++) {
+            List<Partial> parts = asObjects.get(at).stream().map(PARTIALS::decode).toList();
+            sink = PARTIALS.encode(Partial.merge(plans.get(at), parts));
+          }
+        });
+  }
+
+  private static <T> List<T> inFrame(List<T> all, int frame) {
+    return all.subList(frame * FRAME, (frame + 1) * FRAME);
+  }
+
+  /** The best of many rounds, in the thread's CPU time. */
+  private void time(String what, IntConsumer frame) {
+    var threads = ManagementFactory.getThreadMXBean();
+    long best = Long.MAX_VALUE;
+    for (long end = System.nanoTime() + 3_000_000_000L; System.nanoTime() < end; ) {
+      long start = threads.getCurrentThreadCpuTime();
+      IntStream.range(0, FRAMES).forEach(frame);
+      best = Math.min(best, threads.getCurrentThreadCpuTime() - start);
+    }
+    System.out.printf(
+        "%s takes %.2f µs, to a %s%n",
+        what, best / 1e3 / plans.size(), sink.getClass().getSimpleName());
+  }
+
+  private Partial answer(Plan plan, int server) {
+    List<Hit> hits =
+        Stream.generate(() -> hit(plan, server))
+            .limit(Math.min(HITS, plan.topN()))
+            .sorted(Hit.order(plan))
+            .toList();
+    return new Partial(
+        random.nextInt(4, 2000), hits, plan.aggs().stream().map(this::facet).toList());
+  }
+
+  private Hit hit(Plan plan, int server) {
+    return new Hit(
+        "job-" + random.nextInt(10_000_000),
+        random.nextLong(),
+        random.nextInt(100_000),
+        server,
+        plan.scored() ? random.nextFloat() : Float.NaN,
+        plan.sort().stream().map(_ -> SortValue.of(random.nextLong())).toList());
+  }
+
+  private AggPartial facet(AggPlan plan) {
+    if (plan instanceof AggPlan.Ranges ranges) {
+      return new AggPartial.Buckets(
+          random.longs(ranges.ranges().size(), 0, 200).toArray(), List.of());
+    }
+    String field = ((AggPlan.Terms) plan).field();
+    boolean many = field.equals("employer");
+    List<String> keys =
+        IntStream.generate(() -> (int) Math.pow(many ? 20_000 : 16, random.nextDouble()))
+            .distinct()
+            .limit(many ? 100 : 10)
+            .mapToObj(value -> field + " " + value)
+            .toList();
+    return new AggPartial.Terms(keys, random.longs(keys.size(), 1, 100).toArray(), List.of(), 0, 0);
+  }
+}

@@ -1,0 +1,31 @@
+package io.evenkeel.sim.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Six one-way cuts pile up among six servers, which are searched through relays. */
+class OneWayCutsTest {
+  /** In seeds 9, 24 and 48, no one relay of a range can reach a member of every group. */
+  @ParameterizedTest
+  @ValueSource(longs = {9, 13, 24, 48, 56})
+  void everySearchIsCompleteWhileEveryGroupHasAMemberThatCanAnswer(long seed) {
+    var run = new Outages(seed, 6, 1, 24).settle();
+    var wide = new WideSearches(run.cluster, run.tally, 1);
+    run.runMillis(3000);
+
+    for (int step = 0; step < 200; step++) {
+      if (step % 20 == 0 && step < 120) {
+        run.world.cut(
+            run.cluster.any(run.cluster.servers).address,
+            run.cluster.any(run.cluster.servers).address);
+      }
+      var _ = wide.search();
+      assertThat(run.unansweredMillisOf(100)).isZero();
+    }
+    run.runMillis(3000);
+
+    assertThat(run.tally.of(WideSearches.COMPLETE)).isEqualTo(200);
+  }
+}
