@@ -37,6 +37,8 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Confirming hits cheaply](confirming-hits.md)
 - [Highlighting](highlighting.md)
 - [Collapsing, and hits inside aggregations](collapsing-and-inner-hits.md)
+- [Plans and answers as bytes](packed-answers.md)
+- [One rule for lateness](lateness.md)
 - [Pacing frames](frame-pacing.md)
 - [Asking each server for few hits](few-hits-per-server.md)
 - [Hedging on and off](hedging.md)

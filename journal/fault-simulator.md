@@ -97,7 +97,7 @@ runs each had one seed miss that limit, and no wrong answer. A fix changes the c
 | `eb399fb` | 63642 | A detour counted places from the start of the list, and landed on the same cut-off forwarder. | It starts after the forwarder that was used. |
 | `2c8bbbe` | 37710 | One cut-off relay had both ranges. One came back after 950 ms, and as the median it excused the other for 9.5 s. | Of few ranges, any is hedged at 1 s. |
 
-At `586a3bb` two more of 100,000 failed, and are open. Seed 88785 is another slow search, not traced. In seed 83049, an order to declare a
+At `586a3bb` two more of 100,000 failed, and are open. Seed 88785 is another slow search, [traced later](lateness.md#seed-88785). In seed 83049, an order to declare a
 server lost was answered at once and changed nothing, as happens while the server runs and has the only current copy. The network repeated
 messages with delays of up to 10 s, and 5 s later, with the server marked down, the map made it gone. The command names only a server, so a
 late copy cannot be told from a new order. It should carry the version of the map that the operator saw, as `DropOwner` does.

@@ -75,3 +75,16 @@ and the median search took 40 ms. We tried these from outside, on the running cl
 
 The likely cause was the test bed: the machine's other 20 cores were overloaded, and Linux then stops looking
 for an idle core on a wake-up. We did not confirm it. Tails are since measured only on a quiet machine.
+
+## A longer gap near the peak (8e66131)
+
+Once a search cost a server a few tens of microseconds, the frames' own cost showed again. Six servers of 50,000 listings on eight cores of a busy machine, at 5,000
+searches/s, restarted for each of two alternating runs:
+
+| Gap | Server µs per search | Router | p50, ms |
+|---|---|---|---|
+| Twice the frames' time, up to 12 ms | 103, 98 | 169, 156 | 23, 34 |
+| Four times, up to 20 ms | 82, 88 | 144, 157 | 53, 36 |
+
+The limit went to 20 ms. The factor stayed at two, for the sake of clients that wait for each answer, so the longer gap comes only when frames take 10 ms.
+With `timeout=50ms` it then cost over a tenth of the answers in overload, so a gap is also at most a fifth of the timeout.

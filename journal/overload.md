@@ -59,3 +59,15 @@ small cluster can do, and holding frames back a little may pay. That was not tri
 Half a second of standing queue was too eager. On 12 machines at 70% of the peak, 572 of 372,000 searches got a
 429 in the seconds after a server was killed or frozen, though none took over 480 ms and the backlog was draining.
 A queue must now stand for 2.5 s. A real overload is still cut within a second, because its queue passes 500 ms of work.
+
+## Deadlines, and a test that can show overload (854f65d, 94536f5)
+
+Searches with `timeout=50ms` never made a long queue, because they left it by timing out, so nothing was shed and all timed out. Servers ran their
+frames regardless. Frames now carry deadlines, and while many searches time out, one is let in only if the queue ahead of it fits in 60% of its timeout.
+Cheap and costly searches are counted apart.
+
+In `LoadTest`, every second after the first answers over 90% of the peak at two and five times the peak, with that timeout and without. With it, p99 is under 40 ms.
+
+The test first showed 40% of the peak in the seconds after a fivefold jump. Four frames of 512 from each router stood on every server for most of a second, pings waited
+behind them, and work was moved away from servers that were only busy. Three frames of 256, and cutting the limit as soon as a burst fills the queue, gave 77%. The rest
+was the test's own fault. It counted searches by when they began, and its servers answered pings only after every queued frame, which real ones do not.
