@@ -12,8 +12,13 @@ import io.evenkeel.index.SmallIndex;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.plan.TermStatistics;
+import io.evenkeel.query.result.AnswerMerger;
+import io.evenkeel.query.result.AnswerWriter;
+import io.evenkeel.query.result.Glossary;
 import io.evenkeel.query.result.Hit;
+import io.evenkeel.query.result.PackedAnswers;
 import io.evenkeel.query.result.Partial;
+import io.evenkeel.query.result.PeerGlossary;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
@@ -31,7 +36,6 @@ import java.util.stream.Collectors;
 /** Listings dealt to in-memory indexes, searched as a router would: by plan, wire and merge. */
 final class SmallCluster {
   private static final Codec<Plan> PLANS = Codec.of(Plan.class);
-  private static final Codec<Partial> PARTIALS = Codec.of(Partial.class);
 
   private final Schema schema;
   private final List<String> listings;
@@ -71,12 +75,17 @@ final class SmallCluster {
 
   Partial run(Plan plan) throws IOException {
     Plan sent = PLANS.decode(PLANS.encode(plan));
-    Partial merged = Partial.EMPTY;
+    List<AnswerMerger.Input> inputs = new ArrayList<>();
     for (Server server : servers) {
-      Partial received = PARTIALS.decode(PARTIALS.encode(server.search(sent)));
-      merged = Partial.merge(plan, List.of(merged, received));
+      var writer = new AnswerWriter(new Glossary());
+      writer.begin(sent);
+      writer.write(server.search(sent));
+      writer.end();
+      PackedAnswers answers = writer.finish();
+      Glossary.Supplement values = answers.glossary().beyond(Glossary.Known.NOTHING);
+      inputs.add(new AnswerMerger.Input(answers.bytes(), new PeerGlossary().with(values)));
     }
-    return merged;
+    return new AnswerMerger().merge(inputs, new int[] {plan.topN()}).read(0, plan);
   }
 
   /** The response to a search, or an object with only a {@code status} if it is refused. */

@@ -31,7 +31,6 @@ public final class MergeBenchmark {
   private static final int FRAMES = 10;
   private static final int HITS = 4;
   private static final Codec<Plan> PLANS = Codec.of(Plan.class);
-  private static final Codec<Partial> PARTIALS = Codec.of(Partial.class);
 
   private final Random random = new Random(1);
   private final List<Plan> plans = new ArrayList<>();
@@ -59,17 +58,13 @@ public final class MergeBenchmark {
 
     List<List<AnswerMerger.Input>> frames =
         Stream.<List<AnswerMerger.Input>>generate(ArrayList::new).limit(FRAMES).toList();
-    List<List<byte[]>> asObjects =
-        Stream.<List<byte[]>>generate(ArrayList::new).limit(plans.size()).toList();
     for (int server = 0; server < SERVERS; server++) {
       var glossary = new Glossary();
       var copy = new PeerGlossary();
       for (int frame = 0; frame < FRAMES; frame++) {
         var writer = new AnswerWriter(glossary);
-        int at = frame * FRAME;
         for (Plan plan : inFrame(plans, frame)) {
           Partial partial = answer(plan, server);
-          asObjects.get(at++).add(PARTIALS.encode(partial));
           writer.begin(plan.withTopN(partial.hits().size()));
           writer.write(partial);
           writer.end();
@@ -80,9 +75,6 @@ public final class MergeBenchmark {
     }
     double bytes = frames.stream().flatMap(List::stream).mapToLong(in -> in.answers().length).sum();
     System.out.printf("an answer has %.0f bytes%n", bytes / SERVERS / plans.size());
-    System.out.printf(
-        "as objects %.0f bytes%n",
-        asObjects.stream().flatMap(List::stream).mapToInt(b -> b.length).average().orElseThrow());
 
     var merger = new AnswerMerger();
     time(
@@ -92,14 +84,6 @@ public final class MergeBenchmark {
                 merger.merge(
                     frames.get(frame),
                     inFrame(plans, frame).stream().mapToInt(Plan::topN).toArray()));
-    time(
-        "merging a search as objects",
-        frame -> {
-          for (int at = frame * FRAME; at < (frame + 1) * FRAME; at++) {
-            List<Partial> parts = asObjects.get(at).stream().map(PARTIALS::decode).toList();
-            sink = PARTIALS.encode(Partial.merge(plans.get(at), parts));
-          }
-        });
   }
 
   private static <T> List<T> inFrame(List<T> all, int frame) {
