@@ -27,6 +27,7 @@ final class Follower implements AutoCloseable {
   private final Map<Integer, Mark> marks = new HashMap<>();
   private @Nullable Reconciliation reconciling;
   private boolean marksChanged;
+  private boolean withheld;
 
   /** Takes over the index. */
   Follower(int self, LocalIndex index, RecordReader records, Backlog backlog) {
@@ -165,11 +166,25 @@ final class Follower implements AutoCloseable {
 
   /** Everything indexed so far. */
   Snapshot snapshot() {
+    return new Snapshot(index.id(), index.served(), index.standby(), withheld ? Map.of() : ready());
+  }
+
+  private Map<Integer, Mark> ready() {
     Map<Integer, Mark> ready = new HashMap<>(marks);
     if (reconciling != null) {
       ready.remove(reconciling.group());
     }
-    return new Snapshot(index.id(), index.served(), index.standby(), ready);
+    return ready;
+  }
+
+  boolean hasAnyReady() {
+    return !ready().isEmpty();
+  }
+
+  /** Says whether snapshots are to show no group as ready, whatever has been reconciled. */
+  void withhold(boolean all) {
+    marksChanged |= all != withheld;
+    withheld = all;
   }
 
   private void stopReconciling() {

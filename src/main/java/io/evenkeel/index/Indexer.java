@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +50,7 @@ final class Indexer implements AutoCloseable {
   private final Clock clock;
   private final Lag lag;
   private final Rests rests;
+  private final Rehearsal rehearsal;
   private final Consumer<Snapshot> publisher;
   private final Thread thread = new Thread(this::run, "indexer");
   private volatile boolean closed;
@@ -63,8 +65,10 @@ final class Indexer implements AutoCloseable {
   private long verifyAtNanos;
   private long retryAtNanos;
   private int failures;
+  private boolean startsCold;
 
-  Indexer(Parts parts, Lag lag, Consumer<Snapshot> publisher) {
+  Indexer(Parts parts, Lag lag, Consumer<Snapshot> publisher, Supplier<Snapshot> published) {
+    rehearsal = new Rehearsal(published, () -> closed || isSearched());
     this.parts = parts;
     this.backlog = parts.backlog();
     this.clock = parts.clock();
@@ -90,6 +94,10 @@ final class Indexer implements AutoCloseable {
   /** Says that a search is starting, for which folds should make room. */
   void searched() {
     searchedAtNanos = clock.nowNanos();
+  }
+
+  private boolean isSearched() {
+    return clock.nowNanos() - searchedAtNanos < NAP_NANOS;
   }
 
   /** Asks for the files' checksums to be verified. */
@@ -146,7 +154,7 @@ final class Indexer implements AutoCloseable {
       }
       long id = Snapshot.indexIdOf(map);
       LocalIndex.keepOnly(parts.folder(), id);
-      var host = new Shelf.Host(() -> clock.nowNanos() - searchedAtNanos < NAP_NANOS, this::folded);
+      var host = new Shelf.Host(this::isSearched, this::folded);
       var index = new LocalIndex(parts.folder(), id, parts.self(), host, clock);
       follower = new Follower(parts.self(), index, parts.records(), backlog);
     }
@@ -221,8 +229,16 @@ final class Indexer implements AutoCloseable {
   }
 
   private void publishIfChanged(Follower current) {
+    current.withhold(startsCold && rehearsal.isRunning());
     if (current.takeChanged()) {
-      publisher.accept(current.snapshot());
+      Snapshot snapshot = current.snapshot();
+      boolean large = snapshot.served().count() >= Rehearsal.LEAST_LISTINGS;
+      publisher.accept(snapshot);
+      if (large) {
+        // A server that starts with its listings takes no share until it has rehearsed.
+        startsCold |= !current.hasAnyReady();
+        rehearsal.start(this::wake);
+      }
     }
   }
 

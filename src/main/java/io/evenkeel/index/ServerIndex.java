@@ -30,7 +30,7 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
   private ServerIndex(Indexer.Parts parts) {
     clock = parts.clock();
     backlog = parts.backlog();
-    indexer = new Indexer(parts, lag, this::publish);
+    indexer = new Indexer(parts, lag, this::publish, this::acquire);
   }
 
   /**

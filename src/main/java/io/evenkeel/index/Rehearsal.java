@@ -1,0 +1,103 @@
+package io.evenkeel.index;
+
+import io.evenkeel.index.kernel.Kernel;
+import io.evenkeel.index.kernel.MadeUpPlans;
+import io.evenkeel.index.segment.LiveSegment;
+import io.evenkeel.index.segment.ShownSegment;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.AnswerWriter;
+import io.evenkeel.query.result.Glossary;
+import io.evenkeel.wire.Codec;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs made-up searches once in a server's life, so that Java has compiled the kernel before real
+ * ones come. Until then a search costs ten times as much, and a busy cluster would drown it.
+ */
+final class Rehearsal {
+  private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+  private static final Codec<Plan> PLANS = Codec.of(Plan.class);
+
+  /** Searches of a smaller index are quick enough as they are. */
+  static final int LEAST_LISTINGS = 20_000;
+
+  private static final int FRAMES = 200;
+  private static final int PLANS_IN_FRAME = 100;
+  private static final Duration LONGEST =
+      Duration.ofMillis(Long.getLong("evenkeel.rehearsalMillis", 8_000));
+
+  private final Supplier<Snapshot> snapshots;
+  private final BooleanSupplier needless;
+  private volatile boolean started;
+  private volatile boolean ended;
+
+  /**
+   * Prepares one.
+   *
+   * @param snapshots gives the newest, acquired
+   * @param needless says that real searches have begun, or that the server is stopping
+   */
+  Rehearsal(Supplier<Snapshot> snapshots, BooleanSupplier needless) {
+    this.snapshots = snapshots;
+    this.needless = needless;
+  }
+
+  /** Starts it, unless it has been started before. One thread calls this. */
+  void start(Runnable whenEnded) {
+    if (!started) {
+      started = true;
+      Thread.ofPlatform().name("rehearsal").daemon().start(() -> run(whenEnded));
+    }
+  }
+
+  boolean isRunning() {
+    return started && !ended;
+  }
+
+  private void run(Runnable whenEnded) {
+    long deadline = System.nanoTime() + LONGEST.toNanos();
+    var random = new SplittableRandom(1);
+    var glossary = new Glossary();
+    try {
+      for (int frame = 0;
+          frame < FRAMES && System.nanoTime() - deadline < 0 && !needless.getAsBoolean();
+          frame++) {
+        Snapshot snapshot = snapshots.get();
+        try {
+          search(snapshot.served().segments(), random, new AnswerWriter(glossary));
+        } finally {
+          snapshot.release();
+        }
+      }
+    } catch (RuntimeException | InternalError e) {
+      LOG.warn("the rehearsal of searches failed", e);
+    } finally {
+      ended = true;
+      whenEnded.run();
+    }
+  }
+
+  private static void search(List<LiveSegment> served, SplittableRandom random, AnswerWriter out) {
+    List<ShownSegment> shown =
+        served.stream()
+            .filter(live -> live.liveCount() > 0)
+            .map(
+                live ->
+                    new ShownSegment(
+                        live.segment(), live.slots(), new int[live.segment().roles().size()]))
+            .toList();
+    var plans = shown.isEmpty() ? null : new MadeUpPlans(shown.getFirst().segment(), random);
+    for (int i = 0; i < PLANS_IN_FRAME && plans != null; i++) {
+      Plan plan = PLANS.decode(PLANS.encode(plans.next()));
+      out.begin(plan);
+      Kernel.search(shown, plan, out);
+      out.end();
+    }
+  }
+}
