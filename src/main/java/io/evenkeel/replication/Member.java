@@ -180,6 +180,11 @@ final class Member implements GroupLog.Observer {
       // A refresh may have passed this member over while it was only pledged.
       releases.owe(releases.released());
     }
+    if (standing == null && inSync() && group.leader() == host.self.server()) {
+      // This log has won a recovery, and entries that it has yet to apply may have been
+      // acknowledged.
+      releases.owe(log.lastEdited());
+    }
     takeRole(newEpoch);
     publish();
   }

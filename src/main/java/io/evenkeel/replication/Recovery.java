@@ -72,8 +72,7 @@ final class Recovery {
     if (!mayLead(group)) {
       ineligibleNanos = host.now();
     } else if (host.now() - ineligibleNanos >= TURN * turn(group)) {
-      // Entries that this disk does not show as applied may have been acknowledged.
-      member.releases().owe(member.log().lastEdited());
+
       if (!removalsTookEffect(group)) {
         // Whoever still answers needs a lease from every holder, so from this one's earlier run.
         boolean holder = group.holders().contains(host.self.server());

@@ -333,4 +333,39 @@ class RejoinTest {
     }
     assertThat(rig.leader()).isEqualTo(first);
   }
+
+  @Test
+  void aServerWhoseLongerLogLostTheRecoveryAnswersWithoutFurtherWrites() {
+    int old = rig.leader();
+    List<Integer> holders = List.of(rig.follower(0), rig.follower(1));
+    rig.put("a", "one");
+    rig.world.filter(
+        (from, _, message) ->
+            from.equals(rig.address(old)) && message instanceof PeerMessage.GroupMessage);
+    for (int i = 0; i < 10; i++) {
+      rig.send(rig.op("never committed " + i, "text"));
+      rig.run(0.02);
+    }
+    rig.world.isolate(new Address("router-0", 1));
+    ALL.forEach(rig::kill);
+    var kept = holders.stream().map(server -> rig.server(server).self()).toList();
+    rig.coordinator.apply(
+        new Command.ChangeGroup(0, rig.group().epoch(), holders.getFirst(), kept, false));
+    rig.cutFromCoordinators(old);
+    holders.forEach(rig::cutFromCoordinators);
+    ALL.forEach(rig::start);
+    rig.run(3);
+    rig.coordinator.apply(
+        new Command.ChangeGroup(
+            0,
+            rig.group().epoch(),
+            holders.getFirst(),
+            List.of(rig.server(holders.getFirst()).self()),
+            true));
+    rig.run(60);
+    rig.heal();
+
+    rig.settle();
+    assertThat(rig.get("a")).isEqualTo("one");
+  }
 }
