@@ -129,9 +129,14 @@ public final class HttpServer implements AutoCloseable {
       ChannelInitializer<Channel> pipeline)
       throws IOException {
     EventLoopGroup ioThreads = IoThread.group(ioThreadCount());
+    // A thread accepts about one connection in each pass, and a busy one makes few passes.
+    EventLoopGroup acceptor = Sockets.threads("http-accept", 1);
+    ioThreads
+        .terminationFuture()
+        .addListener(_ -> acceptor.shutdownGracefully(0, 0, TimeUnit.SECONDS));
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(ioThreads)
+            .group(acceptor, ioThreads)
             .channel(Sockets.serverChannel())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
@@ -169,6 +174,7 @@ public final class HttpServer implements AutoCloseable {
 
   @Override
   public void close() {
+    listener.close().awaitUninterruptibly();
     // In this order, because the render threads hand their work to the I/O threads.
     renderThreads.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     ioThreads.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
