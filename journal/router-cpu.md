@@ -1,0 +1,85 @@
+# A router's CPU, and its first seconds
+
+A router took 420 µs for a search, against a target of 120.
+
+**Method.** Three servers of 4,000 listings, TLS everywhere, and an open-loop client with 256 connections sending the benchmark's
+unrepeated searches: 430 bytes in, ten hits of six fields and sometimes facets, 1.2 kB out. The figure is the CPU time of all the router's threads
+but the compiler's, from `/proc`, over 10 s after 40 s or more. The machine was a shared 32-core VM at a load average of 25 to 60, so
+variants ran side by side against the same servers. Runs at different times differ by 15% or more.
+
+## Cold caches, not slow code
+
+The first profile had no peak, and everything in it was four or five times slower than it should be. Parsing took 15 µs in a loop and
+about 80 in the router. The guess was code that had not been compiled, but 2% of samples were in the first tier and none interpreted. A
+thread that sleeps between requests wakes to caches and predictors that others have used. So cost follows the amount of code and
+memory that a search touches, and how many searches share each waking.
+
+| Searches/s | Before | Now |
+|--:|--:|--:|
+| 2,000 | | 255 |
+| 4,000 | 370 | |
+| 6,000 | | 145 |
+| 8,000 | | 107 to 125 |
+| 10,000 | | 119 to 147 |
+
+*Before* is ed1aaa4. The fan-out's part of the gain, from 132 µs to about 40, is its [own](README.md#searches). Few busy routers are
+therefore cheaper than many idle ones.
+
+## What each change gained
+
+| Change | Alone |
+|---|---|
+| Space out a busy I/O thread's passes, by 0.2 ms for each request in flight past 8, up to 4 ms | 152 → 144 µs at 6,000/s on two threads, for 3.5 ms more at the median. A fixed 8 ms on one thread: 165 → 104 for that thread. |
+| Fewer I/O threads | One against two saves 10 µs of 74, when saturated |
+| Huge pages, a heap that starts at 128 MiB and is not kept tight | 150 → 144. In an earlier run the collector's part fell from 44–56 µs to under 1. With the rehearsal, an idle router now holds about 250 MB, not 115. |
+| Parsing: plain words without Lucene's query builder, analysed once for all fields; timestamps; options without hashing; no cache | 15 → 7 µs in a loop, and 25 → 14 kB allocated |
+| Of that, dropping the cache of parsed searches | 2 µs in the router's profile. It could not help a new search, and kept 2,048 of them alive for the collector to copy. |
+| The head written into the response's own buffer, with no encoder | 4 µs in the profile |
+| Parsing after all sockets are read, not between them | 197 against 202, which is within the noise |
+| No sampling of buffers for leaks | About 1 µs in the profile |
+
+The pause follows the requests in flight and not the rate. By rate it would also engage when the cluster answers quickly, and save
+more then, but a few clients that each wait for their answer would lose a third of their speed. Two I/O threads stay, because one would
+cap a router near 13,000 searches a second.
+
+Tried and dropped: the parallel collector (no gain), a young generation of 16 MiB to stay in cache (30 to 47 µs of collecting), Netty's
+pooled allocator and the JVM's default inlining (4% or less each, and more compiling).
+
+## Threads
+
+A small page is rendered on a render thread, and anything else on a [virtual thread that takes turns](request-costs.md). So no
+highlighted page holds up a socket or a cheap search. The change of thread costs about 3 µs, since answers arrive a frame at a time.
+
+## What remains
+
+| At 10,000/s | µs | Floor |
+|---|--:|---|
+| The kernel: one read, one write, waking | 20 | The same, short of io_uring. On loopback the write includes delivery to the client. |
+| TLS | 9 | About 2 for the cipher; the rest is the engine's calls into native code |
+| HTTP and routing | 12 | 2 to 3 |
+| JSON tree, then plan | 24 | 7, as in a loop |
+| Packing the plan, fan-out and reading hits | 34 | |
+| Rendering | 15 | 3 |
+| Other | 10 | |
+
+The floors are estimates, but for parsing. With everything in cache a search would take 50 to 60 µs. Nothing above is over 5% of the
+profile alone except the write. The next step would be to parse straight from tokens into the packed plan, which might save 12 µs and
+would need a second parser for the whole query language.
+
+## The first seconds
+
+A new router on two cores, given 2,000 searches a second; p99 in ms, for each 2 s, in two runs:
+
+| | First | Second | Third | Fourth |
+|---|--:|--:|--:|--:|
+| No rehearsal | 1,540; 1,663 | 1,901; 2,212 | 1,622; 1,606 | 76; 31 |
+| **Rehearsal (c88a7b1)** | 295; 247 | 244; 119 | 82; 67 | 31; 41 |
+| Rehearsal and the AOT cache | 684; 214 | 115; 97 | 70; 30 | 29; 26 |
+
+Before it listens, a router sends 16,000 made-up searches through a private server of its own, for at most 4 s. With those alone, its first
+second was still slow, as it then opened its connections, fetched the statistics and loaded the fan-out. So up to 500 real searches run
+alongside. On two cores the 4 s end first, and compiling goes on for some seconds more.
+
+The JDK's ahead-of-time cache holds classes and profiles, but no compiled code. Without the rehearsal, on twelve cores, the first 2 s had
+a p99 of 709 ms with it and 655 without. It starts a router a second or two sooner, and needs a training run on a live cluster and 60 MB after
+every change to the jar. It is not used.
