@@ -1,5 +1,8 @@
 package io.evenkeel.index.base;
 
+import io.prometheus.metrics.core.metrics.Counter;
+import com.carrotsearch.hppc.IntArrayList;
+
 import io.evenkeel.index.segment.KeywordNotes;
 import io.evenkeel.index.segment.PhraseIndex;
 import io.evenkeel.index.segment.Postings;
@@ -209,6 +212,14 @@ final class BaseTerms extends TermField implements PhraseIndex {
     Fetch.range(from, to);
     int[] tokens = buffer.room((int) ((to - from) >>> 1) + 1);
     return buffer.view(tokens, 0, Units.read(from, to, tokens));
+  }
+
+  @Override
+  public void positions(int slot, int number, int frequency, IntArrayList out) {
+    long from = unitsOf(slot);
+    long to = unitsOf(slot + 1);
+    Fetch.range(from, to);
+    Units.find(from, to, number, frequency, out);
   }
 
   /** How often a slot has a term or a pair, found by reading all its tokens. */

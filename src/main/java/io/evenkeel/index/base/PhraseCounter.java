@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * listings are settled by one cache line of their text.
  */
 final class PhraseCounter implements PhraseIndex.Counter {
-  private static final long EACH = 0x0001_0001_0001_0001L;
-  private static final long LOW_BITS = 0x7FFF * EACH;
+  
   private static final int TOUCHED_AHEAD = Slots.WORDS;
 
   private final BaseTerms field;
@@ -85,11 +84,10 @@ final class PhraseCounter implements PhraseIndex.Counter {
     long end = field.unitsOf(slot + 1);
     int frequency = Detail.frequency(detail);
     int anchorsLeft = frequency == Detail.MOST_FREQUENCY ? Integer.MAX_VALUE : frequency;
-    long wanted = units[sought] * EACH;
+    long wanted = units[sought] * Units.EACH;
     int found = 0;
     for (long at = hinted(start, end, detail); anchorsLeft > 0 && at < end; at += Long.BYTES) {
-      long differences = Memory.i64(at) ^ wanted;
-      long equal = ~(((differences & LOW_BITS) + LOW_BITS) | differences | LOW_BITS);
+      long equal = Units.zeroUnits(Memory.i64(at) ^ wanted);
       for (equal = Memory.LITTLE_ENDIAN ? equal : Long.reverse(equal);
           equal != 0;
           equal &= equal - 1) {

@@ -1,5 +1,7 @@
 package io.evenkeel.index.base;
 
+import com.carrotsearch.hppc.IntArrayList;
+
 import io.evenkeel.index.segment.TermField;
 
 /**
@@ -7,7 +9,11 @@ import io.evenkeel.index.segment.TermField;
  * a low. As in UTF-16, the three kinds are apart, so a phrase is found by looking for its units.
  */
 final class Units {
-  private static final int HIGH = 0xC000;
+  /** Repeats a unit four times in a long. */
+ static final long EACH = 0x0001_0001_0001_0001L;
+
+ private static final long LOW_BITS = 0x7FFF * EACH;
+ private static final int HIGH = 0xC000;
   private static final int LOW = 0xE000;
   private static final int HALF_BITS = 13;
   private static final int HALF = (1 << HALF_BITS) - 1;
@@ -46,6 +52,41 @@ final class Units {
       count += (Memory.u16(from + 2L * i) - LOW) >>> 31;
     }
     return count;
+  }
+
+  /**
+   * Adds the first positions of a term in the text between two addresses. As decoding every token
+   * would, but it passes four units at a time while none is the term or half of a token.
+   */
+  static void find(long from, long to, int term, int most, IntArrayList out) {
+    long wanted = (term & 0xFFFF) * EACH;
+    int left = most;
+    int position = 0;
+    long at = from;
+    while (at < to && left > 0) {
+      long four = Memory.i64(at);
+      long notable = (zeroUnits(four ^ wanted) | (four & four << 1)) & ~LOW_BITS;
+      if (notable == 0) {
+        at += Long.BYTES;
+        position += 4;
+        continue;
+      }
+      int plain = Long.numberOfTrailingZeros(Memory.LITTLE_ENDIAN ? notable : Long.reverse(notable)) >>> 4;
+      at += 2L * plain;
+      position += plain;
+      int token = at < to ? read(at) : TermField.NO_TERM;
+      if (token == term) {
+        out.add(position);
+        left--;
+      }
+      position += token < 0 ? TermField.increment(token) - 1 : 1;
+      at += 2L * length(token);
+    }
+  }
+
+  /** The top bit of each of four units that is zero, and no other bit. */
+  static long zeroUnits(long four) {
+    return ~(((four & LOW_BITS) + LOW_BITS) | four | LOW_BITS);
   }
 
   private static int value(long address) {

@@ -1,5 +1,6 @@
 package io.evenkeel.index.lucene;
 
+import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.TermField;
 import java.util.function.IntConsumer;
 import org.apache.lucene.index.BaseTermsEnum;
@@ -17,12 +18,12 @@ import org.jspecify.annotations.Nullable;
 /** One field's terms, for Lucene. */
 final class FieldTerms extends Terms {
   private final TermField field;
-  private final Positions positions;
+  private final Postings.Buffer buffer;
   private final IntConsumer spend;
 
-  FieldTerms(TermField field, Positions positions, IntConsumer spend) {
+  FieldTerms(TermField field, Postings.Buffer buffer, IntConsumer spend) {
     this.field = field;
-    this.positions = positions;
+    this.buffer = buffer;
     this.spend = spend;
   }
 
@@ -167,8 +168,8 @@ final class FieldTerms extends Terms {
     public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) {
       spend.accept(1 + docFreq() / Long.SIZE);
       return reuse instanceof TermPostings known
-          ? known.over(field, number, positions)
-          : new TermPostings(field, number, positions);
+          ? known.over(field, number, buffer)
+          : new TermPostings(field, number, buffer);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.evenkeel.index.lucene;
 
+import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.TermField;
 import java.util.function.IntConsumer;
@@ -31,7 +32,7 @@ final class SegmentReader extends LeafReader {
 
   private final Segment segment;
   private final IntConsumer spend;
-  private final Positions positions = new Positions();
+  private final Postings.Buffer buffer = new Postings.Buffer();
 
   SegmentReader(Segment segment, IntConsumer spend) {
     this.segment = segment;
@@ -41,7 +42,7 @@ final class SegmentReader extends LeafReader {
   @Override
   public @Nullable Terms terms(String name) {
     TermField field = segment.terms(name);
-    return field == null || field.size() == 0 ? null : new FieldTerms(field, positions, spend);
+    return field == null || field.size() == 0 ? null : new FieldTerms(field, buffer, spend);
   }
 
   @Override

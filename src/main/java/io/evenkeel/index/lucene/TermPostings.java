@@ -13,26 +13,26 @@ final class TermPostings extends PositionsOnly {
   private final int[] asked = new int[1];
   private final int[] answer = new int[1];
   private TermField field;
-  private Positions positions;
+  private Postings.Buffer buffer;
   private Postings postings;
   private int run;
   private long summary;
   private int slot;
   private int nextPosition;
 
-  TermPostings(TermField field, int number, Positions positions) {
+  TermPostings(TermField field, int number, Postings.Buffer buffer) {
     this.field = field;
-    this.positions = positions;
-    postings = field.postings(number, positions.buffer);
+    this.buffer = buffer;
+    postings = field.postings(number, buffer);
     run = -1;
     slot = -1;
   }
 
   /** Starts again, on another term. */
-  TermPostings over(TermField otherField, int number, Positions otherPositions) {
+  TermPostings over(TermField otherField, int number, Postings.Buffer otherBuffer) {
     field = otherField;
-    positions = otherPositions;
-    postings = field.postings(number, positions.buffer);
+    buffer = otherBuffer;
+    postings = field.postings(number, buffer);
     run = -1;
     slot = -1;
     return this;
@@ -91,7 +91,8 @@ final class TermPostings extends PositionsOnly {
   @Override
   public int nextPosition() {
     if (nextPosition == 0) {
-      positions.find(field, slot, postings.number(), freq(), found);
+      found.elementsCount = 0;
+ field.positions(slot, postings.number(), freq(), found);
     }
     return found.get(nextPosition++);
   }

@@ -1,5 +1,6 @@
 package io.evenkeel.index.match;
 
+import java.util.BitSet;
 import io.evenkeel.index.match.Occurrences.Counted;
 import io.evenkeel.index.segment.PhraseIndex;
 import io.evenkeel.index.segment.Postings;
@@ -134,8 +135,18 @@ final class Phrases {
     return new Counted(AllOf.of(required), check);
   }
 
-  private static IntPredicate startingWith(TermField field, BytesRef prefix) {
+  /** A term's spelling is a cache miss away, so each term is judged once. */
+ private static IntPredicate startingWith(TermField field, BytesRef prefix) {
     var buffer = new BytesRefBuilder();
-    return number -> StringHelper.startsWith(field.term(number, buffer), prefix);
+    var judged = new BitSet();
+    var fits = new BitSet();
+
+  return number -> {
+ if (!judged.get(number)) {
+ judged.set(number);
+ fits.set(number, StringHelper.startsWith(field.term(number, buffer), prefix));
+ }
+ return fits.get(number);
+ };
   }
 }

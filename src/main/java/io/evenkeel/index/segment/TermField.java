@@ -2,6 +2,7 @@ package io.evenkeel.index.segment;
 
 import io.evenkeel.wire.Hashes;
 import java.util.Arrays;
+import com.carrotsearch.hppc.IntArrayList;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRef;
@@ -143,6 +144,23 @@ public abstract class TermField {
       }
     }
     return low;
+  }
+
+  /** Adds the positions at which a term stands in a slot that has it that often. */
+  public void positions(int slot, int number, int frequency, IntArrayList out) {
+    IntsRef tokens = tokens(slot, new TokenBuffer());
+    // A token's position is its index, corrected by the gaps before it.
+    int correction = -tokens.offset;
+    int left = frequency;
+    for (int at = tokens.offset, end = at + tokens.length; at < end && left > 0; at++) {
+      int token = tokens.ints[at];
+      if (token == number) {
+        out.add(at + correction);
+        left--;
+      } else if (token < 0) {
+        correction += increment(token) - 2;
+      }
+    }
   }
 
   /** How often a slot has a term, found by reading all its tokens. */
