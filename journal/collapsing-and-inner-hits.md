@@ -15,7 +15,7 @@ Each server keeps its best hit for each of its first groups. The trouble is the 
 | Put the group in the packed hit, and drop repeats in `HitQueue` | Not built. It adds a field and a branch to the merge of every search. |
 | Make the collapsed hits a hidden aggregation, merged as objects | Chosen. `top_hits` needed the same thing, so collapsing is one flag on it. |
 
-The price is that a server matches the query twice, once to count and once to rank, and that the search takes the costly lane.
+The price is that a server matches the query twice, once to count and once to rank.
 
 `IndexBenchmark` on 200,000 listings, with the full mix and a busy machine, in microseconds of one thread:
 

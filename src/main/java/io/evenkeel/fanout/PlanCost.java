@@ -24,13 +24,12 @@ public final class PlanCost {
     long leaves = leaves(plan.query()) + (postFilter == null ? 0 : leaves(postFilter));
     return plan.topN() > MAX_CHEAP_HITS
         || leaves + weight(plan.aggs()) > MAX_CHEAP_LEAVES
-        || isLeftToLucene(plan);
+        || isCostly(plan.sort());
   }
 
-  private static boolean isLeftToLucene(Plan plan) {
-    List<SortKey> sort = plan.sort();
+  private static boolean isCostly(List<SortKey> sort) {
     for (SortKey key : sort) {
-      if (key instanceof SortKey.Keyword) {
+      if (key instanceof SortKey.Keyword || key instanceof SortKey.Distances) {
         return true;
       }
     }
@@ -49,6 +48,11 @@ public final class PlanCost {
             case AggPlan.Filters filters ->
                 leaves(filters.filters()) + filters.filters().size() * weight(filters.subs());
             case AggPlan.Stats _ -> 1;
+            case AggPlan.TopHits hits
+                when hits.collapsed() && hits.plan().topN() <= MAX_CHEAP_HITS ->
+                isCostly(hits.plan().sort().subList(0, hits.plan().sort().size() - 1))
+                    ? COSTLY
+                    : leaves(hits.plan().query());
             default -> COSTLY;
           };
     }
@@ -64,6 +68,7 @@ public final class PlanCost {
               + leaves(bool.mustNot());
       case Node.DisMax disMax -> leaves(disMax.choices());
       case Node.Constant constant -> leaves(constant.filter());
+      case Node.MinScore least -> leaves(least.query());
       case Node.TermSet set -> set.texts().size();
       case Node.NumberSet set -> set.values().size();
       case Node.Phrase phrase when phrase.slop() == 0 -> phrase.words().size();

@@ -1,14 +1,13 @@
 package io.evenkeel.index.base;
 
-import io.prometheus.metrics.core.metrics.Counter;
 import com.carrotsearch.hppc.IntArrayList;
-
 import io.evenkeel.index.segment.KeywordNotes;
 import io.evenkeel.index.segment.PhraseIndex;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.index.segment.TokenBuffer;
 import io.evenkeel.wire.Hashes;
+import io.prometheus.metrics.core.metrics.Counter;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.BytesRef;

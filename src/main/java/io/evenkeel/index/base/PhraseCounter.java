@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * listings are settled by one cache line of their text.
  */
 final class PhraseCounter implements PhraseIndex.Counter {
-  
+
   private static final int TOUCHED_AHEAD = Slots.WORDS;
 
   private final BaseTerms field;

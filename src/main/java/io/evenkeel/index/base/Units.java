@@ -1,7 +1,6 @@
 package io.evenkeel.index.base;
 
 import com.carrotsearch.hppc.IntArrayList;
-
 import io.evenkeel.index.segment.TermField;
 
 /**
@@ -10,10 +9,10 @@ import io.evenkeel.index.segment.TermField;
  */
 final class Units {
   /** Repeats a unit four times in a long. */
- static final long EACH = 0x0001_0001_0001_0001L;
+  static final long EACH = 0x0001_0001_0001_0001L;
 
- private static final long LOW_BITS = 0x7FFF * EACH;
- private static final int HIGH = 0xC000;
+  private static final long LOW_BITS = 0x7FFF * EACH;
+  private static final int HIGH = 0xC000;
   private static final int LOW = 0xE000;
   private static final int HALF_BITS = 13;
   private static final int HALF = (1 << HALF_BITS) - 1;
@@ -71,7 +70,8 @@ final class Units {
         position += 4;
         continue;
       }
-      int plain = Long.numberOfTrailingZeros(Memory.LITTLE_ENDIAN ? notable : Long.reverse(notable)) >>> 4;
+      int plain =
+          Long.numberOfTrailingZeros(Memory.LITTLE_ENDIAN ? notable : Long.reverse(notable)) >>> 4;
       at += 2L * plain;
       position += plain;
       int token = at < to ? read(at) : TermField.NO_TERM;

@@ -92,7 +92,7 @@ final class TermPostings extends PositionsOnly {
   public int nextPosition() {
     if (nextPosition == 0) {
       found.elementsCount = 0;
- field.positions(slot, postings.number(), freq(), found);
+      field.positions(slot, postings.number(), freq(), found);
     }
     return found.get(nextPosition++);
   }

@@ -1,12 +1,12 @@
 package io.evenkeel.index.match;
 
-import java.util.BitSet;
 import io.evenkeel.index.match.Occurrences.Counted;
 import io.evenkeel.index.segment.PhraseIndex;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.query.plan.Node;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.BytesRef;
@@ -136,17 +136,17 @@ final class Phrases {
   }
 
   /** A term's spelling is a cache miss away, so each term is judged once. */
- private static IntPredicate startingWith(TermField field, BytesRef prefix) {
+  private static IntPredicate startingWith(TermField field, BytesRef prefix) {
     var buffer = new BytesRefBuilder();
     var judged = new BitSet();
     var fits = new BitSet();
 
-  return number -> {
- if (!judged.get(number)) {
- judged.set(number);
- fits.set(number, StringHelper.startsWith(field.term(number, buffer), prefix));
- }
- return fits.get(number);
- };
+    return number -> {
+      if (!judged.get(number)) {
+        judged.set(number);
+        fits.set(number, StringHelper.startsWith(field.term(number, buffer), prefix));
+      }
+      return fits.get(number);
+    };
   }
 }

@@ -1,8 +1,8 @@
 package io.evenkeel.index.segment;
 
+import com.carrotsearch.hppc.IntArrayList;
 import io.evenkeel.wire.Hashes;
 import java.util.Arrays;
-import com.carrotsearch.hppc.IntArrayList;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRef;

@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One way to write a date: a name that OpenSearch defines, or a {@code java.time} pattern. */
-sealed interface DateSpelling permits UtcTimestamp, DateSpelling.Epoch, CalendarSpelling {
+sealed interface DateSpelling permits PlainIso, DateSpelling.Epoch, CalendarSpelling {
   /** Epoch milliseconds, or null if the text is not spelled this way. */
   @Nullable Long parse(String text, ZoneId zone, boolean roundUp);
 
@@ -20,7 +20,7 @@ sealed interface DateSpelling permits UtcTimestamp, DateSpelling.Epoch, Calendar
       case "epoch_millis" -> new Epoch(0);
       case "epoch_second" -> new Epoch(3);
       case "date_optional_time", "date_optional_time_nanos", "iso8601" ->
-          new UtcTimestamp(CalendarSpelling.iso(strict));
+          new PlainIso(CalendarSpelling.iso(strict));
       case "rfc3339_lenient" -> CalendarSpelling.rfc3339();
       case "date_time" -> CalendarSpelling.zoned("uuuu-MM-dd'T'HH:mm[:ss", strict, ".SSSXXX");
       case "date_time_no_millis" -> CalendarSpelling.zoned("uuuu-MM-dd'T'HH:mm[:ss", strict, "XXX");

@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-class UtcTimestampTest {
+class PlainIsoTest {
   @Test
   void theShortCutReadsWhatTheGeneralParserReads() {
     var random = new Random(1);
@@ -19,12 +20,13 @@ class UtcTimestampTest {
           new StringBuilder(
               Instant.ofEpochMilli(random.nextBoolean() ? millis : millis / 1000 * 1000)
                   .toString());
+      text.setLength(List.of(text.length(), text.length() - 1, 10).get(random.nextInt(3)));
       if (random.nextBoolean()) {
         text.setCharAt(random.nextInt(text.length()), "012469-+TZ.٣".charAt(random.nextInt(12)));
       }
       boolean roundUp = random.nextBoolean();
 
-      assertThat(read(new UtcTimestamp(iso), text.toString(), roundUp))
+      assertThat(read(new PlainIso(iso), text.toString(), roundUp))
           .as("%s, rounding up: %s", text, roundUp)
           .isEqualTo(read(iso, text.toString(), roundUp));
     }
