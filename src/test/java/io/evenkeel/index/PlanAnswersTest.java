@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -68,6 +70,52 @@ class PlanAnswersTest {
         }
       }
     }
+  }
+
+  /** The indexer appends to the delta that these threads read, and folds and deletes its bases. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource(Seeds.SOURCE)
+  void aViewAnswersAlikeWhileOtherThreadsExtendAndFoldWhatItReads(long seed) {
+    var random = new Random(seed);
+    List<Plan> plans = Sample.some(20, new RandomPlans(random).withEveryKindOfQuery()::plan);
+    List<Share> all = IndexedServer.sharesOf(IndexedServer.SERVERS);
+    var done = new AtomicBoolean();
+    try (var server = new IndexedServer(folder, Sample.MAPPINGS).start()) {
+      write(server, random, 500);
+      Runnable searching =
+          () -> {
+            do {
+              try (View view = server.index().open(server.current(), all)) {
+                List<?> first = answers(view, plans);
+                assertThat(answers(view, plans)).isEqualTo(first);
+              }
+            } while (!done.get());
+          };
+      var searchers =
+          Sample.some(3, () -> CompletableFuture.runAsync(searching, Thread.ofPlatform()::start));
+      try {
+        for (int round = 0; round < 12; round++) {
+          try (View old = server.index().open(server.current(), all)) {
+            List<?> atRest = answers(old, plans);
+            write(server, random, 1 + random.nextInt(600));
+            if (round % 3 == 0) {
+              server.fold();
+            }
+            assertThat(answers(old, plans)).isEqualTo(atRest);
+          }
+        }
+      } finally {
+        done.set(true);
+        searchers.forEach(CompletableFuture::join);
+      }
+    }
+  }
+
+  private static List<?> answers(View view, List<Plan> plans) {
+    return plans.stream()
+        .map(plan -> IndexedServer.search(view, plan))
+        .map(answer -> List.of(answer.total(), answer.hits(), PlainScan.comparable(answer.aggs())))
+        .toList();
   }
 
   private void write(IndexedServer server, Random random, int count) {

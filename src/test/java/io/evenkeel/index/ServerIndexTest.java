@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -207,6 +208,32 @@ class ServerIndexTest {
     assertAgreesWithStore();
     server.close();
     assertThat(Files.exists(largest) ? Files.readAllBytes(largest) : null).isNotEqualTo(bytes);
+  }
+
+  @Test
+  void filesThatAreCutShortOrDamagedAtEitherEndAreDroppedAndCostNoRebuild() throws IOException {
+    server.start();
+    writeMany(FOLDED, "nurse");
+    server.fold();
+    server.close();
+    List<Path> whole = files().toList();
+    Path model = whole.getFirst();
+    byte[] bytes = Files.readAllBytes(model);
+    for (int length : new int[] {0, 7, 100, bytes.length / 2, bytes.length - 1}) {
+      Files.write(model.resolveSibling("cut-" + length + ".base"), Arrays.copyOf(bytes, length));
+    }
+    for (int offset = 0; offset < 40; offset++) {
+      for (int at : new int[] {offset, bytes.length - 1 - offset}) {
+        byte[] damaged = bytes.clone();
+        damaged[at] ^= 0x40;
+        Files.write(model.resolveSibling("damaged-" + at + ".base"), damaged);
+      }
+    }
+
+    server.start().fold();
+
+    assertAgreesWithStore();
+    assertThat(files()).containsExactlyInAnyOrderElementsOf(whole);
   }
 
   @Test

@@ -37,7 +37,7 @@ final class TotalsCheck {
     Findings found = findings.about(search.block());
     long end = search.call().end();
     if (search.complete()) {
-      boolean fits = search.coverage().total() == search.hits().size();
+      boolean fits = search.coverage().total() == search.hits().size() && dropsAreExplained(search);
       found.check(Promise.TOTAL_FITS, fits, end, search::toString);
     }
     Set<String> deleted = standing(search.call(), search.block(), search.shade()).deleted();
@@ -75,6 +75,16 @@ final class TotalsCheck {
         count.faceted() ? named.containsAll(standing.due()) : total >= standing.due().size();
     boolean timely = ofAllowed + ofDeleted == total && (hasDue || !count.complete());
     found.check(Promise.SEARCHABLE, timely, end, evidence);
+  }
+
+  /** A listing is in the facet but not on the page only if its stored form may not have matched. */
+  private boolean dropsAreExplained(Search search) {
+    Set<String> dropped = new HashSet<>(search.facet().keySet());
+    search.hits().forEach(hit -> dropped.remove(hit.id()));
+    return reads.block(search.block()).entrySet().stream()
+        .filter(listing -> dropped.contains(listing.getKey()))
+        .map(listing -> listing.getValue().storedDuring(search.call()))
+        .allMatch(stored -> stored.anyMatch(write -> !write.change().matches(search.shade())));
   }
 
   private Standing standing(Call call, String block, int shade) {

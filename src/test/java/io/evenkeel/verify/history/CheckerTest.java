@@ -82,7 +82,8 @@ class CheckerTest {
     assertThat(broken(FIRST, count(2100, 0, false), count(2100, 0, true))).isEmpty();
     assertThat(broken(FIRST, count(2120, 0, false))).containsExactly(Promise.SEARCHABLE);
     assertThat(broken(FIRST, count(2120, 0, true))).containsExactly(Promise.SEARCHABLE);
-    assertThat(broken(FIRST, DELETED, search(2220, 1))).contains(Promise.SEARCHABLE);
+    assertThat(broken(FIRST, DELETED, search(2220, 1)))
+        .containsExactly(Promise.SEARCHABLE, Promise.TOTAL_FITS);
     assertThat(broken(FIRST, DELETED, count(2220, 1, false))).containsExactly(Promise.SEARCHABLE);
     assertThat(broken(FIRST, DELETED, count(2220, 1, true))).containsExactly(Promise.SEARCHABLE);
   }
@@ -114,12 +115,17 @@ class CheckerTest {
     assertThat(brokenByPage(edit, 1)).containsExactly(Promise.TOTAL_FITS);
     assertThat(brokenByPage(edit, 0)).isEmpty();
     assertThat(brokenByPage(DELETED, 0)).containsExactly(Promise.UNCOUNTED);
+    assertThat(brokenByPage(put(200, 2, 503), 0))
+        .as("with no edit to explain it")
+        .containsExactly(Promise.TOTAL_FITS);
   }
 
   @Test
   void aListingShownOrCountedTwiceIsCaught() {
-    assertThat(broken(FIRST, search(200, 1, 1, 1))).contains(Promise.EXACTLY_ONCE);
-    assertThat(broken(FIRST, search(200, 2, 1))).contains(Promise.EXACTLY_ONCE);
+    assertThat(broken(FIRST, search(200, 1, 1, 1)))
+        .containsExactly(Promise.EXACTLY_ONCE, Promise.TOTAL_FITS);
+    assertThat(broken(FIRST, search(200, 2, 1)))
+        .containsExactly(Promise.EXACTLY_ONCE, Promise.TOTAL_FITS);
   }
 
   @Test
