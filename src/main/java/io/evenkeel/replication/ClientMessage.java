@@ -10,7 +10,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What routers and servers send each other about listings. */
-sealed interface ClientMessage extends Message {
+public sealed interface ClientMessage extends Message {
+  /** A reply with listings takes no more once it is this large. */
+  long REPLY_BYTES = 4 << 20;
+
   @Override
   default boolean forwardable() {
     return true;
@@ -68,7 +71,7 @@ sealed interface ClientMessage extends Message {
     OLD_MAPPING;
 
     /** Whether only checking the writes against a newer map can help. */
-    boolean isIndexChange() {
+    public boolean isIndexChange() {
       return this == NO_INDEX || this == OLD_MAPPING;
     }
   }
@@ -88,7 +91,7 @@ sealed interface ClientMessage extends Message {
    * @param result null if the listing that the router has is still the newest
    */
   record Finding(@Nullable ReadResult result, long epoch, long position) {
-    static final Finding UNCONFIRMED = new Finding(ReadResult.UNCONFIRMED, 0, 0);
+    public static final Finding UNCONFIRMED = new Finding(ReadResult.UNCONFIRMED, 0, 0);
   }
 
   /** One finding for each id asked for. */

@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the members of a group send each other. Any of it may be lost, repeated or overtaken. */
-sealed interface PeerMessage extends Message {
+public sealed interface PeerMessage extends Message {
   /**
    * Asks a neighbour for a lease, and grants it the one that it last asked for.
    *
@@ -45,7 +45,7 @@ sealed interface PeerMessage extends Message {
 
   /** The last committed point, or null if the server cannot vouch for what it has known. */
   record KnownCommit(@Nullable LogPoint point) {
-    static final KnownCommit UNKNOWN = new KnownCommit(null);
+    public static final KnownCommit UNKNOWN = new KnownCommit(null);
   }
 
   /** Asks one run of a server for the digest of a part of a group, as of a position in its log. */
@@ -133,7 +133,7 @@ sealed interface PeerMessage extends Message {
    */
   record Mismatch(int group, long epoch, Replica from, long round, long retryAfter)
       implements GroupMessage {
-    static final long NOWHERE = -1;
+    public static final long NOWHERE = -1;
   }
 
   /** The scrub has found that the receiver's copy differs from the other members'. */

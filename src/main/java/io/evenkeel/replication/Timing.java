@@ -4,74 +4,112 @@ import io.evenkeel.map.MapSource;
 import java.time.Duration;
 
 /** The times that the protocol rests on, in nanoseconds. All nodes must agree on the lease. */
-final class Timing {
-  static final long MILLI = 1_000_000;
-  static final long SECOND = 1000 * MILLI;
+public final class Timing {
+  public static final long MILLI = 1_000_000;
+  public static final long SECOND = 1000 * MILLI;
 
-  static final Duration TICK = Duration.ofMillis(50);
+  public static final Duration TICK = Duration.ofMillis(50);
 
-  /** The tick of a server on which nothing is under way. It divides the heartbeat's period too. */
-  static final Duration QUIET_TICK = Duration.ofMillis(125);
+  /** The tick of a server on which nothing is under way. */
+  public static final Duration QUIET_TICK = Duration.ofMillis(125);
 
-  static final long HEARTBEAT = 250 * MILLI;
+  public static final long HEARTBEAT = 250 * MILLI;
 
   /** How long a lease lasts, from when its holder asked for it. */
-  static final long LEASE = 2500 * MILLI;
+  public static final long LEASE = 2500 * MILLI;
 
   /**
    * How much longer a lease serves a member that still has fresh ones from a majority of its set.
    * It covers the election of a new leading coordinator, without which nobody can be evicted.
    */
-  static final long EXTENSION = 7500 * MILLI;
+  public static final long EXTENSION = 7500 * MILLI;
 
   /**
    * The least lease in an in-sync set of two, which has no majority to outlive a member. Its holder
    * adds its patience, so that the lease always outlasts the eviction of a dead grantor.
    */
-  static final long PAIR_LEASE = 4 * SECOND;
+  public static final long PAIR_LEASE = 4 * SECOND;
 
   /** How long a peer has to answer for the first time. A cold cluster makes many connections. */
-  static final long FIRST_CONTACT = 30 * SECOND;
+  public static final long FIRST_CONTACT = 30 * SECOND;
 
   /** A peer is evicted when the last request that it answered is this old. */
-  static final long SILENCE = 1500 * MILLI;
+  public static final long SILENCE = 1500 * MILLI;
 
   /** The same, when no majority of the set would be left. So a majority gets there first. */
-  static final long MINORITY_SILENCE = 2000 * MILLI;
+  public static final long MINORITY_SILENCE = 2000 * MILLI;
+
+  /** The most that is added to either while things are slow all round. */
+  public static final long MOST_PATIENCE = 6 * SECOND;
 
   /** How long after its acknowledgement a write may be missing from searches. */
-  static final long VISIBILITY = 2 * SECOND;
+  public static final long VISIBILITY = 2 * SECOND;
 
   /** How long a disk or a follower may make no progress before its server is evicted. */
-  static final long STALL = 8 * SECOND;
+  public static final long STALL = 8 * SECOND;
 
   /** The same for an index, one step of which can take many seconds on a starved machine. */
-  static final long INDEX_STALL = 30 * SECOND;
+  public static final long INDEX_STALL = 30 * SECOND;
 
   /** How long a leader may admit a write after the router sent it. */
-  static final long ADMISSION = 2 * SECOND;
+  public static final long ADMISSION = 2 * SECOND;
+
+  /** How long a router retries a write that no leader has admitted. */
+  public static final long REFUSAL = 4 * SECOND;
+
+  /** How long a router waits for writes to become searchable. */
+  public static final Duration REFRESH_DEADLINE = Duration.ofSeconds(10);
 
   /** How long a router retries a write whose outcome it does not know. */
-  static final long WRITE_DEADLINE = 20 * SECOND;
+  public static final long WRITE_DEADLINE = 20 * SECOND;
 
   /**
    * How long it waits for one that the leader keeps saying is committed and waiting for an index.
    */
-  static final long LONGEST_WRITE = 50 * SECOND;
+  public static final long LONGEST_WRITE = 50 * SECOND;
 
-  /** How long a receipt is kept. It must be above the longest write plus the admission time. */
-  static final long RECEIPT_LIFE = 60 * SECOND;
+  /** How long a receipt is kept. */
+  public static final long RECEIPT_LIFE = 60 * SECOND;
 
   /** The least time for which the tombstone of an internally versioned id is kept. */
-  static final long TOMBSTONE_LIFE = 120 * SECOND;
+  public static final long TOMBSTONE_LIFE = 120 * SECOND;
 
   /** After this long, no search should name a map version that has been replaced. */
-  static final long SETTLING = MapSource.KEPT.toNanos() + SECOND;
+  public static final long SETTLING = MapSource.KEPT.toNanos() + SECOND;
+
+  static {
+    require(
+        HEARTBEAT % TICK.toNanos() == 0 && HEARTBEAT % QUIET_TICK.toNanos() == 0,
+        "heartbeats fall on ticks");
+    require(SILENCE > 4 * HEARTBEAT, "a few lost heartbeats evict nobody");
+    require(SILENCE + HEARTBEAT < MINORITY_SILENCE, "a majority evicts before a minority does");
+    require(MINORITY_SILENCE + HEARTBEAT < LEASE, "a dead peer is evicted before a lease ends");
+    require(LEASE <= PAIR_LEASE, "so it is in a set of two");
+    require(
+        MINORITY_SILENCE + MOST_PATIENCE < LEASE + EXTENSION,
+        "a patient server evicts before its extended lease ends");
+    require(
+        PAIR_LEASE + MOST_PATIENCE <= LEASE + EXTENSION,
+        "a fence that outwaits extended leases outwaits a pair's too");
+    require(promise(LEASE) + SECOND < REFUSAL, "a failover refuses no write");
+    require(STALL < WRITE_DEADLINE, "a write outlasts the eviction of a stuck disk");
+    require(
+        WRITE_DEADLINE <= LONGEST_WRITE && INDEX_STALL < LONGEST_WRITE,
+        "a write outlasts the eviction of a stuck index");
+    require(LONGEST_WRITE + ADMISSION < RECEIPT_LIFE, "no retry outlives its receipt");
+    require(RECEIPT_LIFE + VISIBILITY < TOMBSTONE_LIFE, "a tombstone outlives retries and lag");
+  }
 
   private Timing() {}
 
+  private static void require(boolean holds, String relation) {
+    if (!holds) {
+      throw new IllegalStateException("these times no longer ensure that " + relation);
+    }
+  }
+
   /** How long a grantor honours a lease of that length, for clocks whose rates differ by 2%. */
-  static long promise(long leaseNanos) {
+  public static long promise(long leaseNanos) {
     return leaseNanos + leaseNanos / 50;
   }
 }

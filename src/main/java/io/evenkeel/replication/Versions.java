@@ -5,11 +5,11 @@ import io.evenkeel.store.Receipt;
 import org.jspecify.annotations.Nullable;
 
 /** OpenSearch's rules for versions, and its words for a conflict. */
-final class Versions {
+public final class Versions {
   private Versions() {}
 
   /** Whether the write may follow what is stored, which may be a tombstone or nothing. */
-  static boolean allow(WriteOp op, @Nullable Listing stored) {
+  public static boolean allow(WriteOp op, @Nullable Listing stored) {
     if (op.kind() == WriteOp.Kind.CREATE && exists(stored)) {
       return false;
     }
@@ -26,21 +26,21 @@ final class Versions {
     };
   }
 
-  static long next(WriteOp op, @Nullable Listing stored) {
+  public static long next(WriteOp op, @Nullable Listing stored) {
     if (op.condition() instanceof Condition.External external) {
       return external.version();
     }
     return stored == null ? 1 : stored.version() + 1;
   }
 
-  static Receipt.Fate fate(WriteOp op, @Nullable Listing stored) {
+  public static Receipt.Fate fate(WriteOp op, @Nullable Listing stored) {
     if (op.kind() == WriteOp.Kind.DELETE) {
       return exists(stored) ? Receipt.Fate.DELETED : Receipt.Fate.NOT_FOUND;
     }
     return exists(stored) ? Receipt.Fate.UPDATED : Receipt.Fate.CREATED;
   }
 
-  static Receipt.Item conflict(@Nullable Listing stored) {
+  public static Receipt.Item conflict(@Nullable Listing stored) {
     Receipt.Fate fate = exists(stored) ? Receipt.Fate.CONFLICT : Receipt.Fate.CONFLICT_ABSENT;
     return stored == null
         ? new Receipt.Item(fate, 0, 0, 0)
@@ -48,7 +48,7 @@ final class Versions {
   }
 
   /** What to tell the client of a write that was logged. */
-  static WriteResult result(WriteOp op, Receipt.Item item, int copies) {
+  public static WriteResult result(WriteOp op, Receipt.Item item, int copies) {
     return switch (item.fate()) {
       case CREATED -> written(WriteResult.Effect.CREATED, item, copies);
       case UPDATED -> written(WriteResult.Effect.UPDATED, item, copies);

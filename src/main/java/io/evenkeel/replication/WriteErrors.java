@@ -1,20 +1,21 @@
 package io.evenkeel.replication;
 
 import io.evenkeel.replication.ClientMessage.Obstacle;
+import io.evenkeel.runtime.ApiException;
 
 /** The ways in which a write can fail without being logged, or without a known outcome. */
-final class WriteErrors {
+public final class WriteErrors {
   static final String OLD_MAPPING = "mapping_changed_exception";
   static final String UNKNOWN = "write_outcome_unknown_exception";
   static final String NO_INDEX = "index_not_found_exception";
 
   private WriteErrors() {}
 
-  static WriteResult.Failed unavailable(String reason) {
+  public static WriteResult.Failed unavailable(String reason) {
     return new WriteResult.Failed(503, "unavailable_shards_exception", reason);
   }
 
-  static WriteResult.Failed refused(int group, Obstacle obstacle) {
+  public static WriteResult.Failed refused(int group, Obstacle obstacle) {
     String suffix = "; the write was not applied";
     return switch (obstacle) {
       case NOT_LEADER ->
@@ -40,10 +41,14 @@ final class WriteErrors {
    * only the last reply. That would store a generated id twice, or report an applied write as
    * refused.
    */
-  static WriteResult.Failed unknown(int group) {
+  public static WriteResult.Failed unknown(int group) {
     return new WriteResult.Failed(
         500,
         UNKNOWN,
         "group " + group + " did not confirm the write in time; it may or may not be applied");
+  }
+
+  public static ApiException unreadable(int group) {
+    return unavailable("no member of group " + group + " can be read").toException();
   }
 }

@@ -11,7 +11,7 @@ import io.evenkeel.map.MapFollower;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.net.NettyNetwork;
 import io.evenkeel.placement.TreeBalanceClient;
-import io.evenkeel.replication.RemoteDocuments;
+import io.evenkeel.replication.client.RemoteDocuments;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Refresher;
 import io.evenkeel.rest.Traffic;

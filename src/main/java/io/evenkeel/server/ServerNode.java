@@ -17,7 +17,8 @@ import io.evenkeel.net.NettyNetwork;
 import io.evenkeel.placement.PlacementService;
 import io.evenkeel.placement.counts.Shedding;
 import io.evenkeel.query.render.SourceFilter;
-import io.evenkeel.replication.Replication;
+import io.evenkeel.replication.ReplicationParts;
+import io.evenkeel.replication.server.Replication;
 import io.evenkeel.runtime.Background;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
@@ -152,7 +153,7 @@ public final class ServerNode implements AutoCloseable {
     var replication =
         new Replication(
             self,
-            new Replication.Parts(
+            new ReplicationParts(
                 loop,
                 network,
                 calls,
@@ -164,7 +165,7 @@ public final class ServerNode implements AutoCloseable {
                 placement,
                 pool("reads", 4),
                 headroom,
-                Replication.Limits.DEFAULT));
+                ReplicationParts.Limits.DEFAULT));
     serveSearches(self.server(), tree, index, replication);
     placement.moveWith(replication);
     replication.failure().thenAccept(failure::complete);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.map.Layout;
 import io.evenkeel.replication.ClientMessage.ReadReply;
+import io.evenkeel.replication.client.PendingRead;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.store.Excerpt;
 import java.time.Duration;

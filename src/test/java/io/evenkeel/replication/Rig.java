@@ -9,6 +9,7 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
+import io.evenkeel.replication.client.RemoteDocuments;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;

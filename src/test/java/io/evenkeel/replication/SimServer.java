@@ -3,6 +3,7 @@ package io.evenkeel.replication;
 import io.evenkeel.map.CoordinatorClient;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Replica;
+import io.evenkeel.replication.server.Replication;
 import io.evenkeel.runtime.Headroom;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.store.MemoryDisk;
@@ -13,7 +14,8 @@ public record SimServer(
     SimNode node, Replica self, RecordStore store, SimIndex index, Replication replication) {
 
   /** Small, so that a few writes are enough to need a copy of several pieces. */
-  public static final Replication.Limits LIMITS = new Replication.Limits(8 << 10, 1 << 20, 1 << 10);
+  public static final ReplicationParts.Limits LIMITS =
+      new ReplicationParts.Limits(8 << 10, 1 << 20, 1 << 10);
 
   /** Starts a run that has been registered as {@code self}. */
   public static SimServer start(
@@ -23,7 +25,7 @@ public record SimServer(
     var replication =
         new Replication(
             self,
-            new Replication.Parts(
+            new ReplicationParts(
                 node,
                 node.network(),
                 node.calls(),

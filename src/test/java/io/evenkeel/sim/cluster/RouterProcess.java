@@ -3,7 +3,7 @@ package io.evenkeel.sim.cluster;
 import io.evenkeel.map.MapFollower;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.replication.DocumentClient;
-import io.evenkeel.replication.RemoteDocuments;
+import io.evenkeel.replication.client.RemoteDocuments;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.sim.SimNode;
 import java.util.ArrayList;

@@ -104,7 +104,12 @@ final class ServerProcess {
   }
 
   boolean ready() {
-    return run() != null && run().replication().ready();
+    ClusterMap map = maps.current();
+    return run() != null
+        && map.laidOut()
+        && map.groupsOf(run.self().server()).stream()
+            .filter(group -> group.members().contains(run.self().server()))
+            .allMatch(group -> run.replication().canAnswer(group.id(), map.version()));
   }
 
   /** The map's entry for the current run, if it has one. One that is gone may name any run. */

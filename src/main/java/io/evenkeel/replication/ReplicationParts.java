@@ -1,0 +1,43 @@
+package io.evenkeel.replication;
+
+import io.evenkeel.map.CoordinatorClient;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Headroom;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Network;
+import io.evenkeel.store.ChangeListener;
+import io.evenkeel.store.IndexProgress;
+import io.evenkeel.store.RecordStore;
+import java.util.concurrent.Executor;
+
+/**
+ * What replication works with.
+ *
+ * @param loop should do little else, since heartbeats share it
+ * @param readers runs whatever can wait for the disk
+ * @param headroom is told how late each of the loop's ticks runs
+ */
+public record ReplicationParts(
+    Loop loop,
+    Network network,
+    Calls calls,
+    MapSource maps,
+    CoordinatorClient coordinators,
+    RecordStore store,
+    ChangeListener listener,
+    IndexProgress index,
+    Placer placer,
+    Executor readers,
+    Headroom headroom,
+    Limits limits) {
+  /**
+   * Sizes that trade the time to catch up against the load of doing so.
+   *
+   * @param keptLogBytes how far a member can fall behind in a group and still need no copy
+   * @param copyBytesPerSecond how fast one server sends copies, in all
+   */
+  public record Limits(long keptLogBytes, long copyBytesPerSecond, long copyPieceBytes) {
+    public static final Limits DEFAULT = new Limits(16 << 20, 48 << 20, 512 << 10);
+  }
+}

@@ -1,0 +1,129 @@
+package io.evenkeel.replication.catchup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.evenkeel.map.Replica;
+import io.evenkeel.replication.PeerMessage.CopyPiece;
+import io.evenkeel.replication.PeerMessage.CopyTaken;
+import io.evenkeel.replication.Timing;
+import io.evenkeel.replication.member.Host;
+import io.evenkeel.replication.member.Member;
+import io.evenkeel.store.GroupImage;
+import io.evenkeel.store.GroupState;
+import org.jspecify.annotations.Nullable;
+
+/** Replaces a member's data with the leader's copy. */
+public final class CopyReceiver {
+  private final Member member;
+  private final Host host;
+  private final Runnable onNewLog;
+
+  private @Nullable Replica sender;
+  private long copy;
+  private int next;
+  private int written;
+  private boolean active;
+  private long heardNanos;
+
+  /** It runs the task whenever it has given the member another log. */
+  public CopyReceiver(Member member, Runnable onNewLog) {
+    this.onNewLog = onNewLog;
+    this.member = member;
+    host = member.host;
+  }
+
+  /** Whether the group's data is half replaced. */
+  public boolean active() {
+    return active;
+  }
+
+  public void receive(CopyPiece piece) {
+    boolean sameSender = piece.from().equals(sender);
+    if (piece.number() == 0 && (!sameSender || piece.copy() - copy > 0) && mayBegin()) {
+      begin(piece);
+    }
+    if (!piece.from().equals(sender) || piece.copy() != copy) {
+      return;
+    }
+    heardNanos = host.now();
+    if (piece.number() < written) {
+      acknowledge(piece);
+    } else if (active && piece.number() == next && mapCovers(piece.end())) {
+      next++;
+      write(piece);
+    }
+  }
+
+  /**
+   * A joiner that is pledged may be in sync without knowing it, so a stray piece cannot wipe it.
+   */
+  private boolean mayBegin() {
+    return member.pledge() == null;
+  }
+
+  private boolean mapCovers(@Nullable GroupState end) {
+    return end == null || end.marks().mapVersion() <= host.map.version();
+  }
+
+  private void begin(CopyPiece piece) {
+    sender = piece.from();
+    copy = piece.copy();
+    next = 0;
+    written = 0;
+    active = true;
+    member.suspend();
+    host.store.drop(member.id, () -> {});
+  }
+
+  private void write(CopyPiece piece) {
+    Runnable done = () -> host.loop.execute(() -> written(piece));
+    GroupState end = piece.end();
+    if (end != null) {
+      GroupImage.finishCopy(host.store, member.id, end, done);
+    } else {
+      GroupImage.addToCopy(host.store, piece.rows(), done);
+    }
+  }
+
+  private void written(CopyPiece piece) {
+    if (!active || !piece.from().equals(sender) || piece.copy() != copy) {
+      return;
+    }
+    written++;
+    if (piece.end() != null) {
+      active = false;
+      member.use(true);
+      onNewLog.run();
+    }
+    acknowledge(piece);
+  }
+
+  private void acknowledge(CopyPiece piece) {
+    host.send(
+        piece.from().server(),
+        new CopyTaken(member.id, piece.epoch(), host.self, piece.copy(), piece.number()));
+  }
+
+  public void tick() {
+    if (active) {
+      boolean senderLeads = requireNonNull(sender).server() == member.group().leader();
+      if (!senderLeads || host.ended(sender) || host.now() - heardNanos > Timing.STALL) {
+        abandon();
+      }
+    }
+  }
+
+  /** Gives up on a half-made copy, which leaves the group empty here. */
+  public void abandon() {
+    if (active) {
+      close();
+      member.use(false);
+      onNewLog.run();
+    }
+  }
+
+  public void close() {
+    active = false;
+    written = 0;
+  }
+}

@@ -1,0 +1,137 @@
+package io.evenkeel.replication.catchup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.evenkeel.map.Replica;
+import io.evenkeel.replication.PeerMessage.CopyPiece;
+import io.evenkeel.replication.PeerMessage.CopyTaken;
+import io.evenkeel.replication.Timing;
+import io.evenkeel.replication.member.Host;
+import io.evenkeel.replication.member.Member;
+import io.evenkeel.store.Disk;
+import io.evenkeel.store.GroupImage;
+import io.evenkeel.store.GroupState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends a whole group to a joiner that the log cannot bring up to date, a piece at a time. */
+public final class CopySender {
+  private static final Logger LOG = LoggerFactory.getLogger(CopySender.class);
+  private static final long RESEND = Timing.SECOND;
+
+  private final Member member;
+  private final Host host;
+  private final CopyBudget copies;
+  private final Replica to;
+  private final long copy;
+
+  /** This copy's own pace, which follows the headroom at both ends and so holds up no other. */
+  private final CopyBudget pace;
+
+  private @Nullable GroupImage image;
+  private @Nullable List<Disk.Row> untaken;
+
+  /** Whether another thread is using the image. */
+  private boolean reading;
+
+  private boolean closed;
+  private int number;
+  private long sentNanos;
+  private long takenNanos;
+
+  public CopySender(Member member, Replica to, CopyBudget copies) {
+    this.copies = copies;
+    this.member = member;
+    this.to = to;
+    host = member.host;
+    pace = new CopyBudget(host.loop, host.parts.limits().copyBytesPerSecond());
+    // Later copies from one leader have higher numbers, so a late piece cannot restart an old one.
+    copy = host.now();
+  }
+
+  /** The position that the finished copy is at. */
+  public long position() {
+    return requireNonNull(image).state().applied().position();
+  }
+
+  /** Says whether the copy is still worth going on with. */
+  public boolean tick() {
+    if (image == null) {
+      if (!copies.tryStart(isUrgent())) {
+        return true;
+      }
+      LOG.info("Copying group {} to {}", member.id, host.name(to.server()));
+      image = new GroupImage(host.store, member.id);
+      takenNanos = host.now();
+    }
+    if (untaken == null) {
+      sendNext();
+    } else if (host.now() - sentNanos > RESEND) {
+      send(untaken);
+    }
+    return untaken == null || host.now() - takenNanos < Timing.STALL;
+  }
+
+  /** Says whether the copy is complete. */
+  public boolean receive(CopyTaken taken) {
+    if (untaken == null || taken.copy() != copy || taken.number() != number) {
+      return false;
+    }
+    if (untaken.isEmpty()) {
+      return true;
+    }
+    untaken = null;
+    number++;
+    sendNext();
+    return false;
+  }
+
+  private boolean isUrgent() {
+    return member.group().inSync().size() < 2;
+  }
+
+  private void sendNext() {
+    if (!reading && copies.allows() && pace.allows()) {
+      reading = true;
+      GroupImage source = requireNonNull(image);
+      long bytes = host.parts.limits().copyPieceBytes();
+      host.offLoop(() -> source.next(bytes), this::sendFirstTime);
+    }
+  }
+
+  private void sendFirstTime(List<Disk.Row> rows) {
+    reading = false;
+    if (closed) {
+      requireNonNull(image).close();
+      return;
+    }
+    untaken = rows;
+    long bytes = rows.stream().mapToLong(row -> row.value().length).sum();
+    copies.spend(bytes);
+    pace.spend(isUrgent() ? 0 : (long) (bytes / host.neighbours.leastHeadroom(List.of(to))));
+    takenNanos = host.now();
+    send(rows);
+  }
+
+  private void send(List<Disk.Row> rows) {
+    sentNanos = host.now();
+    GroupState end = rows.isEmpty() ? requireNonNull(image).state() : null;
+    long epoch = member.group().epoch();
+    host.send(
+        to.server(),
+        new CopyPiece(
+            member.id, epoch, host.self, to.bootId(), host.map.version(), copy, number, rows, end));
+  }
+
+  public void close() {
+    closed = true;
+    if (image != null) {
+      copies.finished();
+      if (!reading) {
+        image.close();
+      }
+    }
+  }
+}

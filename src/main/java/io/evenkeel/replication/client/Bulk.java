@@ -1,0 +1,106 @@
+package io.evenkeel.replication.client;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.replication.ClientMessage.Obstacle;
+import io.evenkeel.replication.WriteErrors;
+import io.evenkeel.replication.WriteOp;
+import io.evenkeel.replication.WriteResult;
+import io.evenkeel.wire.Hashes;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Cuts one call's writes into parts by group, and sends each group's parts one after another. */
+final class Bulk {
+  private static final long PART_BYTES = 256 << 10;
+
+  /** A leader may take only the start of a part, and is then sent no more than it may take next. */
+  private static final int LEAST_WRITES = 64;
+
+  private static final int FEW_WRITES = 32;
+
+  private final WriteSender sender;
+  private final List<WriteOp> ops;
+  private final WriteResult[] results;
+  private final CompletableFuture<List<WriteResult>> done;
+  private int unanswered;
+
+  private Bulk(WriteSender sender, List<WriteOp> ops, CompletableFuture<List<WriteResult>> done) {
+    this.sender = sender;
+    this.ops = ops;
+    this.done = done;
+    results = new WriteResult[ops.size()];
+    unanswered = ops.size();
+  }
+
+  /** The positions of each group's writes. It needs no loop, so callers do the hashing. */
+  static Map<Integer, List<Integer>> split(List<WriteOp> ops, ClusterMap map) {
+    var slots = new TreeMap<Integer, List<Integer>>();
+    for (int slot = 0; slot < ops.size(); slot++) {
+      int group = map.groupOf(Hashes.of(ops.get(slot).id())).id();
+      slots.computeIfAbsent(group, _ -> new ArrayList<>()).add(slot);
+    }
+    return slots;
+  }
+
+  static void send(
+      WriteSender sender,
+      List<WriteOp> ops,
+      Map<Integer, List<Integer>> slotsByGroup,
+      CompletableFuture<List<WriteResult>> done) {
+    var bulk = new Bulk(sender, ops, done);
+    slotsByGroup.forEach((group, slots) -> bulk.sendNext(group, slots, slots.size()));
+  }
+
+  private void sendNext(int group, List<Integer> slots, int most) {
+    var taken = new ArrayList<WriteOp>();
+    long indexId = ops.get(slots.getFirst()).indexId();
+    long bytes = 0;
+    for (int slot : slots.subList(0, Math.min(most, slots.size()))) {
+      WriteOp op = ops.get(slot);
+      if (op.indexId() != indexId || (!taken.isEmpty() && bytes + bytes(op) > PART_BYTES)) {
+        break;
+      }
+      taken.add(op);
+      bytes += bytes(op);
+    }
+    sender
+        .send(group, indexId, taken, bytes, ops.size() > FEW_WRITES)
+        .thenAccept(some -> answered(group, slots, some));
+  }
+
+  private void answered(int group, List<Integer> slots, List<WriteResult> some) {
+    record(slots, some);
+    List<Integer> rest = slots.subList(some.size(), slots.size());
+    if (rest.isEmpty()) {
+      return;
+    }
+    // Waiting as long again for each later part would hold up the whole bulk for minutes. And
+    // a client that resends the failed writes would put them after later ones to the same ids.
+    if (some.getFirst() instanceof WriteResult.Failed failed && failed.status() > 409) {
+      WriteResult refused =
+          failed.isUnknown() ? WriteErrors.refused(group, Obstacle.NOT_LEADER) : failed;
+      record(rest, Collections.nCopies(rest.size(), refused));
+    } else {
+      sendNext(group, rest, Math.max(LEAST_WRITES, 4 * some.size()));
+    }
+  }
+
+  private void record(List<Integer> slots, List<WriteResult> some) {
+    for (int i = 0; i < some.size(); i++) {
+      results[slots.get(i)] = some.get(i);
+    }
+    unanswered -= some.size();
+    if (unanswered == 0) {
+      done.complete(List.of(results));
+    }
+  }
+
+  private static long bytes(WriteOp op) {
+    byte[] source = op.source();
+    return 64 + op.id().length() + 8L * op.words().length + (source == null ? 0 : source.length);
+  }
+}

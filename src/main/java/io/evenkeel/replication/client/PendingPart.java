@@ -1,0 +1,132 @@
+package io.evenkeel.replication.client;
+
+import io.evenkeel.replication.ClientMessage.Obstacle;
+import io.evenkeel.replication.ClientMessage.Part;
+import io.evenkeel.replication.ClientMessage.Verdict;
+import io.evenkeel.replication.Timing;
+import io.evenkeel.replication.Versions;
+import io.evenkeel.replication.WriteErrors;
+import io.evenkeel.replication.WriteResult;
+import io.evenkeel.store.Receipt;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A part that a router has yet to answer, and what it knows of its attempts. */
+final class PendingPart {
+  /** How long a part may wait for moves to make room for it. */
+  private static final long BALANCE_WAIT = 10 * Timing.SECOND;
+
+  final Part part;
+  final long bytes;
+  final long createdNanos;
+  final CompletableFuture<List<WriteResult>> results = new CompletableFuture<>();
+
+  /** The attempts that were not declined, and so may have been admitted. */
+  private final Set<Long> open = new HashSet<>();
+
+  private long lastExpiryNanos;
+  private long startedNanos;
+  private long heardNanos;
+  private long busyNanos;
+  private long dueNanos;
+  private long pauseNanos = 5 * Timing.MILLI;
+  private long lastAttempt = -1;
+  private long sentEpoch;
+  private Obstacle obstacle = Obstacle.NOT_LEADER;
+
+  PendingPart(Part part, long bytes, long nowNanos) {
+    this.part = part;
+    this.bytes = bytes;
+    createdNanos = nowNanos;
+  }
+
+  void start(long nowNanos) {
+    startedNanos = nowNanos;
+    heardNanos = nowNanos;
+    busyNanos = nowNanos;
+    dueNanos = nowNanos;
+  }
+
+  /** Whether to send it: it was declined, or got no answer, or its group has changed since. */
+  boolean due(long nowNanos, long epoch) {
+    return !overdue(nowNanos) && (nowNanos - dueNanos >= 0 || epoch != sentEpoch);
+  }
+
+  void sent(long attempt, long epoch, long nowNanos) {
+    open.add(attempt);
+    lastAttempt = attempt;
+    sentEpoch = epoch;
+    lastExpiryNanos = nowNanos + Timing.ADMISSION;
+    dueNanos = nowNanos + Timing.SECOND * Math.min(open.size(), 4);
+  }
+
+  void reassured(long nowNanos) {
+    heardNanos = nowNanos;
+    dueNanos = nowNanos + Timing.SECOND;
+  }
+
+  /** How long no leader has said that it holds the part. */
+  long unheardFor(long nowNanos) {
+    return nowNanos - heardNanos;
+  }
+
+  /** Returns the pause before the next attempt. */
+  long declined(long attempt, Obstacle why, long nowNanos) {
+    open.remove(attempt);
+    if (attempt == lastAttempt) {
+      obstacle = why;
+      busyNanos = isBusy() ? nowNanos : busyNanos;
+      // A part that waits for balance has had its pause at the leader.
+      pauseNanos =
+          why == Obstacle.UNEVEN ? Timing.MILLI : Math.min(2 * pauseNanos, 250 * Timing.MILLI);
+      dueNanos = nowNanos + pauseNanos;
+    }
+    return pauseNanos;
+  }
+
+  private boolean isBusy() {
+    return obstacle == Obstacle.OVERLOADED
+        || obstacle == Obstacle.UNEVEN
+        || obstacle == Obstacle.EXPIRED;
+  }
+
+  private boolean overdue(long nowNanos) {
+    boolean declinedLast = !open.contains(lastAttempt);
+    boolean hopeless = open.isEmpty() || (declinedLast && obstacle == Obstacle.TOO_FEW_REPLICAS);
+    // Time spent waiting for a busy leader is no part of a failover.
+    long leaderless = Math.min(unheardFor(nowNanos), nowNanos - busyNanos);
+    return obstacle.isIndexChange()
+        || (obstacle == Obstacle.UNEVEN && declinedLast && nowNanos - startedNanos > BALANCE_WAIT)
+        || (hopeless && !isBusy() && leaderless > Timing.REFUSAL)
+        || unheardFor(nowNanos) > Timing.WRITE_DEADLINE
+        || nowNanos - startedNanos > Timing.LONGEST_WRITE;
+  }
+
+  /** The failure to report, once no attempt is worth making and none can still be admitted. */
+  WriteResult.@Nullable Failed failure(long nowNanos) {
+    if (!overdue(nowNanos)) {
+      return null;
+    }
+    if (open.isEmpty()) {
+      return WriteErrors.refused(part.group(), obstacle);
+    }
+    return nowNanos - lastExpiryNanos >= 0 ? WriteErrors.unknown(part.group()) : null;
+  }
+
+  void fail(WriteResult.Failed failure) {
+    results.complete(Collections.nCopies(part.ops().size(), failure));
+  }
+
+  void acknowledge(Verdict.Done done) {
+    var all = new ArrayList<WriteResult>(part.ops().size());
+    for (Receipt.Item item : done.receipt().items()) {
+      all.add(Versions.result(part.ops().get(all.size()), item, done.copies()));
+    }
+    results.complete(all);
+  }
+}

@@ -1,0 +1,294 @@
+package io.evenkeel.replication.client;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.replication.ClientMessage.ReadIds;
+import io.evenkeel.replication.ClientMessage.ReadReply;
+import io.evenkeel.replication.ClientMessage.Wanted;
+import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.Timing;
+import io.evenkeel.replication.client.PendingRead.Lookup;
+import io.evenkeel.replication.reads.Reads;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Lateness;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Network;
+import io.evenkeel.runtime.WatchedClock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads listings by id for every caller on a router. The ids that are waiting travel together, one
+ * message to a server. An id whose message is {@linkplain Lateness overdue}, or that its server
+ * cannot vouch for, goes to the next member, and the first answer stands.
+ */
+final class ReadSender {
+  private static final Duration SWEEP = Duration.ofMillis(10);
+  private static final long FORGOTTEN = 10 * Timing.SECOND;
+  private static final int IDS_PER_MESSAGE = 256;
+
+  /** What a message weighs in the retry budget, against a frame of searches. */
+  private static final double WEIGHT = 0.1;
+
+  /** A message may go through a forwarder. */
+  private static final int HOPS = 2;
+
+  /** The usual time is a moving average over about this many messages. */
+  private static final int MESSAGES_AVERAGED = 64;
+
+  /** Slower replies come from some fault, and must not make the next fault harder to see. */
+  private static final long SLOWEST_USUAL = 40 * Timing.MILLI;
+
+  private record Destination(int server, long indexId, long excerptNumber, boolean bulky) {}
+
+  /** A message that has no reply yet. */
+  private static final class Sent {
+    final Destination to;
+    final long atNanos;
+    final List<Lookup> lookups;
+    Lateness.@Nullable Debt debt;
+    boolean retried;
+
+    Sent(Destination to, long atNanos, List<Lookup> lookups) {
+      this.to = to;
+      this.atNanos = atNanos;
+      this.lookups = lookups;
+    }
+  }
+
+  private final Loop loop;
+  private final WatchedClock watched;
+  private final Network network;
+  private final Lateness lateness;
+  private final MapSource maps;
+  private final ListingCache cache;
+  private final Queue<PendingRead> arrivals = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean flushDue = new AtomicBoolean();
+  private final Map<Destination, List<Lookup>> outbox = new LinkedHashMap<>();
+  private final LinkedHashMap<Long, Sent> sent = new LinkedHashMap<>();
+  private final List<PendingRead> reads = new ArrayList<>();
+
+  /** The ids that every member has refused, which wait for the next sweep. */
+  private final List<Lookup> postponed = new ArrayList<>();
+
+  private long usualNanos;
+  private long nextNumber;
+  private boolean sweeping;
+
+  ReadSender(Loop loop, Network network, Lateness lateness, MapSource maps, ListingCache cache) {
+    this.cache = cache;
+    this.loop = loop;
+    this.network = network;
+    this.lateness = lateness;
+    this.maps = maps;
+    watched = new WatchedClock(loop);
+    // A random start keeps a reply meant for an earlier run from matching a message of this one.
+    nextNumber = loop.random().nextLong() >>> 2;
+    network.listen(ReadReply.class, loop, this::receive);
+    network.onUnreachable(loop, this::unreachable);
+  }
+
+  /** Any thread may call this. */
+  void submit(PendingRead read) {
+    arrivals.add(read);
+    if (flushDue.compareAndSet(false, true)) {
+      loop.execute(this::takeArrivals);
+    }
+  }
+
+  private void takeArrivals() {
+    flushDue.set(false);
+    ClusterMap map = maps.current();
+    var cached = new ArrayList<Lookup>();
+    for (PendingRead read; (read = arrivals.poll()) != null; ) {
+      reads.add(read);
+      for (Lookup lookup : read.lookups) {
+        lookup.kept = cache.find(read.indexId, lookup.id, lookup.hash, read.excerptNumber);
+        if (lookup.kept == null) {
+          route(map, lookup);
+        } else {
+          cached.add(lookup);
+        }
+      }
+    }
+    cached.forEach(lookup -> route(map, lookup));
+    flush(map);
+    if (!sweeping) {
+      sweeping = true;
+      loop.schedule(SWEEP, this::sweep);
+    }
+  }
+
+  private void route(ClusterMap map, Lookup lookup) {
+    lookup.lastServer = choose(map, map.group(lookup.group), lookup);
+    lookup.tries++;
+    outbox
+        .computeIfAbsent(destination(lookup.lastServer, lookup.read), _ -> new ArrayList<>())
+        .add(lookup);
+  }
+
+  private static Destination destination(int server, PendingRead read) {
+    return new Destination(server, read.indexId, read.excerptNumber, read.isLarge());
+  }
+
+  /**
+   * The leader first, which never waits for a write and keeps the listing in its page cache; then
+   * each member in turn. A cached listing needs no disk, so it rides with any member's message.
+   */
+  private int choose(ClusterMap map, Group group, Lookup lookup) {
+    if (lookup.tries == 0 && lookup.kept != null) {
+      for (var replica : group.inSync()) {
+        if (outbox.containsKey(destination(replica.server(), lookup.read))
+            && promising(map, group, replica.server())) {
+          return replica.server();
+        }
+      }
+    }
+    if (lookup.tries == 0 && promising(map, group, group.leader())) {
+      return group.leader();
+    }
+    List<Integer> servers = group.inSyncServers();
+    int next = servers.indexOf(lookup.tries == 0 ? group.leader() : lookup.lastServer) + 1;
+    for (int i = 0; i < servers.size() && lookup.tries < servers.size() - 1; i++) {
+      int server = servers.get((next + i) % servers.size());
+      if (server != lookup.lastServer && promising(map, group, server)) {
+        return server;
+      }
+    }
+    return servers.get(next % servers.size());
+  }
+
+  private boolean promising(ClusterMap map, Group group, int server) {
+    return map.serves(server, group) && !lateness.isLate(map.server(server).address());
+  }
+
+  private void flush(ClusterMap map) {
+    outbox.forEach(
+        (to, all) -> {
+          for (int from = 0; from < all.size(); from += IDS_PER_MESSAGE) {
+            send(map, to, all.subList(from, Math.min(all.size(), from + IDS_PER_MESSAGE)));
+          }
+        });
+    outbox.clear();
+  }
+
+  private void send(ClusterMap map, Destination to, List<Lookup> lookups) {
+    var ids = new ArrayList<Wanted>(lookups.size());
+    lookups.forEach(lookup -> ids.add(lookup.wanted()));
+    sent.put(nextNumber, new Sent(to, watched.nowNanos(), lookups));
+    lateness.budget().earn(WEIGHT);
+    network.send(
+        map.server(to.server).address(),
+        new ReadIds(nextNumber++, to.indexId, lookups.getFirst().read.excerpt, ids, to.bulky));
+  }
+
+  private void receive(Address from, ReadReply reply) {
+    maps.heard(from, reply.mapVersion());
+    Sent message = sent.remove(reply.number());
+    if (message == null) {
+      return;
+    }
+    if (message.debt != null) {
+      message.debt.settle();
+    }
+    if (!message.to.bulky) {
+      long tookNanos = Math.min(watched.nowNanos() - message.atNanos, SLOWEST_USUAL);
+      usualNanos += (tookNanos - usualNanos) / MESSAGES_AVERAGED;
+    }
+    ClusterMap map = maps.current();
+    for (int i = 0; i < message.lookups.size(); i++) {
+      Lookup lookup = message.lookups.get(i);
+      if (lookup.open()) {
+        ReadResult result =
+            cache.resolve(lookup.read.excerptNumber, lookup.kept, reply.findings().get(i));
+        answer(map, lookup, message.to.server, result);
+      }
+    }
+    flush(map);
+  }
+
+  private void answer(ClusterMap map, Lookup lookup, int server, ReadResult result) {
+    if (!(result instanceof ReadResult.Unconfirmed)) {
+      lookup.read.accept(lookup.slot, result);
+    } else if (server == lookup.lastServer) {
+      if (lookup.tries < map.group(lookup.group).inSync().size()) {
+        route(map, lookup);
+      } else {
+        lookup.dueNanos =
+            watched.nowNanos() + Math.min(lookup.tries * Timing.MILLI, allowanceNanos());
+        postponed.add(lookup);
+      }
+    }
+  }
+
+  private void unreachable(Address address) {
+    ClusterMap map = maps.current();
+    var lost = new ArrayList<Sent>();
+    sent.values()
+        .removeIf(each -> map.server(each.to.server).address().equals(address) && lost.add(each));
+    if (!lost.isEmpty()) {
+      lateness.unreachable(address, true);
+    }
+    for (Sent message : lost) {
+      message.lookups.stream()
+          .filter(Lookup::open)
+          .forEach(each -> answer(map, each, message.to.server, ReadResult.UNCONFIRMED));
+    }
+    flush(map);
+  }
+
+  private void sweep() {
+    ClusterMap map = maps.current();
+    long realNanos = loop.nowNanos();
+    for (PendingRead read : List.copyOf(reads)) {
+      if (realNanos - read.deadlineNanos >= 0 || Reads.isReplaced(map, read.indexId)) {
+        read.finish();
+      }
+    }
+    reads.removeIf(read -> read.done.isDone());
+    long now = watched.nowNanos();
+    sent.values().removeIf(message -> message.retried && now - message.atNanos > FORGOTTEN);
+    sent.values().forEach(message -> retryIfOverdue(map, message, now));
+    for (Lookup lookup : postponed) {
+      if (lookup.open() && now >= lookup.dueNanos) {
+        route(map, lookup);
+      }
+    }
+    postponed.removeIf(lookup -> !lookup.open() || now >= lookup.dueNanos);
+    flush(map);
+    sweeping = !reads.isEmpty();
+    if (sweeping) {
+      loop.schedule(SWEEP, this::sweep);
+    }
+  }
+
+  /** A large read takes long wherever it goes, so it is given longer and makes nobody late. */
+  private void retryIfOverdue(ClusterMap map, Sent message, long now) {
+    if (message.retried || now - message.atNanos < allowanceNanos() * (message.to.bulky ? 4 : 1)) {
+      return;
+    }
+    int server = message.to.server;
+    if (message.debt == null && !message.to.bulky) {
+      message.debt = lateness.overdue(map.server(server).address(), true);
+    }
+    List<Lookup> waiting =
+        message.lookups.stream().filter(each -> each.open() && each.lastServer == server).toList();
+    if (waiting.isEmpty() || lateness.budget().allowsMore()) {
+      lateness.budget().spend(waiting.isEmpty() ? 0 : WEIGHT);
+      message.retried = true;
+      waiting.forEach(lookup -> route(map, lookup));
+    }
+  }
+
+  private long allowanceNanos() {
+    return Lateness.allowanceNanos(usualNanos, HOPS);
+  }
+}

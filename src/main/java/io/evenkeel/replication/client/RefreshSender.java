@@ -1,0 +1,97 @@
+package io.evenkeel.replication.client;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.replication.ClientMessage.AwaitSearchable;
+import io.evenkeel.replication.ClientMessage.Searchable;
+import io.evenkeel.replication.Timing;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Loop;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks the in-sync members of some groups to say when they can search what they have applied. A
+ * write is applied at all of them before it is acknowledged, so no position needs to be named. A
+ * member that has just joined is either in the map that the others reply with, or shows everything
+ * before it first answers.
+ */
+final class RefreshSender {
+  private static final Duration CHECK = Duration.ofMillis(200);
+
+  private final Loop loop;
+  private final Calls calls;
+  private final MapSource maps;
+
+  RefreshSender(Loop loop, Calls calls, MapSource maps) {
+    this.loop = loop;
+    this.calls = calls;
+    this.maps = maps;
+  }
+
+  /** Gives the names of the servers that are still in sync and have not answered in time. */
+  CompletableFuture<List<String>> await(Collection<Integer> groups) {
+    var wait = new Wait(groups, loop.nowNanos() + Timing.REFRESH_DEADLINE.toNanos());
+    loop.execute(wait::check);
+    return wait.done;
+  }
+
+  private final class Wait {
+    final CompletableFuture<List<String>> done = new CompletableFuture<>();
+    private final Collection<Integer> groups;
+
+    private final long deadlineNanos;
+    private final Set<Integer> confirmed = new HashSet<>();
+    private final Set<Integer> asked = new HashSet<>();
+    private final Set<Integer> missing = new TreeSet<>();
+    private long newestMap;
+
+    Wait(Collection<Integer> groups, long deadlineNanos) {
+      this.groups = groups;
+
+      this.deadlineNanos = deadlineNanos;
+    }
+
+    void check() {
+      if (done.isDone()) {
+        return;
+      }
+      ClusterMap map = maps.current();
+      missing.clear();
+      groups.forEach(group -> missing.addAll(map.group(group).inSyncServers()));
+      missing.removeAll(confirmed);
+      if ((missing.isEmpty() && map.version() >= newestMap)
+          || loop.nowNanos() - deadlineNanos >= 0) {
+        done.complete(missing.stream().map(server -> map.server(server).name()).toList());
+        return;
+      }
+      missing.stream().filter(asked::add).forEach(server -> ask(map.server(server)));
+      loop.schedule(CHECK, this::check);
+    }
+
+    private void ask(ServerInfo server) {
+      calls
+          .call(server.address(), new AwaitSearchable(), Timing.REFRESH_DEADLINE.dividedBy(3))
+          .whenCompleteAsync((reply, _) -> answered(server, reply), loop);
+    }
+
+    private void answered(ServerInfo server, @Nullable Searchable reply) {
+      asked.remove(server.id());
+      if (reply == null) {
+        return;
+      }
+      maps.heard(server.address(), reply.mapVersion());
+      newestMap = Math.max(newestMap, reply.mapVersion());
+      if (confirmed.add(server.id()) && missing.remove(server.id()) && missing.isEmpty()) {
+        maps.atLeast(newestMap).thenRunAsync(this::check, loop);
+      }
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package io.evenkeel.replication.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.replication.ClientMessage.ScanGroup;
+import io.evenkeel.replication.DocumentClient;
+import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.ScanPage;
+import io.evenkeel.replication.WriteErrors;
+import io.evenkeel.replication.WriteOp;
+import io.evenkeel.replication.WriteResult;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Network;
+import io.evenkeel.store.Excerpt;
+import io.evenkeel.wire.Hashes;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/** The {@link DocumentClient} that talks to the servers. A node has at most one. */
+public final class RemoteDocuments implements DocumentClient {
+  private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(3);
+  private static final long CACHE_BYTES =
+      Long.getLong("evenkeel.listingCacheBytes", Runtime.getRuntime().maxMemory() / 8);
+  private static final int SCAN_TRIES = 8;
+  private static final Duration RETRY = Duration.ofMillis(500);
+
+  private final Loop loop;
+  private final Calls calls;
+  private final MapSource maps;
+  private final WriteSender writes;
+  private final ReadSender reads;
+  private final RefreshSender refreshes;
+  private final PendingRead.Gathered gathered = new PendingRead.Gathered();
+  private final Excerpts excerpts = new Excerpts();
+
+  /** Reads by id run on {@code readLoop}, where writes and the map do not hold them up. */
+  public RemoteDocuments(Loop loop, Loop readLoop, Network network, Calls calls, MapSource maps) {
+    this.loop = loop;
+    this.calls = calls;
+    this.maps = maps;
+    writes = new WriteSender(loop, network, maps);
+    reads =
+        new ReadSender(readLoop, network, calls.lateness(), maps, new ListingCache(CACHE_BYTES));
+    refreshes = new RefreshSender(loop, calls, maps);
+  }
+
+  @Override
+  public CompletableFuture<List<WriteResult>> write(List<WriteOp> ops) {
+    ClusterMap map = maps.current();
+    if (ops.isEmpty() || !map.laidOut()) {
+      return completedFuture(Collections.nCopies(ops.size(), notLaidOut()));
+    }
+    var done = new CompletableFuture<List<WriteResult>>();
+    Map<Integer, List<Integer>> slots = Bulk.split(ops, map);
+    loop.execute(() -> Bulk.send(writes, ops, slots, done));
+    return done;
+  }
+
+  @Override
+  public CompletableFuture<List<ReadResult>> read(
+      long indexId, List<String> ids, Excerpt excerpt, Duration timeout) {
+    ClusterMap map = maps.current();
+    if (ids.isEmpty() || !map.laidOut()) {
+      return completedFuture(Collections.nCopies(ids.size(), ReadResult.UNCONFIRMED));
+    }
+    var read =
+        new PendingRead(
+            gathered,
+            map,
+            indexId,
+            ids,
+            excerpt,
+            excerpts.numberOf(excerpt),
+            loop.nowNanos() + timeout.toNanos());
+    reads.submit(read);
+    return read.done;
+  }
+
+  @Override
+  public CompletableFuture<ScanPage> scan(long indexId, long fromHash, long lastHash, int limit) {
+    ClusterMap map = maps.current();
+    if (!map.laidOut()) {
+      return CompletableFuture.failedFuture(notLaidOut().toException());
+    }
+    int group = map.groupOf(fromHash).id();
+    var page = new CompletableFuture<ScanPage>();
+    scan(new ScanGroup(group, indexId, fromHash, lastHash, limit), 0, page);
+    return page;
+  }
+
+  private void scan(ScanGroup request, int tries, CompletableFuture<ScanPage> page) {
+    ClusterMap map = maps.current();
+    List<Integer> servers = map.group(request.group()).inSyncServers();
+    Address address = map.server(servers.get(tries % servers.size())).address();
+    calls
+        .call(address, request, SCAN_TIMEOUT)
+        .whenCompleteAsync(
+            (found, failure) -> {
+              if (failure == null) {
+                page.complete(found);
+              } else if (tries + 1 < SCAN_TRIES) {
+                loop.schedule(
+                    tries == 0 ? Duration.ZERO : RETRY, () -> scan(request, tries + 1, page));
+              } else {
+                page.completeExceptionally(WriteErrors.unreadable(request.group()));
+              }
+            },
+            loop);
+  }
+
+  @Override
+  public CompletableFuture<List<String>> awaitSearchable(Collection<String> ids) {
+    ClusterMap map = maps.current();
+    if (!map.laidOut()) {
+      return completedFuture(List.of());
+    }
+    var groups = new TreeSet<Integer>();
+    ids.forEach(id -> groups.add(map.groupOf(Hashes.of(id)).id()));
+    return refreshes.await(groups);
+  }
+
+  @Override
+  public CompletableFuture<List<String>> refreshAll() {
+    return refreshes.await(maps.current().groups().stream().map(Group::id).toList());
+  }
+
+  private static WriteResult.Failed notLaidOut() {
+    return WriteErrors.unavailable("the cluster's first servers have not all started yet");
+  }
+}

@@ -1,0 +1,256 @@
+package io.evenkeel.replication.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.replication.ClientMessage.Obstacle;
+import io.evenkeel.replication.ClientMessage.Part;
+import io.evenkeel.replication.ClientMessage.Verdict;
+import io.evenkeel.replication.ClientMessage.WriteAttempt;
+import io.evenkeel.replication.ClientMessage.WriteReply;
+import io.evenkeel.replication.Timing;
+import io.evenkeel.replication.WriteErrors;
+import io.evenkeel.replication.WriteOp;
+import io.evenkeel.replication.WriteResult;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Network;
+import io.evenkeel.store.RequestId;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Gets parts to their groups' leaders, and retries each until it is acknowledged, refused or past
+ * hope. Each group has its own window, so one that is stalled holds up no other.
+ */
+final class WriteSender {
+  private static final long WINDOW_BYTES = 512 << 10;
+  private static final long ATTEMPT_BYTES = 256 << 10;
+  private static final long ASK_AGAIN = 200 * Timing.MILLI;
+
+  /**
+   * Small requests have a window of their own, so that bulks that have to wait do not hold them.
+   */
+  private record Lane(int group, boolean bulk) {}
+
+  private static final class Window {
+    final ArrayDeque<PendingPart> waiting = new ArrayDeque<>();
+    long bytes;
+  }
+
+  private final Loop loop;
+  private final Network network;
+  private final MapSource maps;
+  private final ServerClocks clocks;
+  private final long router;
+  private final Map<Lane, Window> windows = new HashMap<>();
+  private final Map<RequestId, PendingPart> active = new LinkedHashMap<>();
+  private final Set<PendingPart> unsent = new LinkedHashSet<>();
+  private final Map<Integer, Long> askedNanos = new HashMap<>();
+  private long nextNumber;
+  private boolean flushDue;
+  private boolean sweeping;
+
+  WriteSender(Loop loop, Network network, MapSource maps) {
+    this.loop = loop;
+    this.network = network;
+    this.maps = maps;
+    clocks = new ServerClocks(loop);
+    router = loop.random().nextLong();
+    network.listen(WriteReply.class, loop, this::receive);
+    network.onUnreachable(loop, this::unreachable);
+    maps.subscribe(loop, _ -> review());
+  }
+
+  CompletableFuture<List<WriteResult>> send(
+      int group, long indexId, List<WriteOp> ops, long bytes, boolean bulk) {
+    var part = new Part(new RequestId(router, nextNumber++), group, indexId, ops, bulk);
+    var pending = new PendingPart(part, bytes, loop.nowNanos());
+    Window window = windows.computeIfAbsent(new Lane(group, bulk), _ -> new Window());
+    window.waiting.add(pending);
+    fill(window);
+    if (!sweeping) {
+      sweeping = true;
+      loop.schedule(Timing.TICK, this::sweep);
+    }
+    return pending.results;
+  }
+
+  private void fill(Window window) {
+    while (window.bytes < WINDOW_BYTES && !window.waiting.isEmpty()) {
+      PendingPart pending = window.waiting.remove();
+      if (loop.nowNanos() - pending.createdNanos > Timing.WRITE_DEADLINE) {
+        pending.fail(WriteErrors.refused(pending.part.group(), Obstacle.OVERLOADED));
+      } else {
+        window.bytes += pending.bytes;
+        pending.start(loop.nowNanos());
+        active.put(pending.part.request(), pending);
+        sendSoon(pending);
+      }
+    }
+  }
+
+  private void finish(PendingPart pending) {
+    active.remove(pending.part.request());
+    unsent.remove(pending);
+    Window window =
+        requireNonNull(windows.get(new Lane(pending.part.group(), pending.part.bulk())));
+    window.bytes -= pending.bytes;
+    fill(window);
+  }
+
+  private void sendSoon(PendingPart pending) {
+    unsent.add(pending);
+    flushSoon();
+  }
+
+  /** Sends after the tasks that are already waiting, so that their parts travel together. */
+  private void flushSoon() {
+    if (!flushDue && !unsent.isEmpty()) {
+      flushDue = true;
+      loop.execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    flushDue = false;
+    ClusterMap map = maps.current();
+    var byLeader = new TreeMap<Integer, List<PendingPart>>();
+    for (PendingPart pending : unsent) {
+      int leader = map.group(pending.part.group()).leader();
+      byLeader.computeIfAbsent(leader, _ -> new ArrayList<>()).add(pending);
+    }
+    byLeader.forEach((leader, parts) -> sendTo(map, map.server(leader), parts));
+  }
+
+  private void sendTo(ClusterMap map, ServerInfo leader, List<PendingPart> all) {
+    long now = loop.nowNanos();
+    Long expiry = clocks.before(leader.replica(), now + Timing.ADMISSION);
+    if (expiry == null) {
+      ask(leader);
+      return;
+    }
+    for (Iterator<PendingPart> rest = all.iterator(); rest.hasNext(); ) {
+      var attempt = new RequestId(router, nextNumber++);
+      var parts = new ArrayList<Part>();
+      for (long bytes = 0; bytes < ATTEMPT_BYTES && rest.hasNext(); ) {
+        PendingPart pending = rest.next();
+        long epoch = map.group(pending.part.group()).epoch();
+        unsent.remove(pending);
+        if (pending.due(now, epoch)) {
+          pending.sent(attempt.number(), epoch, now);
+          parts.add(pending.part);
+          bytes += pending.bytes;
+        }
+      }
+      network.send(
+          leader.address(),
+          new WriteAttempt(attempt, leader.bootId(), expiry, map.version(), parts));
+    }
+  }
+
+  /** Asks a server for its clock and its map version. */
+  private void ask(ServerInfo server) {
+    Long last = askedNanos.get(server.id());
+    if (last == null || loop.nowNanos() - last > ASK_AGAIN) {
+      askedNanos.put(server.id(), loop.nowNanos());
+      var attempt = new RequestId(router, nextNumber++);
+      network.send(
+          server.address(), new WriteAttempt(attempt, 0, 0, maps.current().version(), List.of()));
+    }
+  }
+
+  private void receive(Address from, WriteReply reply) {
+    maps.heard(from, reply.mapVersion());
+    if (reply.attempt().router() != router) {
+      return;
+    }
+    clocks.heard(reply.from(), reply.nowNanos());
+    for (Verdict verdict : reply.verdicts()) {
+      switch (verdict) {
+        case Verdict.Done done -> {
+          PendingPart pending = active.get(done.receipt().request());
+          if (pending != null) {
+            finish(pending);
+            pending.acknowledge(done);
+          }
+        }
+        case Verdict.Waiting(RequestId request) -> {
+          PendingPart pending = active.get(request);
+          if (pending != null) {
+            pending.reassured(loop.nowNanos());
+          }
+        }
+        case Verdict.Declined(RequestId request, Obstacle obstacle) -> {
+          PendingPart pending = active.get(request);
+          if (pending != null) {
+            // The caller hears of a changed index only once it can find the change in the map.
+            boolean early =
+                obstacle.isIndexChange() && maps.current().version() < reply.mapVersion();
+            long pause =
+                pending.declined(
+                    reply.attempt().number(),
+                    early ? Obstacle.NOT_LEADER : obstacle,
+                    loop.nowNanos());
+            loop.schedule(Duration.ofNanos(pause), () -> review(pending));
+          }
+        }
+      }
+    }
+    flushSoon();
+  }
+
+  /** Without a reading nothing is sent, so later writes can be refused and not left unknown. */
+  private void unreachable(Address address) {
+    ClusterMap map = maps.current();
+    clocks.forget(id -> id < map.servers().size() && map.server(id).address().equals(address));
+  }
+
+  private void sweep() {
+    review();
+    sweeping = !active.isEmpty();
+    if (sweeping) {
+      loop.schedule(Timing.TICK, this::sweep);
+    }
+  }
+
+  private void review() {
+    List.copyOf(active.values()).forEach(this::review);
+  }
+
+  private void review(PendingPart pending) {
+    if (pending.results.isDone()) {
+      return;
+    }
+    long now = loop.nowNanos();
+    ClusterMap map = maps.current();
+    Group group = map.group(pending.part.group());
+    WriteResult.Failed failure = pending.failure(now);
+    if (failure != null) {
+      finish(pending);
+      pending.fail(failure);
+      return;
+    }
+    if (pending.due(now, group.epoch())) {
+      sendSoon(pending);
+    }
+    if (pending.unheardFor(now) > Timing.SECOND) {
+      clocks.forgetIfOlder(group.leader(), Timing.SECOND);
+      // The leader may have been replaced, and its peers would know first.
+      group.members().forEach(member -> ask(map.server(member)));
+    }
+  }
+}

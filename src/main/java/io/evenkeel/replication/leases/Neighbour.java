@@ -1,0 +1,130 @@
+package io.evenkeel.replication.leases;
+
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.replication.PeerMessage.Health;
+import io.evenkeel.replication.PeerMessage.Heartbeat;
+import io.evenkeel.replication.PeerMessage.LeaseRequest;
+import io.evenkeel.replication.Timing;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** The leases between this server and one run of another, and what was last heard from it. */
+final class Neighbour {
+  /**
+   * When a lease ends.
+   *
+   * @param pairNanos the same in an in-sync set of two
+   */
+  record LeaseEnd(long nanos, long pairNanos) {
+    /** One that is over by now, extension and all. */
+    static LeaseEnd longBefore(long nowNanos) {
+      long nanos = nowNanos - Timing.promise(Timing.EXTENSION);
+      return new LeaseEnd(nanos, nanos);
+    }
+
+    private LeaseEnd renewed(long from, long lengthNanos, long pairLengthNanos) {
+      long pair = from + pairLengthNanos;
+      return new LeaseEnd(from + lengthNanos, pair - pairNanos > 0 ? pair : pairNanos);
+    }
+  }
+
+  private record Grant(long mapVersion, LeaseRequest request) {}
+
+  final ServerInfo server;
+
+  /** This server's lease from the neighbour. */
+  LeaseEnd held;
+
+  /** The neighbour's lease from this server, as long as it must be honoured. */
+  LeaseEnd promised;
+
+  /** When the last request that it answered was made. Its silence counts from then. */
+  long answeredNanos;
+
+  /** How much of its silence passed while this server was itself stalled. */
+  long excusedNanos;
+
+  /** Whether its connection broke while it was answering, as when a process is killed. */
+  boolean hungUp;
+
+  boolean answeredEarly;
+  long mapVersion;
+  Health health = Health.WELL;
+  float headroom = 1;
+
+  private final ArrayDeque<Grant> awaitingMap = new ArrayDeque<>();
+  private @Nullable LeaseRequest theirRequest;
+  private @Nullable LeaseRequest lastGranted;
+  private long receivedNanos;
+  private long resumedNanos;
+
+  Neighbour(ServerInfo server, long nowNanos) {
+    this.server = server;
+    answeredNanos = nowNanos + Timing.FIRST_CONTACT;
+    held = LeaseEnd.longBefore(nowNanos);
+    promised = held;
+  }
+
+  boolean hasAnswered() {
+    return lastGranted != null;
+  }
+
+  /** Its patience when it was last heard, which it adds to the lease that it asks for. */
+  long patienceNanos() {
+    return theirRequest == null || hungUp ? 0 : theirRequest.pairNanos() - Timing.PAIR_LEASE;
+  }
+
+  /** Notes that this server has just come out of a stall of that length. */
+  void excuse(long stallNanos, long nowNanos) {
+    excusedNanos += stallNanos;
+    resumedNanos = nowNanos;
+  }
+
+  /** Grants the last lease that it asked for, if it has asked. */
+  @Nullable LeaseRequest grant() {
+    if (theirRequest != null) {
+      promised =
+          promised.renewed(
+              receivedNanos,
+              Timing.promise(Timing.LEASE),
+              Timing.promise(theirRequest.pairNanos()));
+    }
+    return theirRequest;
+  }
+
+  void heard(Heartbeat beat, long nowNanos) {
+    if (theirRequest == null || beat.asked().nanos() - theirRequest.nanos() >= 0) {
+      theirRequest = beat.asked();
+      receivedNanos = nowNanos;
+      health = beat.health();
+      headroom = beat.headroom();
+      mapVersion = Math.max(mapVersion, beat.mapVersion());
+    }
+  }
+
+  /** Takes a grant, and returns how much later than usual it came. An old one is not late. */
+  long granted(LeaseRequest request, long grantorsMap, long nowNanos) {
+    if (lastGranted != null && request.nanos() - lastGranted.nanos() <= 0) {
+      return 0;
+    }
+    // The first answer may have waited for a connection, which is no silence but is slowness.
+    long waitedNanos = nowNanos - (hasAnswered() ? answeredNanos : request.nanos());
+    if (!hasAnswered() || request.nanos() - answeredNanos > 0) {
+      answeredNanos = hasAnswered() ? request.nanos() : nowNanos;
+    }
+    lastGranted = request;
+    excusedNanos = Math.clamp(resumedNanos - answeredNanos, 0, excusedNanos);
+    hungUp = false;
+    awaitingMap.add(new Grant(grantorsMap, request));
+    awaitingMap.removeIf(old -> request.nanos() - old.request.nanos() > Timing.LEASE);
+    return waitedNanos - 2 * Timing.HEARTBEAT;
+  }
+
+  /** Starts to use the grants that were made under that map or an older one. */
+  void useGrants(long ownMapVersion) {
+    while (!awaitingMap.isEmpty() && awaitingMap.getFirst().mapVersion <= ownMapVersion) {
+      LeaseRequest request = awaitingMap.removeFirst().request;
+      held = held.renewed(request.nanos(), Timing.LEASE, request.pairNanos());
+    }
+  }
+}

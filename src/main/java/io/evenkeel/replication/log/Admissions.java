@@ -1,0 +1,189 @@
+package io.evenkeel.replication.log;
+
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.replication.ClientMessage.Obstacle;
+import io.evenkeel.replication.ClientMessage.Part;
+import io.evenkeel.replication.ClientMessage.Verdict;
+import io.evenkeel.replication.ClientMessage.WriteAttempt;
+import io.evenkeel.replication.ClientMessage.WriteReply;
+import io.evenkeel.replication.Timing;
+import io.evenkeel.replication.WriteOp;
+import io.evenkeel.replication.member.Host;
+import io.evenkeel.replication.member.Member;
+import io.evenkeel.replication.member.ReadAhead;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.store.Receipt;
+import io.evenkeel.store.RequestId;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A server's door for writes: it admits each attempt at most once, and only before its expiry. */
+public final class Admissions {
+  /** How long past its expiry an attempt can still be told from a repeat, and so be declined. */
+  private static final long MEMORY = 20 * Timing.SECOND;
+
+  private static final long GROUP_BACKLOG_BYTES = 16 << 20;
+
+  private final Host host;
+  private final IntFunction<@Nullable Leader> leaders;
+  private final Parked parked;
+  private final LinkedHashMap<RequestId, Long> expiries = new LinkedHashMap<>();
+
+  public Admissions(Host host, IntFunction<@Nullable Leader> leaders) {
+    this.host = host;
+    this.leaders = leaders;
+    parked = new Parked(host.loop);
+    host.parts.placer().onRoom(parked::wake);
+  }
+
+  /** Any thread may call. */
+  public void receive(Address from, WriteAttempt attempt) {
+    host.offLoop(() -> readAhead(attempt), read -> consider(from, read));
+  }
+
+  private WriteAttempt readAhead(WriteAttempt attempt) {
+    if (host.now() - attempt.expiresNanos() < 0) {
+      for (Part part : attempt.parts()) {
+        List<String> ids = part.ops().stream().map(WriteOp::id).toList();
+        ReadAhead.of(host.store, part.group(), part.indexId(), ids, Sequencer.MOST_REPLACED_BYTES);
+      }
+    }
+    return attempt;
+  }
+
+  private void consider(Address from, WriteAttempt attempt) {
+    host.parts.maps().heard(from, attempt.mapVersion());
+    boolean remembered =
+        attempt.boot() == host.self.bootId() && host.now() - attempt.expiresNanos() < MEMORY;
+    if (attempt.parts().isEmpty() || !remembered) {
+      reply(from, attempt.attempt(), List.of());
+    } else if (expiries.putIfAbsent(attempt.attempt(), attempt.expiresNanos()) == null) {
+      var declined = new ArrayList<Verdict>();
+      parked.listen();
+      for (Part part : attempt.parts()) {
+        Obstacle obstacle = admit(from, attempt, part);
+        if (obstacle == Obstacle.UNEVEN) {
+          parked.add(new Waiting(from, attempt, part));
+        } else if (obstacle != null) {
+          declined.add(new Verdict.Declined(part.request(), obstacle));
+        }
+      }
+      if (!declined.isEmpty()) {
+        reply(from, attempt.attempt(), declined);
+      }
+    }
+  }
+
+  private @Nullable Obstacle admit(Address from, WriteAttempt attempt, Part part) {
+    Leader leader = leaders.apply(part.group());
+    if (leader == null) {
+      return Obstacle.NOT_LEADER;
+    }
+    Member member = leader.member;
+    Receipt receipt = member.log().receipt(part.request());
+    if (host.now() - attempt.expiresNanos() >= 0) {
+      return Obstacle.EXPIRED;
+    }
+    if (receipt == null) {
+      int[] candidates = leader.moves().candidates();
+      Obstacle obstacle =
+          candidates.length == 0
+              ? Obstacle.TOO_FEW_REPLICAS
+              : obstacle(member, leader, attempt, part);
+      if (obstacle != null) {
+        return obstacle;
+      }
+      receipt = Sequencer.log(member, leader, candidates, part);
+      if (receipt == null) {
+        return Obstacle.UNEVEN;
+      }
+    } else if (!leader.writable()) {
+      return Obstacle.TOO_FEW_REPLICAS;
+    }
+    RequestId number = attempt.attempt();
+    leader.acknowledgeLater(receipt, verdict -> reply(from, number, List.of(verdict)));
+    return null;
+  }
+
+  private @Nullable Obstacle obstacle(
+      Member member, Leader leader, WriteAttempt attempt, Part part) {
+    if (!hasMapping(part)) {
+      return host.map.version() >= attempt.mapVersion() ? Obstacle.NO_INDEX : Obstacle.NOT_LEADER;
+    }
+    if (hasLaterMapping(part)) {
+      return Obstacle.OLD_MAPPING;
+    }
+    if (!leader.admits()) {
+      return Obstacle.TOO_FEW_REPLICAS;
+    }
+    return member.log().unappliedBytes() > GROUP_BACKLOG_BYTES || leader.congested()
+        ? Obstacle.OVERLOADED
+        : null;
+  }
+
+  private boolean hasMapping(Part part) {
+    IndexInfo index = host.map.index();
+    return index != null
+        && index.id() == part.indexId()
+        && part.ops().stream().allMatch(op -> op.mappingVersion() <= index.mappingVersion());
+  }
+
+  private boolean hasLaterMapping(Part part) {
+    IndexInfo index = host.map.index();
+    return index != null
+        && part.ops().stream()
+            .anyMatch(
+                op -> op.needsNewestMapping() && op.mappingVersion() < index.mappingVersion());
+  }
+
+  private void reply(Address to, RequestId attempt, List<Verdict> verdicts) {
+    host.parts
+        .network()
+        .send(to, new WriteReply(attempt, host.self, host.now(), host.map.version(), verdicts));
+  }
+
+  /** A part that waits for its placer. Each try checks everything again, its expiry included. */
+  private final class Waiting implements Parked.Waiter {
+    private final Address from;
+    private final WriteAttempt attempt;
+    private final Part part;
+
+    Waiting(Address from, WriteAttempt attempt, Part part) {
+      this.from = from;
+      this.attempt = attempt;
+      this.part = part;
+    }
+
+    @Override
+    public boolean bulk() {
+      return part.bulk();
+    }
+
+    @Override
+    public boolean tryAgain() {
+      Obstacle obstacle = admit(from, attempt, part);
+      if (obstacle != null && obstacle != Obstacle.UNEVEN) {
+        decline(obstacle);
+      }
+      return obstacle != Obstacle.UNEVEN;
+    }
+
+    @Override
+    public void giveUp() {
+      decline(Obstacle.UNEVEN);
+    }
+
+    private void decline(Obstacle obstacle) {
+      reply(from, attempt.attempt(), List.of(new Verdict.Declined(part.request(), obstacle)));
+    }
+  }
+
+  public void tick() {
+    while (!expiries.isEmpty() && host.now() - expiries.firstEntry().getValue() > MEMORY) {
+      expiries.pollFirstEntry();
+    }
+  }
+}

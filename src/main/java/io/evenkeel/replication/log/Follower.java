@@ -1,0 +1,131 @@
+package io.evenkeel.replication.log;
+
+import io.evenkeel.map.Replica;
+import io.evenkeel.replication.PeerMessage.Append;
+import io.evenkeel.replication.PeerMessage.Mismatch;
+import io.evenkeel.replication.PeerMessage.Pledge;
+import io.evenkeel.replication.PeerMessage.Progress;
+import io.evenkeel.replication.member.Host;
+import io.evenkeel.replication.member.Member;
+import io.evenkeel.store.Entry;
+import io.evenkeel.store.GroupLog;
+import io.evenkeel.store.IndexProgress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A member's side of the log for one epoch in which it does not lead. */
+public final class Follower {
+  private final Member member;
+
+  /** The last position known to match this epoch's leader, or -1. */
+  private long matched = -1;
+
+  private @Nullable Progress reported;
+  private boolean wantsSearchable;
+
+  public Follower(Member member) {
+    this.member = member;
+  }
+
+  public boolean reportsSearchable() {
+    return wantsSearchable;
+  }
+
+  public void receive(Append append) {
+    GroupLog log = member.log();
+    long position = append.previous().position();
+    if (position > log.last().position()) {
+      complain(append, log.last().position());
+    } else if (position < log.applied()) {
+      skipApplied(append);
+    } else if (!log.pointAt(position).equals(append.previous())) {
+      complain(append, position == log.applied() ? Mismatch.NOWHERE : log.applied());
+    } else {
+      accept(append, append.entries(), position);
+    }
+  }
+
+  /** Applied entries cannot be undone, so the leader's log must agree on the last of them. */
+  private void skipApplied(Append append) {
+    GroupLog log = member.log();
+    List<Entry> entries = append.entries();
+    long known = log.applied() - append.previous().position();
+    if (known > entries.size()) {
+      if (matched < log.applied()) {
+        complain(append, log.applied());
+      }
+    } else if (entries.get((int) known - 1).point().equals(log.pointAt(log.applied()))) {
+      accept(append, entries.subList((int) known, entries.size()), log.applied());
+    } else {
+      complain(append, Mismatch.NOWHERE);
+    }
+  }
+
+  private void accept(Append append, List<Entry> entries, long after) {
+    GroupLog log = member.log();
+    for (Entry entry : entries) {
+      long position = entry.position();
+      if (position > log.last().position() || !log.pointAt(position).equals(entry.point())) {
+        if (position <= log.committed()) {
+          // Only after an operator gave up on the disks that held these entries.
+          complain(append, Mismatch.NOWHERE);
+          return;
+        }
+        log.append(entry);
+      }
+    }
+    matched = Math.max(matched, after + entries.size());
+    member.witnesses().learn(Math.min(append.committed(), matched));
+    log.apply(member.host.map.version());
+    consider(append.pledge());
+    wantsSearchable = append.wantsSearchable();
+
+    boolean repeated = entries.isEmpty() && log.applied() == log.committed();
+    report(repeated);
+  }
+
+  /**
+   * Takes a pledge only when in touch with everyone that it binds, so that a joiner which cannot
+   * reach one member stays out, and only with no fence up, since the joiner will know of none.
+   */
+  private void consider(@Nullable Pledge pledge) {
+    if (pledge == null || member.pledge() != null || member.fence.holds()) {
+      return;
+    }
+    Host host = member.host;
+    boolean isJoiner = pledge.joiner().equals(host.self);
+    List<Replica> needed = isJoiner ? member.group().inSync() : List.of(pledge.joiner());
+    if ((isJoiner || member.inSync()) && needed.stream().allMatch(host.neighbours::inTouch)) {
+      member.take(pledge);
+    }
+  }
+
+  private void complain(Append append, long retryAfter) {
+    Host host = member.host;
+    host.send(
+        append.from().server(),
+        new Mismatch(member.id, append.epoch(), host.self, append.round(), retryAfter));
+  }
+
+  /** Tells the leader how far this member has got, if that has changed or it has asked again. */
+  public void report(boolean evenIfUnchanged) {
+    if (matched < 0) {
+      return;
+    }
+    var progress =
+        new Progress(
+            member.id,
+            member.group().epoch(),
+            member.host.self,
+            Math.min(matched, member.log().durable()),
+            member.log().applied(),
+            member.releases().released(),
+            wantsSearchable ? member.searchable() : IndexProgress.NOT_READY,
+            member.fence.holds(),
+            member.pledge() != null);
+    if (evenIfUnchanged || !progress.equals(reported)) {
+      reported = progress;
+      member.host.send(member.group().leader(), progress);
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package io.evenkeel.replication.log;
+
+import io.evenkeel.map.Group;
+import io.evenkeel.map.Replica;
+import io.evenkeel.replication.PeerMessage.Pledge;
+import io.evenkeel.replication.Timing;
+import io.evenkeel.replication.member.Evictions;
+import io.evenkeel.replication.member.Host;
+import io.evenkeel.replication.member.Member;
+import io.evenkeel.store.GroupLog;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A leader's changes to a healthy in-sync set. A joiner catches up, is pledged at every member, and
+ * only then is proposed. One joins at a time.
+ */
+final class Joins {
+  private static final long PLEDGE_LIFE = 10 * Timing.SECOND;
+  private static final long LONGEST_PAUSE = 30 * Timing.SECOND;
+
+  /** A joiner is caught up when it can search what was committed this long ago. */
+  private static final long CLOSE_BEHIND = 2 * Timing.SECOND;
+
+  private record Goal(long position, long setNanos) {}
+
+  private record Try(long nanos, long pauseNanos) {}
+
+  private final Member member;
+  private final Host host;
+  private final Map<Replica, Goal> goals = new HashMap<>();
+  private final Map<Replica, Try> tries = new HashMap<>();
+  private long pledgedNanos;
+  private long mustHold;
+  private long mustSearch;
+
+  Joins(Member member) {
+    this.member = member;
+    host = member.host;
+  }
+
+  void beginEpoch() {
+    goals.clear();
+    tries.values().removeIf(each -> host.now() - each.nanos > 4 * LONGEST_PAUSE);
+  }
+
+  /** The members outside the set that can be reached. One already linked stays until silent. */
+  List<Replica> candidates(Set<Replica> linked) {
+    Group group = member.group();
+    var found = new ArrayList<Replica>();
+    for (int server : group.members()) {
+      Replica replica = host.map.server(server).replica();
+      if (group.replicaOn(server) == null
+          && !host.ended(replica)
+          && (linked.contains(replica)
+              ? host.neighbours.silenceNanos(replica, /* paired= */ false) < Timing.STALL
+              : host.neighbours.inTouch(replica))) {
+        found.add(replica);
+      }
+    }
+    return found;
+  }
+
+  void tick(Collection<Link> links, List<Link> needed) {
+    Pledge pledge = member.pledge();
+    if (pledge != null) {
+      finish(pledge.joiner(), needed);
+      return;
+    }
+    if (member.fence.holds()) {
+      return;
+    }
+    for (Link link : links) {
+      if (!needed.contains(link) && caughtUp(link) && mayTry(link.replica)) {
+        pledge(link.replica);
+        links.forEach(Link::probe);
+        return;
+      }
+    }
+  }
+
+  private boolean caughtUp(Link link) {
+    if (link.durable < 0) {
+      return false;
+    }
+    var fresh = new Goal(member.log().committed(), host.now());
+    Goal goal = goals.computeIfAbsent(link.replica, _ -> fresh);
+    if (link.durable < goal.position || link.searchable < goal.position) {
+      return false;
+    }
+    goals.put(link.replica, fresh);
+    return host.now() - goal.setNanos < CLOSE_BEHIND;
+  }
+
+  /** A run that keeps dropping out waits twice as long each time, since each drop stalls writes. */
+  private boolean mayTry(Replica joiner) {
+    Try last = tries.get(joiner);
+    return host.neighbours.inTouch(joiner)
+        && (last == null || host.now() - last.nanos > last.pauseNanos);
+  }
+
+  private void pledge(Replica joiner) {
+    GroupLog log = member.log();
+    pledgedNanos = host.now();
+    mustHold = log.last().position();
+    mustSearch = log.committed();
+    Try last = tries.get(joiner);
+    long pause = last == null ? 2 * Timing.SECOND : Math.min(2 * last.pauseNanos, LONGEST_PAUSE);
+    tries.put(joiner, new Try(pledgedNanos, pause));
+    member.take(new Pledge(joiner, Math.max(mustSearch, member.releases().debt().due())));
+  }
+
+  private void finish(Replica joiner, List<Link> needed) {
+    Group group = member.group();
+    String name = host.name(joiner.server());
+    if (needed.stream().allMatch(link -> link.pledged && ready(link, joiner))
+        && group.members().contains(joiner.server())) {
+      var inSync = new ArrayList<>(group.inSync());
+      inSync.add(joiner);
+      member.proposer.change(group, group.leader(), inSync, false, name + " has caught up");
+    } else if (host.now() - pledgedNanos > PLEDGE_LIFE) {
+      // Only a new epoch ends a pledge, because a proposal may still be on its way.
+      member.proposer.change(group, group.leader(), group.inSync(), false, name + " cannot join");
+    }
+  }
+
+  private boolean ready(Link link, Replica joiner) {
+    return !link.replica.equals(joiner)
+        || (link.durable >= mustHold && link.searchable >= mustSearch);
+  }
+
+  /** Lets a former member go, or hands the lead to the first member, which spreads the load. */
+  void stepAside() {
+    Group group = member.group();
+    Replica first = group.replicaOn(group.members().getFirst());
+    List<Replica> staying =
+        group.inSync().stream().filter(replica -> !group.mayRetire(replica.server())).toList();
+    if (staying.size() < group.inSync().size()) {
+      int leader = Evictions.leaderOf(group, staying);
+      member.proposer.change(group, leader, staying, false, "retiring a former member");
+    } else if (first != null && !first.equals(host.self) && host.neighbours.inTouch(first)) {
+      String why = "handing the lead to " + host.name(first.server());
+      member.proposer.change(group, first.server(), staying, false, why);
+    }
+  }
+}

@@ -1,0 +1,281 @@
+package io.evenkeel.replication.log;
+
+import static java.util.Objects.requireNonNull;
+
+import io.evenkeel.map.Replica;
+import io.evenkeel.replication.ClientMessage.Verdict;
+import io.evenkeel.replication.PeerMessage.GroupMessage;
+import io.evenkeel.replication.PeerMessage.Health;
+import io.evenkeel.replication.Timing;
+import io.evenkeel.replication.catchup.CopyBudget;
+import io.evenkeel.replication.member.Host;
+import io.evenkeel.replication.member.Member;
+import io.evenkeel.replication.moves.Leading;
+import io.evenkeel.replication.moves.Moves;
+import io.evenkeel.replication.moves.Upkeep;
+import io.evenkeel.store.Edit;
+import io.evenkeel.store.Entry;
+import io.evenkeel.store.GroupLog;
+import io.evenkeel.store.LogPoint;
+import io.evenkeel.store.Marks;
+import io.evenkeel.store.Receipt;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member's time as leader, which can span several epochs. Each epoch begins with an empty entry,
+ * and nothing is committed or acknowledged in it until every peer has synced that entry. By then
+ * they have all dropped any entries that this log lacks, none of which was ever committed.
+ */
+public final class Leader implements Leading {
+  private record Waiter(
+      long position, long sinceNanos, Receipt receipt, Consumer<Verdict> router) {}
+
+  private static final long REASSURE = 400 * Timing.MILLI;
+
+  final Member member;
+  private final CopyBudget copies;
+  private final Host host;
+  private final GroupLog log;
+  private final Map<Replica, Link> links = new LinkedHashMap<>();
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private final Joins joins;
+  private final Moves moves;
+  private final Upkeep upkeep;
+
+  private List<Link> needed = List.of();
+  private long epochStart;
+  private long epochNanos;
+  private long reassuredNanos;
+
+  private boolean flushDue;
+  private boolean closed;
+
+  public Leader(Member member, CopyBudget copies) {
+    this.copies = copies;
+    this.member = member;
+    host = member.host;
+    log = member.log();
+
+    reassuredNanos = host.now();
+    joins = new Joins(member);
+    moves = new Moves(member, this);
+    upkeep = new Upkeep(member, this, moves);
+  }
+
+  public void beginEpoch() {
+    links.values().forEach(Link::beginEpoch);
+    relink();
+    joins.beginEpoch();
+    append(marks(), List.of(), null);
+    epochStart = log.last().position();
+    epochNanos = host.now();
+  }
+
+  /** Keeps a link to each peer, and to each member that could join. */
+  private void relink() {
+    List<Replica> peers = member.peers();
+    var wanted = new LinkedHashSet<>(peers);
+    wanted.addAll(joins.candidates(links.keySet()));
+    links.values().stream().filter(link -> !wanted.contains(link.replica)).forEach(Link::close);
+    links.keySet().retainAll(wanted);
+    wanted.forEach(
+        replica -> links.computeIfAbsent(replica, _ -> new Link(member, replica, copies)));
+    needed = peers.stream().map(peer -> requireNonNull(links.get(peer))).toList();
+  }
+
+  public Moves moves() {
+    return moves;
+  }
+
+  @Override
+  public boolean deposed() {
+    return closed;
+  }
+
+  @Override
+  public void askWhatIsSearchable() {
+    needed.forEach(link -> link.askSearchable(true));
+  }
+
+  @Override
+  public boolean followersCanSearch(long position) {
+    return needed.stream().allMatch(link -> link.searchable >= position);
+  }
+
+  boolean writable() {
+    return member.writable();
+  }
+
+  /** Whether a follower has yet to release an entry, or moves are under way. */
+  public boolean busy() {
+    for (Link link : needed) {
+      if (link.released < log.last().position()) {
+        return true;
+      }
+    }
+    return moves.underWay();
+  }
+
+  /** Whether a write admitted now is likely to be committed, which saves it an unknown outcome. */
+  boolean admits() {
+    for (Replica peer : member.group().inSync()) {
+      if (!peer.equals(host.self) && answers(peer)) {
+        return writable();
+      }
+    }
+    return false;
+  }
+
+  private boolean answers(Replica peer) {
+    return !host.ended(peer)
+        && host.neighbours.health(peer) != Health.STOPPED
+        && host.neighbours.silenceNanos(peer, /* paired= */ false) < Timing.SILENCE;
+  }
+
+  @Override
+  public boolean established() {
+    return log.committed() >= epochStart;
+  }
+
+  public boolean waitsFor(Replica peer) {
+    Link link = links.get(peer);
+    return link != null && link.stalled();
+  }
+
+  public boolean needsOldEntries() {
+    return links.values().stream().anyMatch(Link::catchingUp);
+  }
+
+  @Override
+  public Marks marks() {
+    return log.lastMarks().under(host.map.version(), host.indexId());
+  }
+
+  @Override
+  public void append(Marks marks, List<Edit> edits, @Nullable Receipt receipt) {
+    var point = new LogPoint(member.group().epoch(), log.last().position() + 1);
+    log.append(new Entry(point, marks, edits, receipt));
+    flushSoon();
+  }
+
+  /** Tells the router once everything logged so far can be acknowledged; never, if deposed. */
+  void acknowledgeLater(Receipt receipt, Consumer<Verdict> router) {
+    waiters.add(new Waiter(log.last().position(), host.now(), receipt, router));
+    flushSoon();
+  }
+
+  /** Sends after the tasks that are already waiting, so that what they log travels together. */
+  private void flushSoon() {
+    if (!flushDue) {
+      flushDue = true;
+      host.loop.execute(
+          () -> {
+            flushDue = false;
+            if (!closed) {
+              links.values().forEach(Link::flush);
+              acknowledge();
+            }
+          });
+    }
+  }
+
+  public void receive(GroupMessage message) {
+    Link link = links.get(message.from());
+    if (link != null) {
+      link.receive(message);
+      member.advanced();
+      link.flush();
+    }
+  }
+
+  public void advance() {
+    long durable = member.fence.holds() || !writable() ? 0 : log.durable();
+    for (Link link : needed) {
+      durable = Math.min(durable, link.fenced ? 0 : link.durable);
+    }
+    if (durable >= epochStart && durable > log.committed()) {
+      log.commit(durable);
+      flushSoon();
+    }
+    countWitnesses();
+    acknowledge();
+    if (established()) {
+      moves.advance();
+    }
+  }
+
+  /** A joiner is no witness, since a member that has yet to take its pledge would not ask it. */
+  private void countWitnesses() {
+    for (Link link : needed) {
+      if (member.group().inSync().contains(link.replica)) {
+        member.witnesses().share(link.applied);
+      }
+    }
+    if (needed.isEmpty() && !member.fence.holds()) {
+      member.witnesses().share(log.committed());
+    }
+  }
+
+  private void acknowledge() {
+    long released = established() ? member.releases().released() : -1;
+    for (Link link : needed) {
+      released = Math.min(released, link.released);
+    }
+    while (!waiters.isEmpty() && waiters.getFirst().position <= released) {
+      Waiter waiter = waiters.removeFirst();
+      waiter.router.accept(new Verdict.Done(waiter.receipt, needed.size() + 1));
+    }
+  }
+
+  /** Whether writes wait longer than a failover would explain, so that more would only pile up. */
+  boolean congested() {
+    return !waiters.isEmpty() && host.now() - waiters.getFirst().sinceNanos > 3 * Timing.SECOND;
+  }
+
+  /** Spares the routers from sending their parts again while an index is slow. */
+  private void reassure() {
+    if (host.now() - reassuredNanos >= REASSURE) {
+      reassuredNanos = host.now();
+      waiters.stream()
+          .takeWhile(
+              each ->
+                  each.position <= log.committed() && reassuredNanos - each.sinceNanos >= REASSURE)
+          .forEach(each -> each.router.accept(new Verdict.Waiting(each.receipt.request())));
+    }
+  }
+
+  /** Adds joiners and hands over, when no peer is being evicted. */
+  public void tendSet() {
+    joins.tick(links.values(), needed);
+    relink();
+    boolean calm = host.now() - epochNanos > 3 * Timing.SECOND && established();
+    if (calm && links.size() == needed.size() && member.pledge() == null) {
+      joins.stepAside();
+    }
+  }
+
+  public void tick() {
+    if (established()) {
+      reassure();
+      moves.tick();
+      upkeep.tick();
+    }
+    for (Link link : links.values()) {
+      link.askSearchable(
+          moves.underWay() || member.group().replicaOn(link.replica.server()) == null);
+      link.tick();
+    }
+  }
+
+  public void close() {
+    closed = true;
+    links.values().forEach(Link::close);
+    moves.close();
+  }
+}

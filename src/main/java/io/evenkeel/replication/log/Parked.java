@@ -1,0 +1,108 @@
+package io.evenkeel.replication.log;
+
+import io.evenkeel.replication.Timing;
+import io.evenkeel.runtime.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * The parts whose first write the placer has told to wait. They stay at the leader and are tried
+ * again the moment that there may be room, which is far sooner than their routers could.
+ */
+final class Parked {
+  /** A part goes back to its router before that would send it again unasked. */
+  private static final long LONGEST = 800 * Timing.MILLI;
+
+  /** Asks again for reports and turns that were lost or did not help. */
+  private static final Duration RETRY = Duration.ofMillis(50);
+
+  /**
+   * After so many parts have failed again, the room is taken to be used up. They go to the back.
+   */
+  private static final int FAILURES_PER_WAKE = 8;
+
+  /** One attempt at one part. */
+  interface Waiter {
+    /** Whether its request has many writes. Small requests are tried first. */
+    boolean bulk();
+
+    /** Returns false if it must still wait. */
+    boolean tryAgain();
+
+    void giveUp();
+  }
+
+  private record Entry(Waiter waiter, long sinceNanos) {}
+
+  private final Loop loop;
+  private final List<Entry> entries = new ArrayList<>();
+
+  /** Whether there are parts, and no retry is on its way to the loop. */
+  private final AtomicBoolean wakeable = new AtomicBoolean();
+
+  private boolean timed;
+
+  Parked(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** Call it on the loop before a part is tried, so that a wake during the try is not lost. */
+  void listen() {
+    wakeable.set(true);
+  }
+
+  void add(Waiter waiter) {
+    entries.add(new Entry(waiter, loop.nowNanos()));
+    keepTimer();
+  }
+
+  /** Tries parts again. Any thread may call it. */
+  void wake() {
+    if (wakeable.compareAndSet(true, false)) {
+      loop.execute(() -> retry(FAILURES_PER_WAKE));
+    }
+  }
+
+  private void retry(int mostFailures) {
+    if (entries.isEmpty()) {
+      return;
+    }
+    listen();
+    entries.sort(Comparator.comparing(entry -> entry.waiter.bulk()));
+    var failed = new ArrayList<Entry>();
+    while (!entries.isEmpty() && failed.size() < mostFailures) {
+      Entry entry = entries.removeFirst();
+      if (!ends(entry)) {
+        failed.add(entry);
+      }
+    }
+    entries.addAll(failed);
+  }
+
+  private boolean ends(Entry entry) {
+    if (entry.waiter.tryAgain()) {
+      return true;
+    }
+    boolean overdue = loop.nowNanos() - entry.sinceNanos >= LONGEST;
+    if (overdue) {
+      entry.waiter.giveUp();
+    }
+    return overdue;
+  }
+
+  private void keepTimer() {
+    if (!timed && !entries.isEmpty()) {
+      timed = true;
+      loop.schedule(
+          RETRY,
+          () -> {
+            timed = false;
+            retry(Integer.MAX_VALUE);
+            keepTimer();
+          });
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package io.evenkeel.replication.log;
+
+import io.evenkeel.replication.ClientMessage.Part;
+import io.evenkeel.replication.Condition;
+import io.evenkeel.replication.Placer;
+import io.evenkeel.replication.Versions;
+import io.evenkeel.replication.WriteOp;
+import io.evenkeel.replication.member.Member;
+import io.evenkeel.store.Edit;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.Marks;
+import io.evenkeel.store.Owner;
+import io.evenkeel.store.Receipt;
+import io.evenkeel.wire.Hashes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Decides the writes of one part, in order, against everything logged before, and logs them. */
+final class Sequencer {
+  /** Reading the listings that are replaced must not hold up the heartbeats. */
+  static final int MOST_REPLACED_BYTES = 512 << 10;
+
+  private final Member member;
+  private final Leader leader;
+  private final int[] candidates;
+  private final Map<String, Listing> written = new HashMap<>();
+  private final List<Edit> edits = new ArrayList<>();
+  private long replacedBytes;
+  private Marks marks;
+
+  private Sequencer(Member member, Leader leader, int[] candidates) {
+    this.member = member;
+    this.leader = leader;
+    this.candidates = candidates;
+    marks = leader.marks();
+  }
+
+  /**
+   * Logs the part and returns its receipt. Conflicts are logged too: the version in their way may
+   * not be committed yet, and a repeat of the part must not succeed after its client saw a 409.
+   *
+   * <p>If the placer makes a write wait, only those before it are logged, and the router sends the
+   * rest as a new part. If it is the first, nothing is logged and there is no receipt.
+   */
+  static @Nullable Receipt log(Member member, Leader leader, int[] candidates, Part part) {
+    var sequencer = new Sequencer(member, leader, candidates);
+    var items = new ArrayList<Receipt.Item>();
+    for (WriteOp op : part.ops()) {
+      Receipt.Item item =
+          sequencer.decide(op, part.ops().subList(items.size() + 1, part.ops().size()));
+      if (item == null) {
+        break;
+      }
+      items.add(item);
+      if (sequencer.replacedBytes >= MOST_REPLACED_BYTES) {
+        break;
+      }
+    }
+    if (items.isEmpty() && !part.ops().isEmpty()) {
+      return null;
+    }
+    var receipt = new Receipt(part.request(), List.copyOf(items));
+    leader.append(sequencer.marks, sequencer.edits, receipt);
+    return receipt;
+  }
+
+  private Receipt.@Nullable Item decide(WriteOp op, List<WriteOp> following) {
+    long hash = Hashes.of(op.id());
+    Listing before = written.get(op.id());
+    if (before == null) {
+      before = member.log().listingAt(Long.MAX_VALUE, marks.indexId(), hash, op.id());
+    }
+    if (!Versions.allow(op, before)) {
+      return Versions.conflict(before);
+    }
+    byte[] replaced = before == null ? null : before.source();
+    replacedBytes += replaced == null ? 0 : replaced.length;
+    Owner owner = owner(op, hash, before, following);
+    if (owner == null) {
+      return null;
+    }
+    var after =
+        new Listing(
+            marks.indexId(),
+            hash,
+            op.id(),
+            op.source(),
+            Versions.next(op, before),
+            op.condition() instanceof Condition.External || (before != null && before.external()),
+            marks.nextSeqNo(),
+            member.group().epoch(),
+            op.mappingVersion(),
+            owner);
+    marks = marks.withNextSeqNo(after.seqNo() + 1);
+    written.put(op.id(), after);
+    edits.add(new Edit.Write(after, before == null));
+    return new Receipt.Item(
+        Versions.fate(op, before), after.version(), after.seqNo(), after.term());
+  }
+
+  /** Returns null if the write has to wait. */
+  private @Nullable Owner owner(
+      WriteOp op, long hash, @Nullable Listing before, List<WriteOp> following) {
+    boolean wordless = op.source() == null && (before == null || before.deleted());
+    Placer placer = wordless ? Placer.BY_HASH : member.host.parts.placer();
+    long position = member.log().last().position() + 1;
+    int server =
+        placer.admit(
+            new Placer.Write(
+                member.id,
+                position,
+                marks.nextSeqNo(),
+                member.group().generation(),
+                candidates,
+                hash,
+                before,
+                op,
+                following));
+    if (server == Placer.WAIT) {
+      return null;
+    }
+    if (before != null) {
+      return before.owner();
+    }
+    if (Arrays.binarySearch(candidates, server) < 0) {
+      throw new IllegalStateException("server " + server + " was not a candidate");
+    }
+    marks = leader.moves().giving(marks, server);
+    return Owner.of(server);
+  }
+}

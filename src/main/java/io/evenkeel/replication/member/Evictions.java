@@ -1,0 +1,115 @@
+package io.evenkeel.replication.member;
+
+import io.evenkeel.map.Group;
+import io.evenkeel.map.Replica;
+import io.evenkeel.replication.PeerMessage.Health;
+import io.evenkeel.replication.Timing;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** An in-sync member's watch on its peers. Any member may propose; the first proposal wins. */
+public final class Evictions {
+  private final Member member;
+  private final Host host;
+  private final Predicate<Replica> takesNoEntries;
+
+  /** The test says whether this member leads, and has long waited for a peer to take entries. */
+  public Evictions(Member member, Predicate<Replica> takesNoEntries) {
+    this.takesNoEntries = takesNoEntries;
+    this.member = member;
+    host = member.host;
+  }
+
+  /** Proposes a set without the peers that have failed, and says whether any have. */
+  public boolean tick() {
+    List<Replica> peers = member.peers();
+    if (faults(peers, Timing.SILENCE).isEmpty()) {
+      return false;
+    }
+    // Peers that fell silent together pass the limit a heartbeat apart, and leave together.
+    Map<Replica, String> faults = faults(peers, Timing.SILENCE - 2 * Timing.HEARTBEAT);
+    Group group = member.group();
+    List<Replica> kept = without(faults::containsKey);
+
+    if (kept.size() * 2 > group.inSync().size()
+        || !faults(peers, minoritySilenceNanos(peers)).isEmpty()) {
+      String why = "evicting " + String.join(" and ", faults.values());
+      member.proposer.change(group, leaderOf(group, kept), kept, false, why);
+    }
+    return true;
+  }
+
+  /** Proposes a set without this member, whose copy is wrong. */
+  public void leave() {
+    Group group = member.group();
+    List<Replica> others =
+        group.inSync().stream()
+            .filter(each -> !each.equals(host.self) && !host.ended(each))
+            .toList();
+    if (others.isEmpty()) {
+      // A set cannot be empty. Ending the run makes the group recover from its other holders.
+      throw host.store.condemn("its copy of group " + group.id() + " is wrong");
+    }
+    member.proposer.change(group, leaderOf(group, others), others, false, "leaving, to be copied");
+  }
+
+  /** The others may be a majority that is alive, and must get there first however patient it is. */
+  private long minoritySilenceNanos(List<Replica> peers) {
+    long headStart =
+        peers.stream().mapToLong(host.neighbours::greaterPatienceNanos).min().orElse(0);
+    return Timing.MINORITY_SILENCE + (member.group().inSync().size() > 2 ? headStart : 0);
+  }
+
+  private List<Replica> without(Predicate<Replica> removed) {
+    return member.group().inSync().stream()
+        .filter(replica -> replica.equals(host.self) || !removed.test(replica))
+        .toList();
+  }
+
+  private Map<Replica, String> faults(List<Replica> peers, long silenceNanos) {
+    var faults = new LinkedHashMap<Replica, String>();
+    for (Replica peer : peers) {
+      String fault = fault(peer, silenceNanos);
+      if (fault != null) {
+        faults.put(peer, host.name(peer.server()) + " (" + fault + ")");
+      }
+    }
+    return faults;
+  }
+
+  private @Nullable String fault(Replica peer, long silenceNanos) {
+    Health health = host.neighbours.health(peer);
+
+    if (host.ended(peer) || health == Health.STOPPED) {
+      return "it has stopped";
+    } else if (host.neighbours.silenceNanos(peer, member.group().inSync().size() == 2)
+        > silenceNanos) {
+      return "it does not answer";
+    } else if (health == Health.AILING && canSpare(peer)) {
+      return "its disk or index is stuck";
+    } else if (takesNoEntries.test(peer) && canSpare(peer)) {
+      return "it takes no entries";
+    }
+    return null;
+  }
+
+  /** A stuck peer is evicted only by a server that is well, and if writes can go on without it. */
+  private boolean canSpare(Replica peer) {
+    return host.neighbours.health(host.self) == Health.WELL
+        && without(each -> each.equals(peer) || host.neighbours.health(each) != Health.WELL).size()
+            >= 2;
+  }
+
+  /** The leader stays if it can. Every survivor would choose the same new one. */
+  public static int leaderOf(Group group, List<Replica> inSync) {
+    List<Integer> servers = inSync.stream().map(Replica::server).toList();
+    return Stream.concat(Stream.of(group.leader()), group.members().stream())
+        .filter(servers::contains)
+        .findFirst()
+        .orElse(servers.getFirst());
+  }
+}

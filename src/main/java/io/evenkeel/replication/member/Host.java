@@ -1,0 +1,87 @@
+package io.evenkeel.replication.member;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.Replica;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.replication.ReplicationParts;
+import io.evenkeel.replication.leases.Neighbours;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Message;
+import io.evenkeel.store.IndexProgress;
+import io.evenkeel.store.RecordStore;
+import io.evenkeel.store.StoreException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the groups on one server share. Only {@link #map} may be read off the loop. */
+public final class Host {
+  private static final Logger LOG = LoggerFactory.getLogger(Host.class);
+
+  public final Replica self;
+  public final ReplicationParts parts;
+  public final Loop loop;
+  public final RecordStore store;
+  public final IndexProgress index;
+  public final Neighbours neighbours;
+
+  public final IndexWaits indexWaits;
+
+  /** The map that this server acts on, which can trail the newest that it has. */
+  public volatile ClusterMap map = ClusterMap.EMPTY;
+
+  public Host(Replica self, ReplicationParts parts, Loop loop) {
+    this.self = self;
+    this.parts = parts;
+    this.loop = loop;
+    store = parts.store();
+    index = parts.index();
+    indexWaits = new IndexWaits(loop);
+    neighbours = new Neighbours(self, loop, parts.network(), parts.headroom());
+  }
+
+  /**
+   * Reads on another thread, and goes on with the result on the loop. A read that fails has failed
+   * the store, which ends this run, so nothing then follows.
+   */
+  public <T> void offLoop(Supplier<T> reading, Consumer<T> then) {
+    parts
+        .readers()
+        .execute(
+            () -> {
+              try {
+                T result = reading.get();
+                loop.execute(() -> then.accept(result));
+              } catch (StoreException e) {
+                LOG.debug("A read failed", e);
+              }
+            });
+  }
+
+  public long now() {
+    return loop.nowNanos();
+  }
+
+  public void send(int server, Message message) {
+    if (server < map.servers().size()) {
+      parts.network().send(map.server(server).address(), message);
+    }
+  }
+
+  /** Whether the map says that this run has ended: its server started again, or is gone. */
+  public boolean ended(Replica replica) {
+    ServerInfo info = map.server(replica.server());
+    return info.bootId() != replica.bootId() || info.state() == ServerInfo.State.GONE;
+  }
+
+  public long indexId() {
+    IndexInfo info = map.index();
+    return info == null ? 0 : info.id();
+  }
+
+  public String name(int server) {
+    return map.server(server).name();
+  }
+}

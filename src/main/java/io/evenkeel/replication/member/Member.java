@@ -1,0 +1,229 @@
+package io.evenkeel.replication.member;
+
+import io.evenkeel.map.Group;
+import io.evenkeel.map.Replica;
+import io.evenkeel.replication.PeerMessage.GroupMessage;
+import io.evenkeel.replication.PeerMessage.Pledge;
+import io.evenkeel.replication.leases.Fence;
+import io.evenkeel.store.Change;
+import io.evenkeel.store.GroupLog;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one server holds of one group: its log, its place in the in-sync set, and what it may tell
+ * readers. It acts on nothing by itself. The parts that lead, follow, copy and recover all work on
+ * it.
+ */
+public final class Member implements GroupLog.Observer {
+  public final Host host;
+  public final int id;
+  public final Fence fence;
+  public final Settling settling;
+  public final Proposer proposer;
+  private final Runnable onAdvance;
+  private Group group;
+  // Worked out when the map or the pledge changes, because every write asks.
+  private List<Replica> peers = List.of();
+  private boolean writable;
+
+  private GroupLog log;
+  private Releases releases;
+  private Witnesses witnesses;
+  private @Nullable Pledge pledge;
+  // As in Standing.
+  private long reign;
+  private long doubtful = Long.MAX_VALUE;
+
+  /** Whether the scrub has found this copy wrong, and the member has yet to leave the set. */
+  private boolean unsound;
+
+  private volatile @Nullable Standing standing;
+
+  @SuppressWarnings("NullAway.Init") // The log and what goes with it are set by use().
+  public Member(Host host, Group group, boolean stored, Runnable onAdvance) {
+    this.host = host;
+    this.onAdvance = onAdvance;
+    this.group = group;
+    id = group.id();
+    fence = new Fence(host.self, host.loop, host.neighbours, () -> host.map);
+    settling = new Settling(host);
+    proposer = new Proposer(host);
+    bind(null);
+    use(stored);
+  }
+
+  /** Opens what the store holds of the group, or empties it. */
+  public void use(boolean stored) {
+    log =
+        stored
+            ? GroupLog.open(host.store, id, host.loop, this)
+            : GroupLog.empty(host.store, id, host.loop, this);
+    releases = new Releases(host, id, log.applied());
+    witnesses = new Witnesses(this, log);
+  }
+
+  public Group group() {
+    return group;
+  }
+
+  public GroupLog log() {
+    return log;
+  }
+
+  public Releases releases() {
+    return releases;
+  }
+
+  public Witnesses witnesses() {
+    return witnesses;
+  }
+
+  /** Whether the map names this run as the leader. */
+  public boolean shouldLead() {
+    return inSync() && group.leader() == host.self.server();
+  }
+
+  /** Notes that it leads from this epoch on, with the log as it now stands. */
+  public void startLeading() {
+    reign = group.epoch();
+    doubtful = log.last().position();
+  }
+
+  public void stopLeading() {
+    reign = 0;
+    doubtful = Long.MAX_VALUE;
+  }
+
+  /** Whether an entry of the current epoch is applied, so that its set is known to commit. */
+  public boolean hasAppliedThisEpoch() {
+    return log.state().applied().epoch() == group.epoch();
+  }
+
+  public boolean unsound() {
+    return unsound;
+  }
+
+  /** Stops it answering. Its copy is discarded once the map shows it out of the set. */
+  public void distrust() {
+    unsound = true;
+    publish();
+  }
+
+  /** Null unless this run is in sync. Any thread may ask. */
+  public @Nullable Standing standing() {
+    return standing;
+  }
+
+  public @Nullable Pledge pledge() {
+    return pledge;
+  }
+
+  public boolean inSync() {
+    return group.inSync().contains(host.self) && !host.ended(host.self) && !unsound;
+  }
+
+  public long searchable() {
+    return host.index.searchablePosition(id);
+  }
+
+  /** The other replicas that commits and leases need: those in sync, and a pledged joiner. */
+  public List<Replica> peers() {
+    return peers;
+  }
+
+  /** Whether the in-sync set is on two machines. With fewer, nothing is committed. */
+  public boolean writable() {
+    return writable;
+  }
+
+  private void bind(@Nullable Pledge taken) {
+    pledge = taken;
+    var needed = new ArrayList<>(group.inSync());
+    if (taken != null) {
+      needed.add(taken.joiner());
+    }
+    needed.remove(host.self);
+    peers = List.copyOf(needed);
+  }
+
+  /** Binds this member to a joiner until the epoch ends. */
+  public void take(Pledge taken) {
+    bind(taken);
+    if (taken.joiner().equals(host.self)) {
+      releases.owe(taken.floor());
+    }
+    publish();
+  }
+
+  /** Takes the group as the host's map now shows it, and says whether its epoch is new. */
+  public boolean adopt(Group next) {
+    Group previous = group;
+
+    group = next;
+    writable = host.map.machinesOf(next.inSyncServers()) >= 2;
+    settling.observe(next);
+    boolean newEpoch = next.epoch() != previous.epoch();
+    if (newEpoch) {
+      fence.moved(previous, pledge == null ? null : pledge.joiner(), next);
+      witnesses.moved(previous, next);
+      bind(null);
+    }
+    if (unsound && !next.inSync().contains(host.self)) {
+      unsound = false;
+      suspend();
+      use(false);
+    }
+    if (standing == null && inSync() && Math.max(searchable(), 0) < releases.released()) {
+      // A refresh may have passed this member over while it was only pledged.
+      releases.owe(releases.released());
+    }
+    if (standing == null && shouldLead()) {
+      // This log has won a recovery, and entries that it has yet to apply may have been
+      // acknowledged.
+      releases.owe(log.lastEdited());
+    }
+    return newEpoch;
+  }
+
+  /** Tells other threads what they may answer. */
+  public void publish() {
+    if (!inSync()) {
+      standing = null;
+      return;
+    }
+    long until = host.neighbours.answerUntilNanos(group.inSync(), peers());
+    standing = new Standing(log, releases, witnesses, group.epoch(), until, reign, doubtful);
+  }
+
+  /** After a restart the map here can be older than the log, which must not be led back. */
+  public boolean obeys(GroupMessage message, long toBoot) {
+    return toBoot == host.self.bootId()
+        && message.epoch() == group.epoch()
+        && message.epoch() >= log.last().epoch();
+  }
+
+  /** Stops using the log, whose data is about to be replaced. */
+  public void suspend() {
+    standing = null;
+    bind(null);
+    log.close();
+  }
+
+  @Override
+  public void opened() {
+    host.parts.listener().reset(id);
+  }
+
+  @Override
+  public void applied(long position, List<Change> changes) {
+    host.parts.listener().applied(id, position, changes);
+    releases.applied(position, changes);
+  }
+
+  @Override
+  public void advanced() {
+    onAdvance.run();
+  }
+}

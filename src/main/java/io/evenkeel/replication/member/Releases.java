@@ -1,0 +1,109 @@
+package io.evenkeel.replication.member;
+
+import io.evenkeel.replication.Timing;
+import io.evenkeel.store.Change;
+import io.evenkeel.store.IndexProgress;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * Decides when this member lets writes be acknowledged, and knows which of those its index may
+ * still lack. A write is acknowledged only after every member has released it, so counting the 2
+ * seconds from the release errs on the safe side. A delete gets no such time: it is released only
+ * once it is searchable.
+ */
+public final class Releases {
+  /**
+   * What the index must show for a search to be right. Immutable.
+   *
+   * @param due the position that must be searchable already
+   * @param released the position that must be searchable from {@code dueNanos} on
+   */
+  public record Debt(long due, long released, long dueNanos) {
+    public boolean isMet(long searchable, long nowNanos) {
+      return searchable >= due && (searchable >= released || nowNanos - dueNanos < 0);
+    }
+  }
+
+  private record Release(long position, long dueNanos) {}
+
+  private final Host host;
+  private final int group;
+  private final ArrayDeque<Release> unsearchable = new ArrayDeque<>();
+
+  /** The positions of the applied entries that delete a listing and are not yet released. */
+  private final ArrayDeque<Long> deletes = new ArrayDeque<>();
+
+  private long due;
+  private long released;
+
+  private volatile Debt debt;
+
+  /** Starts with what is already applied, which may have been acknowledged long ago. */
+  Releases(Host host, int group, long applied) {
+    this.host = host;
+    this.group = group;
+    // A new group is not ready until its first entry shows, so no ready group has an empty log.
+    due = Math.max(applied, 1);
+    released = applied;
+
+    debt = new Debt(due, released, host.now());
+  }
+
+  /** Any thread may ask. */
+  public Debt debt() {
+    return debt;
+  }
+
+  public long released() {
+    return released;
+  }
+
+  /** Notes that entries up to the position may have been acknowledged without this member. */
+  void owe(long position) {
+    due = Math.max(due, position);
+    publish();
+  }
+
+  /** Notes an entry that the index has just been given. */
+  void applied(long position, List<Change> changes) {
+    if (changes.stream().anyMatch(Change::isDelete)) {
+      deletes.add(position);
+    }
+  }
+
+  /** Releases what the index can take. One that is being rebuilt holds nothing up: others cover. */
+  public void update(long applied) {
+    long now = host.now();
+    long searchable = host.index.searchablePosition(group);
+    boolean free = searchable == IndexProgress.NOT_READY || host.index.keepsUp();
+    long target = free ? applied : Math.min(applied, searchable);
+    while (!deletes.isEmpty() && deletes.getFirst() <= target) {
+      if (searchable == IndexProgress.NOT_READY || searchable >= deletes.getFirst()) {
+        due = Math.max(due, deletes.removeFirst());
+      } else {
+        target = deletes.getFirst() - 1;
+      }
+    }
+    if (target > released) {
+      released = target;
+      unsearchable.add(new Release(target, now + Timing.VISIBILITY));
+    }
+
+    while (!unsearchable.isEmpty() && isSettled(unsearchable.getFirst(), searchable, now)) {
+      due = Math.max(due, unsearchable.removeFirst().position);
+    }
+    publish();
+  }
+
+  private static boolean isSettled(Release release, long searchable, long now) {
+    return release.position <= searchable || now - release.dueNanos >= 0;
+  }
+
+  private void publish() {
+    if (due != debt.due || released != debt.released) {
+      long dueNanos = unsearchable.isEmpty() ? host.now() : unsearchable.getFirst().dueNanos;
+      debt = new Debt(due, released, dueNanos);
+    }
+  }
+}

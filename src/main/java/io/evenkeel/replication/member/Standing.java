@@ -1,0 +1,35 @@
+package io.evenkeel.replication.member;
+
+import io.evenkeel.store.GroupLog;
+
+/**
+ * What a member may tell readers, published for other threads. Immutable.
+ *
+ * @param leaseEndsNanos until when its leases let it answer
+ * @param reign the epoch since which it has led, or 0
+ * @param doubtful writes up to this position may have been committed and shown without its
+ *     knowledge: all of them for a follower, and for a leader those that it inherited
+ */
+public record Standing(
+    GroupLog log,
+    Releases releases,
+    Witnesses witnesses,
+    long epoch,
+    long leaseEndsNanos,
+    long reign,
+    long doubtful) {
+  public boolean leased(long nowNanos) {
+    return leaseEndsNanos - nowNanos > 0;
+  }
+
+  /** Whether a write to the id may have been committed past that commit, and shown elsewhere. */
+  public boolean doubts(String id, long committed) {
+    return committed < doubtful && log.writtenBetween(id, committed, doubtful);
+  }
+
+  /** Whether what was read under an earlier standing can be shown, now that the read is over. */
+  @SuppressWarnings("ReferenceEquality") // A copy replaces the log with a new object.
+  public boolean confirms(Standing earlier, long nowNanos) {
+    return leased(nowNanos) && log == earlier.log && (earlier.reign == 0 || reign == earlier.reign);
+  }
+}

@@ -1,0 +1,147 @@
+package io.evenkeel.replication.member;
+
+import io.evenkeel.map.Group;
+import io.evenkeel.map.Replica;
+import io.evenkeel.replication.PeerMessage.AskCommit;
+import io.evenkeel.replication.PeerMessage.KnownCommit;
+import io.evenkeel.store.GroupLog;
+import io.evenkeel.store.LogPoint;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out what clients may have been shown, without needing the leader.
+ *
+ * <p>Invariant: a write is shown only once two members know that it is committed. So a member that
+ * has heard from all the others but one knows of every write that was shown before it asked.
+ */
+public final class Witnesses {
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(250);
+
+  private final Member member;
+  private final Host host;
+  private final GroupLog log;
+
+  /** The members of the sets before the current one, back to the last that is known to commit. */
+  private final Set<Replica> earlier = new LinkedHashSet<>();
+
+  /** Whether this log has seen a set commit, and every set since. */
+  private boolean traced;
+
+  private volatile long shared;
+
+  Witnesses(Member member, GroupLog log) {
+    this.member = member;
+    this.log = log;
+    host = member.host;
+    shared = log.applied();
+  }
+
+  /**
+   * Whether a second member knows of every commit of that id. Any thread may ask, after reading.
+   */
+  public boolean mayShow(long hash) {
+    long committed = log.committed();
+    long known = shared;
+    return known >= committed || log.uneditedAfter(known, hash);
+  }
+
+  /** The same for every id as of that position. */
+  public boolean mayShowAllUpTo(long position) {
+    return position <= shared;
+  }
+
+  /** Notes that another member knows that position to be committed, or that none is left. */
+  public void share(long position) {
+    if (position > shared) {
+      shared = position;
+    }
+  }
+
+  /** Commits on another member's word. */
+  public void learn(long position) {
+    share(position);
+    log.commit(position);
+  }
+
+  void moved(Group previous, Group next) {
+    earlier.addAll(previous.inSync());
+    traced &= next.epoch() == previous.epoch() + 1;
+  }
+
+  public void established() {
+    earlier.clear();
+    traced = true;
+  }
+
+  /** What to tell a member that polls. A log that replaced another may know less than that did. */
+  public KnownCommit testify() {
+    return traced ? new KnownCommit(log.pointAt(log.committed())) : KnownCommit.UNKNOWN;
+  }
+
+  /** Completes with whether this log's commit now covers all that was shown before the call. */
+  public CompletableFuture<Boolean> poll() {
+    var poll = new Poll();
+    others().forEach(poll::ask);
+    poll.judge();
+    return poll.done;
+  }
+
+  private Set<Replica> others() {
+    var others = new LinkedHashSet<>(earlier);
+    others.addAll(member.peers());
+    others.remove(host.self);
+    return others;
+  }
+
+  private final class Poll {
+    final CompletableFuture<Boolean> done = new CompletableFuture<>();
+    private final Set<Replica> heard = new HashSet<>();
+    private int open;
+
+    void ask(Replica other) {
+      open++;
+      var request = new AskCommit(member.id, other.bootId());
+      var _ =
+          host.parts
+              .calls()
+              .call(host.map.server(other.server()).address(), request, POLL_TIMEOUT)
+              .whenCompleteAsync(
+                  (reply, _) -> answered(other, reply == null ? null : reply.point()), host.loop);
+    }
+
+    private void answered(Replica other, @Nullable LogPoint commit) {
+      open--;
+      if (commit != null && isAnswering() && holds(commit)) {
+        heard.add(other);
+        learn(commit.position());
+      }
+      judge();
+    }
+
+    private boolean holds(LogPoint point) {
+      long position = point.position();
+      return position <= log.committed()
+          || (position <= log.last().position() && log.pointAt(position).equals(point));
+    }
+
+    void judge() {
+      Set<Replica> unheard = others();
+      unheard.removeAll(heard);
+      boolean settled = traced && unheard.size() <= 1 && isAnswering();
+      if (settled || open == 0) {
+        done.complete(settled);
+      }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A copy replaces the log with a new object.
+    private boolean isAnswering() {
+      Standing standing = member.standing();
+      return standing != null && standing.log() == log && standing.leased(host.now());
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package io.evenkeel.replication.moves;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.map.Command;
+import io.evenkeel.map.Group;
+import io.evenkeel.replication.Move;
+import io.evenkeel.replication.member.Host;
+import io.evenkeel.replication.member.Member;
+import io.evenkeel.replication.member.Proposer;
+import io.evenkeel.replication.member.Settling;
+import io.evenkeel.store.Edit;
+import io.evenkeel.store.GroupState;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.Marks;
+import io.evenkeel.store.Owner;
+import io.evenkeel.wire.Hashes;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's placement duties: who may be given listings, one batch of moves at a time, and its
+ * publication. A batch is under way while the log's generation is above the map's, so whoever leads
+ * next finishes it.
+ */
+public final class Moves {
+  /** What other threads may know. Immutable. */
+  public record Offer(int[] candidates, long settledGeneration, float headroom) {
+    public static final Offer NONE = new Offer(new int[0], 0, 1);
+  }
+
+  private final Member member;
+  private final Leading leader;
+  private final Host host;
+  private final Proposer proposer;
+  private volatile Offer offer = Offer.NONE;
+  private long awaitedPosition;
+  private @Nullable CompletableFuture<Integer> batch;
+  private int batchSize;
+
+  public Moves(Member member, Leading leader) {
+    this.member = member;
+    this.leader = leader;
+    host = member.host;
+    proposer = new Proposer(host);
+    awaitedPosition = member.log().last().position();
+  }
+
+  public Offer offer() {
+    return offer;
+  }
+
+  /** The settled owners among the in-sync members; failing those, any of them. May be empty. */
+  public int[] candidates() {
+    Group group = member.group();
+    int[] owners =
+        group.members().stream()
+            .filter(server -> group.replicaOn(server) != null && group.owners().contains(server))
+            .mapToInt(Integer::intValue)
+            .sorted()
+            .toArray();
+    int[] settled = Arrays.stream(owners).filter(member.settling::ownerSettled).toArray();
+    return settled.length > 0 ? settled : owners;
+  }
+
+  /** The marks for an entry that gives the server a listing, which older maps may not look for. */
+  public Marks giving(Marks marks, int server) {
+    GroupState state = member.log().state();
+    boolean hasShare =
+        state.marks().indexId() == marks.indexId() && state.shares().containsKey(server);
+    return hasShare ? marks : marks.notBefore(member.settling.ownerSince(server));
+  }
+
+  public boolean underWay() {
+    return member.log().lastMarks().generation() > member.group().generation();
+  }
+
+  public CompletableFuture<Integer> move(List<Move> moves) {
+    if (!leader.established() || !member.writable() || underWay() || batch != null) {
+      return completedFuture(0);
+    }
+    long generation = member.group().generation() + 1;
+    Marks marks = leader.marks().withGeneration(generation);
+    Settling.Seen settled = member.settling.generation();
+    int[] candidates = candidates();
+    var edits = new LinkedHashMap<String, Edit>();
+    for (Move move : moves) {
+      long hash = Hashes.of(move.id());
+      Listing listing = member.log().listingAt(Long.MAX_VALUE, marks.indexId(), hash, move.id());
+      if (listing != null
+          && listing.owner().server() != move.target()
+          && listing.owner().generation() <= settled.value()
+          && Arrays.binarySearch(candidates, move.target()) >= 0) {
+        Owner owner = listing.owner().movedTo(move.target(), generation);
+        edits.put(move.id(), new Edit.Reown(hash, move.id(), owner));
+        marks = giving(marks, move.target());
+        if (listing.owner().generation() > 0) {
+          // The owner before its last move is forgotten now.
+          marks = marks.notBefore(settled.mapVersion());
+        }
+      }
+    }
+    return edits.isEmpty() ? completedFuture(0) : log(marks, List.copyOf(edits.values()));
+  }
+
+  private CompletableFuture<Integer> log(Marks marks, List<Edit> edits) {
+    leader.append(marks, edits, null);
+    awaitedPosition = member.log().last().position();
+    leader.askWhatIsSearchable();
+    batchSize = edits.size();
+    batch = new CompletableFuture<>();
+    return batch;
+  }
+
+  public void tick() {
+    float headroom = host.neighbours.leastHeadroom(member.group().inSync());
+    offer = new Offer(candidates(), member.settling.generation().value(), headroom);
+    advance();
+  }
+
+  /** Takes the batch's next step at once, because writes may be waiting for it. */
+  public void advance() {
+    if (!underWay()) {
+      finish(batchSize);
+    } else if (member.searchable() >= awaitedPosition
+        && leader.followersCanSearch(awaitedPosition)) {
+      Group group = member.group();
+      long generation = member.log().lastMarks().generation();
+      proposer.submit(new Command.PublishGeneration(group.id(), group.epoch(), generation));
+    }
+  }
+
+  private void finish(int moved) {
+    CompletableFuture<Integer> finished = batch;
+    batch = null;
+    if (finished != null) {
+      finished.complete(moved);
+    }
+  }
+
+  public void close() {
+    offer = Offer.NONE;
+    finish(0);
+  }
+}

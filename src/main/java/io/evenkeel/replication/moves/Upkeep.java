@@ -1,0 +1,179 @@
+package io.evenkeel.replication.moves;
+
+import static java.util.Objects.requireNonNull;
+
+import io.evenkeel.map.Command;
+import io.evenkeel.map.Group;
+import io.evenkeel.replication.Move;
+import io.evenkeel.replication.Placer;
+import io.evenkeel.replication.Timing;
+import io.evenkeel.replication.member.Host;
+import io.evenkeel.replication.member.Member;
+import io.evenkeel.replication.member.Proposer;
+import io.evenkeel.replication.member.ReadAhead;
+import io.evenkeel.store.Edit;
+import io.evenkeel.store.GroupLog;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.Marks;
+import io.evenkeel.wire.Hashes;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * A leader's tidying: discarding a deleted index's listings, forgetting old tombstones, moving
+ * tombstones off an owner that is leaving, and dropping that owner once its share is empty.
+ */
+public final class Upkeep {
+  private static final int TOMBSTONES_AT_ONCE = 1000;
+  private static final long PERIOD = 250 * Timing.MILLI;
+
+  private final Member member;
+  private final Leading leader;
+  private final Moves moves;
+  private final Host host;
+  private final GroupLog log;
+  private final Proposer proposer;
+  private long ranNanos;
+  private boolean reading;
+
+  // Sequence numbers count from 0 in each index, and these are within the one named here.
+  private long indexId;
+  private long forgottenBelow;
+  private long oldBelow;
+  private long markedSeqNo;
+  private long markedNanos;
+  private long evacuatedBelow;
+  private boolean evacuatingLasting;
+
+  /** For each leaving owner, the last entry that may have given it a listing. */
+  private final Map<Integer, Long> leavingAt = new HashMap<>();
+
+  public Upkeep(Member member, Leading leader, Moves moves) {
+    this.moves = moves;
+    this.member = member;
+    this.leader = leader;
+    host = member.host;
+    log = member.log();
+    proposer = new Proposer(host);
+    ranNanos = host.now();
+    markedNanos = ranNanos;
+  }
+
+  public void tick() {
+    if (log.lastMarks().indexId() != host.indexId()) {
+      leader.append(leader.marks(), List.of(), null);
+    }
+    Marks applied = log.state().marks();
+    if (host.now() - ranNanos < PERIOD || applied.indexId() != host.indexId()) {
+      return;
+    }
+    ranNanos = host.now();
+    if (indexId != applied.indexId()) {
+      indexId = applied.indexId();
+      forgottenBelow = 0;
+      oldBelow = 0;
+      markedSeqNo = 0;
+    }
+    if (host.now() - markedNanos >= Timing.TOMBSTONE_LIFE) {
+      oldBelow = markedSeqNo;
+      markedSeqNo = applied.nextSeqNo();
+      markedNanos = host.now();
+    }
+    forgetTombstones();
+    releaseOwners();
+  }
+
+  private void forgetTombstones() {
+    if (forgottenBelow >= oldBelow) {
+      return;
+    }
+    withTombstones(false, forgottenBelow, some -> forget(some.headMap(oldBelow, false)));
+  }
+
+  /** Reads the next few off the loop, unless a read is under way. */
+  private void withTombstones(
+      boolean lasting, long from, Consumer<NavigableMap<Long, String>> then) {
+    if (reading) {
+      return;
+    }
+    reading = true;
+    long readIndexId = indexId;
+    host.offLoop(
+        () -> {
+          var some = host.store.tombstones(member.id, lasting, from, TOMBSTONES_AT_ONCE);
+          ReadAhead.of(host.store, member.id, readIndexId, List.copyOf(some.values()));
+          return some;
+        },
+        some -> {
+          reading = false;
+          if (!leader.deposed() && readIndexId == host.indexId()) {
+            then.accept(some);
+          }
+        });
+  }
+
+  private void forget(NavigableMap<Long, String> old) {
+    forgottenBelow = old.isEmpty() ? oldBelow : old.lastKey() + 1;
+    List<Edit> edits =
+        unchanged(old).<Edit>map(each -> new Edit.Forget(each.hash(), each.id())).toList();
+    if (!edits.isEmpty()) {
+      leader.append(leader.marks(), edits, null);
+    }
+  }
+
+  /** Those of the stored tombstones that nothing later in the log has replaced. */
+  private Stream<Listing> unchanged(Map<Long, String> tombstones) {
+    return tombstones.entrySet().stream()
+        .mapMulti(
+            (each, sink) -> {
+              String id = each.getValue();
+              Listing listing = log.listingAt(Long.MAX_VALUE, indexId, Hashes.of(id), id);
+              if (listing != null && listing.seqNo() == each.getKey()) {
+                sink.accept(listing);
+              }
+            });
+  }
+
+  private void releaseOwners() {
+    Group group = member.group();
+    List<Integer> leaving = group.leavingOwners();
+    leavingAt.keySet().retainAll(leaving);
+    leaving.forEach(owner -> leavingAt.putIfAbsent(owner, log.last().position()));
+    if (leaving.isEmpty() || moves.underWay()) {
+      return;
+    }
+    for (int owner : leaving) {
+      if (!log.state().shares().containsKey(owner)
+          && log.applied() >= requireNonNull(leavingAt.get(owner))) {
+        proposer.submit(
+            new Command.DropOwner(
+                group.id(), group.epoch(), group.generation(), owner, host.map.version()));
+        return;
+      }
+    }
+    withTombstones(evacuatingLasting, evacuatedBelow, this::evacuate);
+  }
+
+  /** Moves those of a few tombstones whose owner is leaving. After the last, it starts again. */
+  private void evacuate(NavigableMap<Long, String> some) {
+    List<Integer> leaving = member.group().leavingOwners();
+    int[] candidates = moves.candidates();
+    if (some.size() < TOMBSTONES_AT_ONCE) {
+      evacuatingLasting = !evacuatingLasting;
+      evacuatedBelow = 0;
+    } else {
+      evacuatedBelow = some.lastKey() + 1;
+    }
+    if (candidates.length > 0) {
+      moves.move(
+          unchanged(some)
+              .filter(each -> leaving.contains(each.owner().server()))
+              .map(each -> new Move(each.id(), Placer.byHash(each.hash(), candidates)))
+              .toList());
+    }
+  }
+}

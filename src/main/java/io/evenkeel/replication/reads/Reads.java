@@ -1,0 +1,158 @@
+package io.evenkeel.replication.reads;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.replication.ClientMessage;
+import io.evenkeel.replication.ClientMessage.ReadIds;
+import io.evenkeel.replication.ClientMessage.ScanGroup;
+import io.evenkeel.replication.PeerMessage.AskCommit;
+import io.evenkeel.replication.PeerMessage.KnownCommit;
+import io.evenkeel.replication.ScanPage;
+import io.evenkeel.replication.ShareGuard;
+import io.evenkeel.replication.WriteErrors;
+import io.evenkeel.replication.member.Host;
+import io.evenkeel.replication.member.Member;
+import io.evenkeel.replication.member.Standing;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.store.GroupLog;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.RecordReader;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Answers reads by id, scans and the share guard from any thread, under this server's leases. */
+public final class Reads implements ShareGuard {
+
+  private static final int SCAN_TRIES = 20;
+  private static final Duration SCAN_PAUSE = Duration.ofMillis(10);
+
+  private final Host host;
+  private final Map<Integer, Member> members;
+
+  public Reads(Host host, Map<Integer, Member> members) {
+    this.host = host;
+    this.members = members;
+  }
+
+  @Override
+  public boolean canAnswer(int group, long mapVersion) {
+    Standing standing = standing(group);
+    if (standing == null) {
+      return false;
+    }
+    long now = host.now();
+    return standing.leased(now)
+        && standing.releases().debt().isMet(host.index.searchablePosition(group), now)
+        && mapVersion >= standing.log().state().marks().oldestMapVersion();
+  }
+
+  public void receive(Address from, ReadIds request) {
+    new IdReads(this, host, from, request).start();
+  }
+
+  /** As {@link Witnesses#poll}. Call it on the loop. */
+  CompletableFuture<Boolean> poll(int group) {
+    Standing standing = standing(group);
+    return standing == null ? completedFuture(false) : standing.witnesses().poll();
+  }
+
+  /** Answers another member's poll. Call it on the loop. */
+  public CompletableFuture<KnownCommit> testify(AskCommit ask) {
+    Member member = ask.toBoot() == host.self.bootId() ? members.get(ask.group()) : null;
+    return completedFuture(member == null ? KnownCommit.UNKNOWN : member.witnesses().testify());
+  }
+
+  /** Gives a page that has every write shown before the call. Call it on the loop. */
+  public CompletableFuture<ScanPage> scan(ScanGroup request) {
+    Standing before = standing(request.group());
+    if (before == null || !before.leased(host.now()) || isReplaced(host.map, request.indexId())) {
+      throw WriteErrors.unreadable(request.group());
+    }
+    GroupLog log = before.log();
+    boolean doubts = log.committed() < Math.min(before.doubtful(), log.last().position());
+    return (doubts ? poll(request.group()) : completedFuture(true))
+        .thenCompose(
+            settled -> {
+              if (!settled) {
+                throw WriteErrors.unreadable(request.group());
+              }
+              log.apply(host.map.version());
+              return scanPast(log.committed(), request, before, SCAN_TRIES);
+            });
+  }
+
+  /**
+   * The store trails the log by a moment, so this looks again until it has reached the position.
+   */
+  private CompletableFuture<ScanPage> scanPast(
+      long position, ScanGroup request, Standing before, int tries) {
+    return CompletableFuture.supplyAsync(
+            () -> pagePast(position, request, before), host.parts.readers())
+        .thenCompose(
+            page -> {
+              if (page.isPresent()) {
+                return completedFuture(page.get());
+              } else if (tries == 1) {
+                throw WriteErrors.unreadable(request.group());
+              }
+              return host.loop
+                  .after(SCAN_PAUSE)
+                  .thenCompose(_ -> scanPast(position, request, before, tries - 1));
+            });
+  }
+
+  private Optional<ScanPage> pagePast(long position, ScanGroup request, Standing before) {
+    try (var scan = host.store.scanFrom(request.group(), request.indexId(), request.fromHash())) {
+      boolean current =
+          scan.position() >= position
+              && before.witnesses().mayShowAllUpTo(scan.position())
+              && confirmed(request.group(), before);
+      return current ? Optional.of(page(scan, request)) : Optional.empty();
+    }
+  }
+
+  /** Whether a later index has taken that one's place. Its listings must not pass for absent. */
+  public static boolean isReplaced(ClusterMap map, long indexId) {
+    IndexInfo index = map.index();
+    return index != null && index.id() > indexId;
+  }
+
+  /** A page ends between two hashes, so that the next can start at one. */
+  private static ScanPage page(RecordReader.Scan scan, ScanGroup request) {
+    var listings = new ArrayList<Listing>();
+    long bytes = 0;
+    long lastHash = 0;
+    for (Listing listing; (listing = scan.next()) != null; lastHash = listing.hash()) {
+      if (Long.compareUnsigned(listing.hash(), request.lastHash()) > 0) {
+        break;
+      }
+      boolean full =
+          listings.size() >= Math.max(1, request.limit()) || bytes >= ClientMessage.REPLY_BYTES;
+      if (full && listing.hash() != lastHash) {
+        return new ScanPage(listings, listing.hash());
+      }
+      bytes += listing.bytes();
+      if (!listing.deleted()) {
+        listings.add(listing);
+      }
+    }
+    return new ScanPage(listings, null);
+  }
+
+  /** Whether what was read under that standing can be shown, now that the read is over. */
+  boolean confirmed(int group, Standing before) {
+    Standing after = standing(group);
+    return after != null && after.confirms(before, host.now());
+  }
+
+  @Nullable Standing standing(int group) {
+    Member member = members.get(group);
+    return member == null ? null : member.standing();
+  }
+}

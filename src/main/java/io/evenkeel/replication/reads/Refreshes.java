@@ -1,0 +1,54 @@
+package io.evenkeel.replication.reads;
+
+import io.evenkeel.replication.ClientMessage.Searchable;
+import io.evenkeel.replication.Timing;
+import io.evenkeel.replication.member.Host;
+import io.evenkeel.replication.member.Member;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Waits until what this server has applied is searchable. */
+public final class Refreshes {
+  private record Goal(Member member, long position) {
+    boolean met() {
+      return member.standing() == null || member.searchable() >= position;
+    }
+  }
+
+  private record Waiter(List<Goal> goals, long sinceNanos, CompletableFuture<Searchable> done) {}
+
+  private final Host host;
+  private final Collection<Member> members;
+  private final List<Waiter> waiters = new ArrayList<>();
+  private final Runnable checkAgain = this::check;
+
+  public Refreshes(Host host, Collection<Member> members) {
+    this.host = host;
+    this.members = members;
+  }
+
+  public CompletableFuture<Searchable> await() {
+    List<Goal> goals = members.stream().map(each -> new Goal(each, each.log().applied())).toList();
+    var waiter = new Waiter(goals, host.now(), new CompletableFuture<>());
+    waiters.add(waiter);
+    check();
+    return waiter.done;
+  }
+
+  public void check() {
+    waiters.removeIf(
+        waiter ->
+            isMet(waiter)
+                ? waiter.done.complete(new Searchable(host.map.version()))
+                : host.now() - waiter.sinceNanos > Timing.REFRESH_DEADLINE.toNanos());
+    if (!waiters.isEmpty()) {
+      host.indexWaits.afterNextStep(checkAgain);
+    }
+  }
+
+  private boolean isMet(Waiter waiter) {
+    return waiter.goals.stream().allMatch(Goal::met);
+  }
+}

@@ -1,0 +1,185 @@
+package io.evenkeel.replication.server;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
+import io.evenkeel.map.Replica;
+import io.evenkeel.replication.PeerMessage.GroupMessage;
+import io.evenkeel.replication.Timing;
+import io.evenkeel.replication.catchup.CopyBudget;
+import io.evenkeel.replication.log.Leader;
+import io.evenkeel.replication.member.Host;
+import io.evenkeel.replication.member.Member;
+import io.evenkeel.replication.member.StallWatch;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens, updates and drops this server's members as the map changes. */
+final class Groups {
+  private static final Logger LOG = LoggerFactory.getLogger(Groups.class);
+
+  /** A map can be old just after a start, so data that it disowns is kept this long. */
+  private static final long DISCARD_DELAY = 30 * Timing.SECOND;
+
+  /** While all is well, a group with nothing under way is looked at this seldom. */
+  private static final long QUIET_ROUND = Timing.SECOND;
+
+  private final Host host;
+  private final CopyBudget copies;
+
+  // These two have the same keys, and any thread may read them.
+  private final Map<Integer, Roles> roles = new ConcurrentHashMap<>();
+  private final Map<Integer, Member> members = new ConcurrentHashMap<>();
+
+  /** Groups that an earlier run left on the disk, and that this one has not opened. */
+  private final Set<Integer> unopened = new TreeSet<>();
+
+  private final Map<Integer, Long> unwantedSince = new HashMap<>();
+  private final StallWatch indexWatch;
+  private long roundNanos;
+  private long renewedNanos;
+  private boolean mapChanged;
+
+  Groups(Host host) {
+    this.host = host;
+    copies = new CopyBudget(host.loop, host.parts.limits().copyBytesPerSecond());
+    indexWatch = new StallWatch(host.loop, Timing.INDEX_STALL);
+    roundNanos = host.now();
+    renewedNanos = roundNanos;
+  }
+
+  /** A view, by group, that follows every change. */
+  Map<Integer, Member> members() {
+    return Collections.unmodifiableMap(members);
+  }
+
+  /** Null unless this server leads the group. Any thread may ask. */
+  @Nullable Leader leader(int group) {
+    Roles held = roles.get(group);
+    return held == null ? null : held.leader();
+  }
+
+  void receive(GroupMessage message) {
+    Roles held = roles.get(message.group());
+    if (held != null) {
+      held.receive(message);
+    }
+  }
+
+  void adopt(ClusterMap map) {
+    ClusterMap earlier = host.map;
+    if (map.version() <= earlier.version()) {
+      return;
+    }
+    if (earlier.version() == 0) {
+      unopened.addAll(host.store.groups());
+    }
+    host.map = map;
+    mapChanged = true;
+    for (Group group : map.groupsChangedSince(earlier)) {
+      boolean stored = unopened.remove(group.id());
+      if (!members.containsKey(group.id()) && (stored || group.involves(host.self.server()))) {
+        var opened = new Roles(host, copies, group, stored);
+        roles.put(group.id(), opened);
+        members.put(group.id(), opened.member);
+      }
+    }
+    boolean removed = false;
+    for (Roles each : roles.values()) {
+      Member member = each.member;
+      boolean wasInSync = member.standing() != null;
+      each.adopt(map.group(member.id));
+      removed |= wasInSync && member.standing() == null;
+    }
+    host.neighbours.adopt(map, neighbours(map));
+    if (removed) {
+      host.neighbours.beatAll();
+    }
+    roles.values().forEach(Roles::advance);
+  }
+
+  private Set<Replica> neighbours(ClusterMap map) {
+    var found = new LinkedHashSet<Replica>();
+    int self = host.self.server();
+    for (Member member : members.values()) {
+      Group group = member.group();
+      if (group.members().contains(self) || member.inSync() || member.pledge() != null) {
+        found.addAll(member.peers());
+        group.members().forEach(server -> found.add(map.server(server).replica()));
+      }
+    }
+    found.removeIf(replica -> replica.server() == self);
+    return found;
+  }
+
+  /** Says whether all is well, with nothing under way. */
+  boolean tick() {
+    boolean diskStuck = false;
+    boolean holding = false;
+    for (Roles each : roles.values()) {
+      diskStuck |= each.diskStuck();
+      holding |= each.member.releases().released() < each.member.log().applied();
+    }
+    // A slow index only slows writes. One that has stopped altogether takes the server out.
+    boolean indexStuck = indexWatch.stalled(holding, host.indexWaits.steps());
+    host.neighbours.ailing(diskStuck || indexStuck);
+    long now = host.now();
+    boolean troubled = mapChanged || !host.neighbours.allWell();
+    boolean round = troubled || now - roundNanos >= QUIET_ROUND;
+    boolean renew = now - renewedNanos >= Timing.HEARTBEAT;
+    roundNanos = round ? now : roundNanos;
+    renewedNanos = renew ? now : renewedNanos;
+    mapChanged = false;
+    boolean quiet = !troubled;
+    for (Roles each : roles.values()) {
+      Member member = each.member;
+      if (each.busy()) {
+        quiet = false;
+      } else if (!round) {
+        if (renew) {
+          each.renew();
+        }
+        continue;
+      }
+      each.tick();
+      if (!unwanted(member)) {
+        unwantedSince.remove(member.id);
+      } else if (host.now() - unwantedSince.computeIfAbsent(member.id, _ -> host.now())
+          > DISCARD_DELAY) {
+        discard(each);
+      }
+    }
+    return quiet;
+  }
+
+  /** Even an old copy is kept until the group has all of its members again. */
+  private boolean unwanted(Member member) {
+    Group group = member.group();
+    return !group.involves(host.self.server())
+        && group.epoch() >= member.log().last().epoch()
+        && group.inSyncServers().containsAll(group.members());
+  }
+
+  private void discard(Roles held) {
+    Member member = held.member;
+    LOG.info("Deleting group {}, which other servers hold now", member.id);
+    members.remove(member.id);
+    roles.remove(member.id);
+    unwantedSince.remove(member.id);
+    held.close();
+    host.store.drop(member.id, () -> host.loop.execute(member::opened));
+  }
+
+  void close() {
+    roles.values().forEach(Roles::close);
+    roles.clear();
+    members.clear();
+  }
+}

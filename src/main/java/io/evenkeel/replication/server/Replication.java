@@ -1,0 +1,201 @@
+package io.evenkeel.replication.server;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.map.Replica;
+import io.evenkeel.replication.ClientMessage.AwaitSearchable;
+import io.evenkeel.replication.ClientMessage.ReadIds;
+import io.evenkeel.replication.ClientMessage.ScanGroup;
+import io.evenkeel.replication.ClientMessage.WriteAttempt;
+import io.evenkeel.replication.Move;
+import io.evenkeel.replication.Mover;
+import io.evenkeel.replication.PeerMessage.Append;
+import io.evenkeel.replication.PeerMessage.AskCommit;
+import io.evenkeel.replication.PeerMessage.GroupMessage;
+import io.evenkeel.replication.PeerMessage.Heartbeat;
+import io.evenkeel.replication.ReplicationParts;
+import io.evenkeel.replication.ShareGuard;
+import io.evenkeel.replication.Timing;
+import io.evenkeel.replication.catchup.Scrub;
+import io.evenkeel.replication.log.Admissions;
+import io.evenkeel.replication.log.Leader;
+import io.evenkeel.replication.member.Host;
+import io.evenkeel.replication.member.Member;
+import io.evenkeel.replication.member.ReadAhead;
+import io.evenkeel.replication.member.Standing;
+import io.evenkeel.replication.moves.Moves;
+import io.evenkeel.replication.reads.Reads;
+import io.evenkeel.replication.reads.Refreshes;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.store.Excerpt;
+import io.evenkeel.store.StoreException;
+import io.evenkeel.wire.Codec;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A server's part in all of its groups. Its public methods may be called from any thread. */
+public final class Replication implements ShareGuard, Mover {
+  private static final Logger LOG = LoggerFactory.getLogger(Replication.class);
+
+  private final ReplicationParts parts;
+  private final GuardedLoop loop;
+  private final Host host;
+  private final Groups groups;
+  private final Map<Integer, Member> members;
+  private final Reads reads;
+  private final Admissions admissions;
+  private final Refreshes refreshes;
+  private final Queue<Heartbeat> heartbeats = new ConcurrentLinkedQueue<>();
+
+  private final CompletableFuture<StoreException> failure = new CompletableFuture<>();
+  private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+
+  /** Builds it idle, so that the listener and the placer can be given it before it starts. */
+  public Replication(Replica self, ReplicationParts parts) {
+    this.parts = parts;
+    loop = new GuardedLoop(parts.loop(), this::pulse, this::fail);
+    host = new Host(self, parts, loop);
+    groups = new Groups(host);
+    members = groups.members();
+    reads = new Reads(host, members);
+    admissions = new Admissions(host, groups::leader);
+    refreshes = new Refreshes(host, members.values());
+  }
+
+  /** Opens this server's groups and starts to take part in them. The run must be registered. */
+  public void start() {
+    parts.store().failure().thenAcceptAsync(this::fail, loop);
+    parts.maps().subscribe(loop, groups::adopt);
+    parts.network().listen(Heartbeat.class, Runnable::run, this::queue);
+    parts.network().onUnreachable(loop, host.neighbours::unreachable);
+    parts.network().listen(GroupMessage.class, loop, this::receive);
+    parts.network().listen(WriteAttempt.class, Runnable::run, admissions::receive);
+    Codec.accept(Excerpt.Whole.class);
+    parts.network().listen(ReadIds.class, Runnable::run, reads::receive);
+    parts.calls().serve(ScanGroup.class, loop, reads::scan);
+    parts.calls().serve(AskCommit.class, loop, reads::testify);
+    parts.calls().serve(AwaitSearchable.class, loop, _ -> refreshes.await());
+    new Scrub(host, members).start();
+    parts.index().onProgress(host.indexWaits::stepped);
+    loop.execute(this::tick);
+  }
+
+  /**
+   * Completes when the record store fails. This run has then left its groups for good; the server
+   * can rejoin them only as a new run, with the store opened again.
+   */
+  public CompletableFuture<StoreException> failure() {
+    return failure;
+  }
+
+  /** Leaves every group and tells the neighbours, which then need not wait for a lease to end. */
+  public CompletableFuture<Void> stop() {
+    parts.loop().execute(this::halt);
+    return stopped;
+  }
+
+  @Override
+  public boolean canAnswer(int group, long mapVersion) {
+    return reads.canAnswer(group, mapVersion);
+  }
+
+  @Override
+  public int[] candidates(int group) {
+    return offer(group).candidates().clone();
+  }
+
+  @Override
+  public long settledGeneration(int group) {
+    return offer(group).settledGeneration();
+  }
+
+  @Override
+  public float headroom(int group) {
+    return offer(group).headroom();
+  }
+
+  @Override
+  public long moved(int group) {
+    Member member = members.get(group);
+    Standing standing = member == null ? null : member.standing();
+    return standing == null ? 0 : standing.log().state().moved();
+  }
+
+  @Override
+  public CompletableFuture<Integer> move(int group, List<Move> moves) {
+    List<String> ids = moves.stream().map(Move::id).toList();
+    return CompletableFuture.runAsync(
+            () -> ReadAhead.of(host.store, group, host.indexId(), ids), parts.readers())
+        .thenComposeAsync(_ -> moveNow(group, moves), parts.loop())
+        .exceptionally(_ -> 0);
+  }
+
+  private CompletableFuture<Integer> moveNow(int group, List<Move> moves) {
+    Leader leader = groups.leader(group);
+    return leader == null ? completedFuture(0) : leader.moves().move(moves);
+  }
+
+  private Moves.Offer offer(int group) {
+    Leader leader = groups.leader(group);
+    return leader == null ? Moves.Offer.NONE : leader.moves().offer();
+  }
+
+  private void queue(Address from, Heartbeat beat) {
+    parts.maps().heard(from, beat.mapVersion());
+    if (!stopped.isDone()) {
+      // The next task takes it, and a tick is never far off. An idle loop is not woken for it.
+      heartbeats.add(beat);
+    }
+  }
+
+  private void pulse() {
+    for (Heartbeat beat; (beat = heartbeats.poll()) != null; ) {
+      host.neighbours.receive(beat);
+    }
+    host.neighbours.pulse();
+  }
+
+  private void receive(Address from, GroupMessage message) {
+    if (message instanceof Append append) {
+      parts.maps().heard(from, append.mapVersion());
+    }
+    groups.receive(message);
+  }
+
+  private void tick() {
+    boolean quiet = groups.tick() && parts.headroom().part() == 1;
+    admissions.tick();
+    refreshes.check();
+    Duration pause = quiet ? Timing.QUIET_TICK : Timing.TICK;
+    long dueNanos = loop.nowNanos() + pause.toNanos();
+    loop.schedule(
+        pause,
+        () -> {
+          parts.headroom().timerRan(loop.nowNanos() - dueNanos);
+          tick();
+        });
+  }
+
+  private void fail(StoreException cause) {
+    if (!stopped.isDone()) {
+      LOG.error("This server is leaving its groups, because {}", cause.getMessage());
+      halt();
+      failure.complete(cause);
+    }
+  }
+
+  private void halt() {
+    if (!stopped.isDone()) {
+      loop.stop();
+      groups.close();
+      host.neighbours.stop();
+      stopped.complete(null);
+    }
+  }
+}

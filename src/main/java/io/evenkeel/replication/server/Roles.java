@@ -1,0 +1,218 @@
+package io.evenkeel.replication.server;
+
+import io.evenkeel.map.Group;
+import io.evenkeel.replication.PeerMessage.Append;
+import io.evenkeel.replication.PeerMessage.CopyPiece;
+import io.evenkeel.replication.PeerMessage.CopyTaken;
+import io.evenkeel.replication.PeerMessage.Differs;
+import io.evenkeel.replication.PeerMessage.GroupMessage;
+import io.evenkeel.replication.PeerMessage.LogReport;
+import io.evenkeel.replication.PeerMessage.Mismatch;
+import io.evenkeel.replication.PeerMessage.Progress;
+import io.evenkeel.replication.PeerMessage.Ready;
+import io.evenkeel.replication.Timing;
+import io.evenkeel.replication.catchup.CopyBudget;
+import io.evenkeel.replication.catchup.CopyReceiver;
+import io.evenkeel.replication.catchup.Recovery;
+import io.evenkeel.replication.log.Follower;
+import io.evenkeel.replication.log.Leader;
+import io.evenkeel.replication.member.Evictions;
+import io.evenkeel.replication.member.Host;
+import io.evenkeel.replication.member.Member;
+import io.evenkeel.replication.member.StallWatch;
+import io.evenkeel.store.GroupLog;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives one {@link Member} by the map, its messages and the clock. At any time the member is one
+ * of:
+ *
+ * <ul>
+ *   <li>the <em>leader</em>, when the map names this run as such;
+ *   <li>a <em>follower</em>, in sync or joining, which takes the leader's entries;
+ *   <li><em>receiving a copy</em>, during which it has no log and answers nothing.
+ * </ul>
+ */
+final class Roles {
+  private static final Logger LOG = LoggerFactory.getLogger(Roles.class);
+
+  final Member member;
+  private final Host host;
+  private final CopyBudget copies;
+  private final Evictions evictions;
+  private final Recovery recovery;
+  private final CopyReceiver copy;
+  private final StallWatch syncs;
+  private final Runnable advance = this::advance;
+  private volatile @Nullable Leader leader;
+  private Follower follower;
+  private boolean closed;
+
+  Roles(Host host, CopyBudget copies, Group group, boolean stored) {
+    this.host = host;
+    this.copies = copies;
+    member = new Member(host, group, stored, advance);
+    syncs = new StallWatch(host.loop, Timing.STALL);
+    evictions = new Evictions(member, peer -> leader != null && leader.waitsFor(peer));
+    recovery = new Recovery(member);
+    follower = new Follower(member);
+    copy = new CopyReceiver(member, () -> follower = new Follower(member));
+  }
+
+  /** Any thread may ask. */
+  @Nullable Leader leader() {
+    return leader;
+  }
+
+  void adopt(Group group) {
+    boolean newEpoch = member.adopt(group);
+    if (newEpoch) {
+      follower = new Follower(member);
+      LOG.debug("Group {} is at epoch {} with {}", member.id, group.epoch(), group.inSyncServers());
+    }
+    if (!member.shouldLead()) {
+      resign();
+      if (newEpoch) {
+        host.send(group.leader(), new Ready(member.id, group.epoch(), host.self));
+      }
+    } else if (leader == null) {
+      copy.abandon();
+      member.startLeading();
+      leader = new Leader(member, copies);
+      leader.beginEpoch();
+    } else if (newEpoch) {
+      leader.beginEpoch();
+    }
+    member.publish();
+  }
+
+  private void resign() {
+    if (leader != null) {
+      leader.close();
+      leader = null;
+      member.stopLeading();
+    }
+  }
+
+  void receive(GroupMessage message) {
+    switch (message) {
+      case Append append -> {
+        if (member.obeys(append, append.toBoot()) && !copy.active()) {
+          follower.receive(append);
+          watchIndex();
+        }
+      }
+      case CopyPiece piece -> {
+        if (member.obeys(piece, piece.toBoot()) && !member.inSync() && !member.unsound()) {
+          copy.receive(piece);
+        }
+      }
+      case Differs verdict -> {
+        if (member.obeys(verdict, verdict.toBoot()) && member.inSync()) {
+          LOG.error(
+              "This server's copy of group {} differs from the others', and will be replaced",
+              member.id);
+          member.distrust();
+          resign();
+        }
+      }
+      case LogReport report -> recovery.receive(report);
+      case Progress _, Mismatch _, Ready _, CopyTaken _ -> {
+        if (leader != null) {
+          leader.receive(message);
+        }
+      }
+    }
+  }
+
+  /** Commits, applies, releases and reports whatever now can be. */
+  void advance() {
+    if (copy.active() || closed) {
+      return;
+    }
+    if (member.hasAppliedThisEpoch()) {
+      member.fence.established();
+      member.witnesses().established();
+    }
+    member.releases().update(member.log().applied());
+    watchIndex();
+    if (leader != null) {
+      leader.advance();
+    } else {
+      follower.report(false);
+    }
+    member.log().apply(host.map.version());
+  }
+
+  /** Advances again after the index's next step, if that could release or report something. */
+  private void watchIndex() {
+    if (member.standing() == null
+        || member.releases().released() < member.log().applied()
+        || follower.reportsSearchable()
+        || (leader != null && leader.moves().underWay())) {
+      host.indexWaits.afterNextStep(advance);
+    }
+  }
+
+  void tick() {
+    copy.tick();
+    if (copy.active()) {
+      return;
+    }
+    advance();
+    member.publish();
+    trim(member.log(), member.group());
+    if (member.unsound()) {
+      evictions.leave();
+    } else if (!member.inSync()) {
+      recovery.tick();
+    } else if (!evictions.tick() && leader != null) {
+      leader.tendSet();
+    }
+    if (leader != null) {
+      leader.tick();
+    }
+  }
+
+  private void trim(GroupLog log, Group group) {
+    log.forgetReceiptsOlderThan(Timing.RECEIPT_LIFE);
+    if (leader == null || !leader.needsOldEntries()) {
+      // Old entries serve only members that are out. Dropped young, they never reach a table file.
+      boolean whole = group.inSyncServers().containsAll(group.members());
+      log.trim(host.parts.limits().keptLogBytes() / (whole ? 256 : 1));
+    }
+  }
+
+  /** Whether something is under way that a tick could move on. */
+  boolean busy() {
+    return member.standing() == null
+        || member.pledge() != null
+        || member.group().inSync().size() < member.group().members().size()
+        || !member.hasAppliedThisEpoch()
+        || member.releases().released() < member.log().last().position()
+        || (leader != null && leader.busy());
+  }
+
+  /** All that a member which is not busy needs between ticks: its leases passed on to readers. */
+  void renew() {
+    member.publish();
+    if (leader != null && leader.established()) {
+      leader.moves().tick();
+    }
+  }
+
+  /** Whether this server's disk has held the group up for too long. */
+  boolean diskStuck() {
+    GroupLog log = member.log();
+    return !copy.active() && syncs.stalled(log.durable() < log.last().position(), log.durable());
+  }
+
+  void close() {
+    closed = true;
+    resign();
+    copy.close();
+    member.suspend();
+  }
+}

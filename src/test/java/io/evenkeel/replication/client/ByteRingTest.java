@@ -1,0 +1,44 @@
+package io.evenkeel.replication.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.wire.ByteWriter;
+import io.evenkeel.wire.Hashes;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class ByteRingTest {
+  @Test
+  void givesTheLastEntryPutOrNoneThroughManyLapsAndKeepsMostOfTheNewest() {
+    var ring = new ByteRing(1 << 20);
+    var random = new Random(1);
+    Map<Long, byte[]> last = new HashMap<>();
+    int found = 0;
+    for (int step = 0; step < 100_000; step++) {
+      long hash = Hashes.of("id-" + random.nextInt(4000));
+      long address = ring.find(hash);
+      if (address != ByteRing.NOWHERE) {
+        assertThat(ring.read(address).readBytes()).isEqualTo(last.get(hash));
+        found++;
+      }
+      byte[] value = new byte[random.nextInt(1000)];
+      random.nextBytes(value);
+      last.put(hash, value);
+      var entry = new ByteWriter();
+      entry.writeBytes(value);
+      ring.put(hash, entry.view());
+    }
+
+    assertThat(found).as("the last 2,090 puts name 41% of the ids").isBetween(37_000, 41_000);
+  }
+
+  @Test
+  void aRingWithoutRoomHoldsNothing() {
+    var ring = new ByteRing(0);
+    ring.put(0, new ByteWriter().view());
+
+    assertThat(ring.find(0)).isEqualTo(ByteRing.NOWHERE);
+  }
+}

@@ -1,0 +1,40 @@
+package io.evenkeel.replication.client;
+
+import static io.evenkeel.replication.Timing.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.replication.ClientMessage.Obstacle;
+import io.evenkeel.replication.ClientMessage.Part;
+import io.evenkeel.replication.WriteResult;
+import io.evenkeel.store.RequestId;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PendingPartTest {
+  private final PendingPart pending =
+      new PendingPart(new Part(new RequestId(1, 1), 0, 1, List.of(), true), 0, 0);
+
+  @Test
+  void aPartThatWaitedForBalanceStillOutlastsAFailover() {
+    pending.start(0);
+    decline(Obstacle.OVERLOADED, 8);
+    decline(Obstacle.NOT_LEADER, 9);
+
+    assertThat(pending.failure(12 * SECOND)).isNull();
+    assertThat(pending.failure(13 * SECOND)).extracting(WriteResult.Failed::status).isEqualTo(503);
+  }
+
+  @Test
+  void aLeaderThatStaysBusyEndsInA429() {
+    pending.start(0);
+    decline(Obstacle.OVERLOADED, 19);
+
+    assertThat(pending.failure(20 * SECOND)).isNull();
+    assertThat(pending.failure(21 * SECOND)).extracting(WriteResult.Failed::status).isEqualTo(429);
+  }
+
+  private void decline(Obstacle obstacle, int second) {
+    pending.sent(second, 1, second * SECOND);
+    pending.declined(second, obstacle, second * SECOND);
+  }
+}
