@@ -35,6 +35,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [The queries that cost more than in OpenSearch](costly-queries.md)
 - [Two indexes, or one with a mask](serving-and-standby.md)
 - [Confirming hits cheaply](confirming-hits.md)
+- [Finding wrong answers, and the `jobs` analyzer](matching-opensearch.md)
 - [Highlighting](highlighting.md)
 - [Collapsing, and hits inside aggregations](collapsing-and-inner-hits.md)
 - [Plans and answers as bytes](packed-answers.md)

@@ -32,3 +32,90 @@ The *after* run had two more rounds of warm-up, which may account for part of ea
 The waits showed two things that CPU did not. Keyword sorts and facets on numbers run on Lucene but travelled with the cheap
 plans, and held them up. And any sort with `_id` in it fell to Lucene, though the docs advise just that for paging. The kernel now
 takes `_id` as a later key (1dbf52d).
+
+## Once the kernel was the index
+
+A base keeps each listing's term numbers in order, and no positions. That made two kinds dear on real listings: a phrase with slop cost
+34 ms of CPU against OpenSearch's 4.7, and a phrase prefix of three letters 15 against 8. In one thread, on a base of 15,000 listings:
+
+| Step | Slop 2, µs | Prefix of 3 letters, µs |
+|---|--:|--:|
+| At first | 12,960 | 9,400 |
+| Whole segments at once, and reading memory through `Unsafe` | 4,470 | 4,010 |
+| Find a term's positions four units at a time, without decoding the text | 2,240 | |
+| Judge each term against the prefix once | | 3,250 |
+
+An exact phrase takes 46. Slop is still 1.8 times OpenSearch's cost, all processes counted. The next step would be to look only near the
+rarest word, as exact phrases do, and ask Lucene only about the listings that pass.
+
+## The table before that (7d0a92f)
+
+CPU per search in ms, summed over all server-side processes with JIT compilation left out. Each figure is the
+median of three alternating rounds. *Worst round* is Evenkeel's cost over OpenSearch's in its worst one.
+
+| Search | 2,000 listings | OpenSearch | Worst round | 120,000 listings | OpenSearch | Worst round |
+|---|--:|--:|--:|--:|--:|--:|
+| match_all | 0.7 | 1.8 | 0.4x | 1.1 | 2.6 | 0.4x |
+| match | 1.3 | 4.8 | 0.4x | 2.2 | 7.7 | 0.4x |
+| match, minimum_should_match | 1.2 | 4.6 | 0.4x | 2.4 | 5.4 | 0.5x |
+| multi_match | 1.7 | 4.2 | 0.4x | 1.9 | 7.4 | 0.3x |
+| cross_fields | 1.4 | 4.7 | 0.4x | 2.4 | 4.5 | 0.6x |
+| match_phrase | 1.6 | 3.7 | 0.7x | 5.1 | 5.4 | 1.0x |
+| match_phrase, slop | 2.0 | 3.1 | 0.8x | 9.7 | 9.0 | 1.3x |
+| match_phrase_prefix, 3 letters | 2.7 | 4.3 | 0.7x | 16.1 | 13.4 | 1.8x |
+| match_phrase_prefix, 1 letter | 8.5 | 8.5 | 1.4x | 182.6 | 20.7 | 10.3x |
+| match_bool_prefix | 2.9 | 6.9 | 0.5x | 4.1 | 9.1 | 0.6x |
+| simple_query_string | 3.0 | 5.6 | 0.6x | 5.0 | 9.2 | 0.6x |
+| query_string | 2.2 | 6.0 | 0.4x | 2.1 | 7.9 | 0.4x |
+| prefix | 2.1 | 3.0 | 0.7x | 2.9 | 6.9 | 0.4x |
+| wildcard | 2.8 | 3.8 | 0.7x | 5.7 | 7.9 | 1.0x |
+| fuzzy, two words in two fields | 23.9 | 35.0 | 0.7x | 56.7 | 55.0 | 1.1x |
+| term | 1.2 | 2.7 | 0.5x | 1.5 | 3.5 | 0.7x |
+| terms | 1.9 | 3.6 | 0.6x | 1.3 | 3.6 | 0.4x |
+| ids | 1.2 | 3.5 | 0.4x | 1.4 | 4.2 | 0.3x |
+| exists | 1.0 | 2.9 | 0.3x | 1.4 | 3.0 | 0.7x |
+| range | 1.6 | 3.4 | 0.6x | 2.2 | 3.1 | 0.8x |
+| range, date maths | 1.4 | 3.6 | 0.4x | 0.9 | 2.1 | 0.8x |
+| geo_distance | 1.4 | 5.6 | 0.3x | 1.3 | 4.2 | 0.3x |
+| geo_bounding_box | 1.2 | 3.2 | 0.5x | 1.6 | 4.6 | 0.5x |
+| bool | 1.6 | 4.6 | 0.5x | 2.9 | 7.0 | 0.5x |
+| function_score | 2.6 | 5.1 | 0.7x | 11.2 | 12.3 | 1.0x |
+| sort by date | 1.5 | 5.1 | 0.3x | 1.7 | 8.0 | 0.2x |
+| sort by keyword | 2.7 | 5.2 | 0.5x | 7.7 | 8.3 | 0.9x |
+| sort by distance | 1.8 | 5.6 | 0.4x | 3.3 | 8.8 | 0.6x |
+| search_after | 1.5 | 5.2 | 0.3x | 1.6 | 6.8 | 0.3x |
+| from 990 | 1.9 | 4.5 | 0.5x | 5.0 | 8.3 | 1.0x |
+| size 100 | 3.1 | 9.3 | 0.3x | 6.3 | 14.9 | 0.5x |
+| `_source` filter | 1.6 | 4.4 | 0.4x | 2.5 | 6.5 | 0.4x |
+| highlight | 6.0 | 9.6 | 0.7x | 6.8 | 9.2 | 1.0x |
+| post_filter | 1.9 | 5.5 | 0.3x | 3.2 | 7.9 | 0.4x |
+| terms agg, few values | 1.0 | 3.7 | 0.3x | 1.5 | 5.7 | 0.3x |
+| terms agg, many values | 0.9 | 4.1 | 0.4x | 1.8 | 14.0 | 0.2x |
+| terms agg, on a number | 2.3 | 3.9 | 0.7x | 5.8 | 6.4 | 0.9x |
+| terms agg, no query | 0.9 | 4.3 | 0.3x | 0.8 | 4.5 | 0.2x |
+| terms agg with avg | 1.5 | 5.3 | 0.3x | 4.6 | 9.6 | 0.6x |
+| range agg | 1.2 | 3.4 | 0.4x | 1.3 | 6.3 | 0.2x |
+| date_range agg | 1.0 | 3.6 | 0.3x | 1.3 | 6.9 | 0.3x |
+| filters agg | 1.2 | 3.8 | 0.4x | 1.3 | 6.6 | 0.2x |
+| stats agg | 0.8 | 3.8 | 0.3x | 2.0 | 5.6 | 0.5x |
+
+The commit is `7d0a92f`. Three servers and a router ran against three OpenSearch 3.5.0 nodes with a shard each, no
+replicas, and the request cache and concurrent segment search off. They took turns on the same seven cores of a
+32-core machine that other work kept overloaded, so compare only within a row. A round is 250 searches over four
+connections, with words and values drawn from the listings, exact totals and no writes. `match_all`, `exists` and the
+aggregation without a query repeat one search, which Evenkeel answers from a cache.
+
+```sh
+# Load both with: bin/evenkeel bench --url URL --listings N --seed S --load-only --shards 3 --replicas 0
+cd clients/javascript && npm ci
+node time-searches.js 8423 http://127.0.0.1:9200=EVENKEEL_DIR http://127.0.0.1:9700=OPENSEARCH_DIR
+```
+
+The two engines gave the same total for every search, apart from fuzzy and phrase-prefix ones, where Evenkeel's
+was sometimes higher. These kinds are slower than in OpenSearch:
+
+| Search | Why |
+|---|---|
+| `match_phrase_prefix` | It reads every completion, where OpenSearch reads 50. On the large index OpenSearch missed listings in 61% of the searches with three letters, and 86% of those with one. Wait for a third letter before searching. Without slop it is cached from its second use. |
+| Fuzzy, and a phrase with slop | Both engines run them on Lucene, at about the same cost. Evenkeel scores every near term, and reads a large segment's postings with a system call, [to stay small](jvm-options.md). |
+| Any, in time rather than CPU | A search passes through a router, and overlapping ones [leave in frames](../docs/fan-out.md). The median wait was longer in 6 of the 43 rows on the small index and 11 on the large one. Leaving out the rows above, it was by at most 0.8 ms, or 5 ms for a keyword sort and a terms aggregation on a number. The waits of those two are from before they became costly plans, which run on other threads. |
