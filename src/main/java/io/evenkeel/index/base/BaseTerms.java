@@ -146,6 +146,11 @@ final class BaseTerms extends TermField implements PhraseIndex {
   }
 
   @Override
+  public long termBytes() {
+    return Memory.i32(spellingStarts + 4L * size());
+  }
+
+  @Override
   public int numberAt(int rank) {
     return text ? Memory.i32(order + 4L * rank) : rank;
   }

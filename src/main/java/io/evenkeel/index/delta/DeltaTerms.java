@@ -79,8 +79,24 @@ final class DeltaTerms extends TermField {
 
   @Override
   public BytesRef term(int number, BytesRefBuilder buffer) {
-    buffer.copyBytes(dictionary.term(number, new BytesRef()));
-    return buffer.get();
+    return dictionary.copy(number, buffer);
+  }
+
+  @Override
+  public int touchTerms(int fromRank, int toRank) {
+    int sum = 0;
+    for (int rank = fromRank; rank < toRank; rank++) {
+      sum += dictionary.start(numberAt(rank));
+    }
+    for (int rank = fromRank; rank < toRank; rank++) {
+      sum += dictionary.touch(numberAt(rank));
+    }
+    return sum;
+  }
+
+  @Override
+  public long termBytes() {
+    return dictionary.termBytes();
   }
 
   @Override

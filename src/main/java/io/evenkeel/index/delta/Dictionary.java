@@ -4,6 +4,7 @@ import io.evenkeel.index.segment.TermField;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 
 /**
  * Numbers terms in order of arrival. A {@link #copy} shares the arrays, and shows only the terms
@@ -155,6 +156,11 @@ final class Dictionary {
     cells[cell] = key(term, from, to, hash);
     cells[cell + 1] = size;
     return size - 1;
+  }
+
+  BytesRef copy(int number, BytesRefBuilder buffer) {
+    buffer.copyBytes(bytes, starts[number], starts[number + 1] - starts[number]);
+    return buffer.get();
   }
 
   /** Points {@code out} at a term's bytes. */

@@ -15,6 +15,7 @@ final class GrowingTerms {
   static final int PRESENT = 0;
 
   private static final int BYTES_PER_TERM = 64;
+  private static final int TOKENS_AT_ONCE = 512;
 
   private final boolean text;
   private final Dictionary dictionary = new Dictionary();
@@ -40,12 +41,12 @@ final class GrowingTerms {
     int start = starts[slots];
     int end = start;
     tokens = room(tokens, start + 2 * given.size() + 1);
-    dictionary.reserve(given.size());
-    links.reserve(dictionary.size() + given.size() + 2, given.size() + 1);
-    touch(given, start);
     int terms = 0;
     int length = 0;
     for (int i = 0; i < given.size(); i++) {
+      if (i % TOKENS_AT_ONCE == 0) {
+        prepare(given, i, Math.min(given.size(), i + TOKENS_AT_ONCE), end);
+      }
       int cell = dictionary.cellOf(given.bytes(), given.start(i), given.end(i), given.hash(i));
       int number = dictionary.numberIn(cell);
       if (number == TermField.NO_TERM) {
@@ -66,18 +67,24 @@ final class GrowingTerms {
     if (end == start) {
       tokens[end++] = TermField.gap(1);
     }
+    links.reserve(PRESENT + 1, 1);
     presentTail = links.add(PRESENT, presentTail, slot);
     finish(slot, end, text ? SmallFloat.intToByte4(length) : 1);
     totals = new TermField.Totals(totals.listings() + Math.min(1, terms), totals.tokens() + terms);
     return bytes() - bytesBefore;
   }
 
-  /** Brings the tokens' terms into the cache, using the room where their numbers will go. */
-  private void touch(FieldTokens given, int start) {
-    int end = start + given.size();
+  /**
+   * Makes room for some tokens' terms, and brings them into the cache. For that it uses the place
+   * where their numbers will go, from {@code start} on.
+   */
+  private void prepare(FieldTokens given, int from, int to, int start) {
+    dictionary.reserve(to - from);
+    links.reserve(dictionary.size() + to - from + 2, to - from);
+    int end = start + to - from;
     int sum = 0;
     for (int at = start; at < end; at++) {
-      tokens[at] = dictionary.likelyNumber(given.hash(at - start));
+      tokens[at] = dictionary.likelyNumber(given.hash(from + at - start));
     }
     for (int at = start; at < end; at++) {
       sum += dictionary.start(tokens[at]);
@@ -104,7 +111,7 @@ final class GrowingTerms {
   }
 
   private static int[] room(int[] array, int length) {
-    return length <= array.length ? array : Arrays.copyOf(array, 2 * length);
+    return length <= array.length ? array : Arrays.copyOf(array, length + length / 2);
   }
 
   private long bytes() {

@@ -1,16 +1,17 @@
 package io.evenkeel.index.delta;
 
+import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefBuilder;
-import org.apache.lucene.util.BytesRefComparator;
-import org.apache.lucene.util.StringSorter;
 
 /**
  * A growing dictionary's terms in byte order. Only folding and the queries that walk the terms need
  * it, so it is brought up to date when one asks, by sorting just the newer terms. Thread-safe.
  */
 final class TermOrder {
+  private static final int NUMBER_BITS = 28;
+  private static final int NUMBER_MASK = (1 << NUMBER_BITS) - 1;
+
   private int[] sorted = {};
 
   /** The numbers of the dictionary's terms, in byte order. */
@@ -23,26 +24,50 @@ final class TermOrder {
     return sorted;
   }
 
+  /** Sorts by four bytes at a time, packed in longs, so that it seldom reads a term twice. */
   private static int[] sortFrom(Dictionary terms, int first) {
-    int[] numbers = new int[terms.size() - first];
-    Arrays.setAll(numbers, i -> first + i);
-    new StringSorter(BytesRefComparator.NATURAL) {
-      @Override
-      protected void get(BytesRefBuilder unused, BytesRef out, int i) {
-        terms.term(numbers[i], out);
+    long[] keys = new long[terms.size() - first];
+    Arrays.setAll(keys, i -> first + i);
+    var term = new BytesRef();
+    // Each stretch that is still to be sorted is its start, its end and the bytes that it shares.
+    IntArrayList stretches = IntArrayList.from(0, keys.length, 0);
+    while (!stretches.isEmpty()) {
+      int shared = stretches.removeLast();
+      int to = stretches.removeLast();
+      int from = stretches.removeLast();
+      for (int i = from; i < to; i++) {
+        int number = (int) keys[i] & NUMBER_MASK;
+        keys[i] = key(terms.term(number, term), shared) << NUMBER_BITS | number;
       }
-
-      @Override
-      protected void swap(int i, int j) {
-        int number = numbers[i];
-        numbers[i] = numbers[j];
-        numbers[j] = number;
+      Arrays.sort(keys, from, to);
+      for (int start = from, end = from + 1; end <= to; end++) {
+        if (end == to || keys[end] >>> NUMBER_BITS != keys[start] >>> NUMBER_BITS) {
+          if (end - start > 1) {
+            stretches.add(start, end);
+            stretches.add(shared + Integer.BYTES);
+          }
+          start = end;
+        }
       }
-    }.sort(0, numbers.length);
+    }
+    int[] numbers = new int[keys.length];
+    Arrays.setAll(numbers, i -> (int) keys[i] & NUMBER_MASK);
     return numbers;
   }
 
+  /** Four bytes of a term, padded with zeros, and then how many of them and the next it has. */
+  private static long key(BytesRef term, int from) {
+    long key = 0;
+    for (int at = from; at < from + Integer.BYTES; at++) {
+      key = key << Byte.SIZE | (at < term.length ? term.bytes[term.offset + at] & 0xFF : 0);
+    }
+    return key << 3 | Math.min(term.length - from, Integer.BYTES + 1);
+  }
+
   private static int[] merge(Dictionary terms, int[] older, int[] newer) {
+    if (older.length == 0) {
+      return newer;
+    }
     int[] merged = new int[older.length + newer.length];
     var a = new BytesRef();
     var b = new BytesRef();

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * Threads may race to note the same thing, and then note it twice.
  */
 public final class KeywordNotes {
+  private static final int LONGEST_KEPT = 256;
+
   private record Translation(@Nullable TermField into, int[] numbers) {}
 
   private volatile @Nullable FacetValue[] values = {};
@@ -26,7 +28,7 @@ public final class KeywordNotes {
     FacetValue value = known[number];
     if (value == null) {
       value = new FacetValue(BytesRef.deepCopyOf(field.term(number, new BytesRefBuilder())).bytes);
-      known[number] = value;
+      known[number] = value.utf8().length <= LONGEST_KEPT ? value : null;
     }
     return value;
   }

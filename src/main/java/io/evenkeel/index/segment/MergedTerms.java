@@ -20,6 +20,8 @@ public final class MergedTerms {
   public record Sums(int listings, long tokens) {}
 
   private static final class Cursor {
+    private static final int TOUCHED_AT_ONCE = 128;
+
     private final int segment;
     private final TermField field;
     private final int[] counts;
@@ -32,6 +34,10 @@ public final class MergedTerms {
     private int rank = -1;
     private int number;
 
+    /** Keeps the compiler from dropping the reads of {@link #touch}. */
+    @SuppressWarnings("UnusedVariable")
+    private int touched;
+
     Cursor(int segment, TermField field, int[] counts) {
       this.segment = segment;
       this.field = field;
@@ -43,8 +49,19 @@ public final class MergedTerms {
       return order != 0 ? order : term.compareTo(other.term);
     }
 
+    private void touch(int from, int to) {
+      int sum = field.touchTerms(from, to);
+      for (int next = from; next < to; next++) {
+        sum += counts[field.numberAt(next)];
+      }
+      touched += sum;
+    }
+
     boolean advance() {
       while (++rank < counts.length) {
+        if (rank % TOUCHED_AT_ONCE == 0) {
+          touch(rank, Math.min(counts.length, rank + TOUCHED_AT_ONCE));
+        }
         number = field.numberAt(rank);
         if (counts[number] > 0) {
           term = field.termAt(rank, buffer);

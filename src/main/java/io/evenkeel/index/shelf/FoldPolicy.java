@@ -1,6 +1,7 @@
 package io.evenkeel.index.shelf;
 
 import io.evenkeel.index.segment.LiveSegment;
+import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.TermField;
 import java.util.ArrayList;
@@ -18,10 +19,10 @@ import java.util.List;
  */
 public record FoldPolicy(int deltaListings, double calmRatio) {
   /** Every search reads these, so they are kept to a large base, a small one and the delta. */
-  private static final FoldPolicy SERVED = new FoldPolicy(256, 32);
+  private static final FoldPolicy SERVED = new FoldPolicy(384, 24);
 
   /** These are read only to cover for a neighbour. */
-  private static final FoldPolicy STANDBY = new FoldPolicy(1024, 3);
+  private static final FoldPolicy STANDBY = new FoldPolicy(2048, 2);
 
   /** In a bulk load, eight bases of a size make one of the next. */
   private static final double LEAST_RATIO = 1 / 7.0;
@@ -29,9 +30,12 @@ public record FoldPolicy(int deltaListings, double calmRatio) {
   /** Up to this many slots filled or killed a second are calm. */
   private static final double CALM_RATE = 100;
 
-  /** These keep a fold's arrays within the heap, and its sections' places within an int. */
-  private static final long MOST_TERMS = 2_500_000;
+  /** A fold holds one field's distinct terms, or all its numbers, on the heap. */
+  private static final long MOST_HEAP_BYTES = 128 << 20;
 
+  private static final int HEAP_BYTES_PER_VALUE = 32;
+
+  /** This keeps the places within a section to an int. */
   private static final long MOST_BYTES = 1L << 30;
 
   /** Each server's differs by up to a quarter, so that servers loaded together fold apart. */
@@ -59,13 +63,15 @@ public record FoldPolicy(int deltaListings, double calmRatio) {
     List<LiveSegment> all = new ArrayList<>(deltas);
     int chosen = all.size();
     long listings = deltas.stream().mapToInt(LiveSegment::liveCount).sum();
-    long terms = deltas.stream().mapToLong(FoldPolicy::terms).sum();
+    long heap = deltas.stream().mapToLong(FoldPolicy::heapToFold).sum();
     long bytes = 0;
     for (LiveSegment base : rising) {
       int dead = base.segment().size() - base.liveCount();
-      terms += terms(base);
+      heap += heapToFold(base);
       bytes += base.segment().bytes();
-      if (listings + base.liveCount() > mostListings || terms > MOST_TERMS || bytes > MOST_BYTES) {
+      if (listings + base.liveCount() > mostListings
+          || heap > MOST_HEAP_BYTES
+          || bytes > MOST_BYTES) {
         break;
       }
       all.add(base);
@@ -84,8 +90,16 @@ public record FoldPolicy(int deltaListings, double calmRatio) {
         .toList();
   }
 
-  private static long terms(LiveSegment live) {
+  /** Segments share most of their terms, so for several this is far more than it comes to. */
+  private static long heapToFold(LiveSegment live) {
     Segment segment = live.segment();
-    return segment.termFields().values().stream().mapToLong(TermField::size).max().orElse(0);
+    long most = 0;
+    for (TermField field : segment.termFields().values()) {
+      most = Math.max(most, (long) HEAP_BYTES_PER_VALUE * field.size() + field.termBytes());
+    }
+    for (NumberField field : segment.numberFields().values()) {
+      most = Math.max(most, (long) HEAP_BYTES_PER_VALUE * field.end(segment.size() - 1));
+    }
+    return most;
   }
 }

@@ -35,8 +35,8 @@ public final class Shelf implements AutoCloseable {
   /** The rate of writes is a mean over about this long, so a pause does not end a bulk load. */
   private static final double RATE_SECONDS = 2;
 
-  /** While one fold runs, a second of this size at most may start, so deltas never wait long. */
-  private static final int MOST_IN_SECOND_FOLD = 40_000;
+  /** A delta is only ever in a fold of up to this size, which may run beside a large one. */
+  private static final int MOST_IN_SMALL_FOLD = 40_000;
 
   /** With this many sealed deltas on the heap, the next waits. */
   private static final int MOST_SEALED = 2;
@@ -183,14 +183,14 @@ public final class Shelf implements AutoCloseable {
     }
     if (folds.size() < 2) {
       double ratio = policy.ratio(changesPerSecond);
-      int most = folds.isEmpty() ? Segment.MAX_SLOTS : MOST_IN_SECOND_FOLD;
+      int most = folds.isEmpty() && deltas.isEmpty() ? Segment.MAX_SLOTS : MOST_IN_SMALL_FOLD;
       List<LiveSegment> chosen = FoldPolicy.choose(deltas, bases, ratio, most);
       if (!chosen.isEmpty()) {
         var pace = new FoldPace(() -> !pressed && host.searched.getAsBoolean());
         folds.add(new FoldJob(chosen, folder.newFile(), pace, host.wake));
       }
     }
-    pressed = isBehind() || delta.fullness() > 0.5;
+    pressed = isBehind() || delta.fullness() > 0.8;
     return deltas.size() + bases.size() < idle.size();
   }
 
