@@ -71,3 +71,12 @@ In `LoadTest`, every second after the first answers over 90% of the peak at two 
 The test first showed 40% of the peak in the seconds after a fivefold jump. Four frames of 512 from each router stood on every server for most of a second, pings waited
 behind them, and work was moved away from servers that were only busy. Three frames of 256, and cutting the limit as soon as a burst fills the queue, gave 77%. The rest
 was the test's own fault. It counted searches by when they began, and its servers answered pings only after every queued frame, which real ones do not.
+
+## Costly searches beside cheap ones
+
+Six real servers on eight cores of an overloaded machine answered 1,000 cheap searches a second. Then 300 clients began to send wildcards that took most of a second on each server.
+No cheap search was refused. Their p99 went from 26 to 69 ms a second to 54 to 108, after 258 ms in the first two seconds. One run, with the separate admission and the
+lower priority together.
+
+The same runs showed over a thousand searches with no reply in 10 s after each restart. We suspected the statistics, and then the fan-out. It was the listening socket: it shared a
+thread with busy connections, and 1,900 new ones were accepted at about 30 a second. It now has its own (9871fce).

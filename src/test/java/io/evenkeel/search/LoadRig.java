@@ -96,7 +96,7 @@ final class LoadRig {
           maps,
           (_, shares) -> open(server.id(), shares),
           (_, _) -> true,
-          new ShareServer.Threads(searching, searching));
+          new ShareServer.Threads(searching, _ -> {}));
     }
     for (int i = 0; i < 2; i++) {
       SimNode node = world.boot(new Address("router", i));
@@ -129,6 +129,18 @@ final class LoadRig {
       world.runFor(Duration.ofNanos((long) (gapSeconds * 1e9)));
     }
     return outcomes;
+  }
+
+  /** Sends costly searches, which these servers never finish, and returns how many were refused. */
+  int floodWithCostly(int count) {
+    int refused = 0;
+    for (int i = 0; i < count; i++) {
+      byte[] body = ("{\"size\":" + (1000 + i % 9000) + "}").getBytes(UTF_8);
+      var result =
+          routers.getFirst().search(INDEX, _ -> parser.search(body, Map.of()), null, Runnable::run);
+      refused += result.isCompletedExceptionally() ? 1 : 0;
+    }
+    return refused;
   }
 
   private void search(@Nullable Duration timeout, Outcomes outcomes) {

@@ -63,6 +63,13 @@ class LoadTest {
     assertAllQuick(back);
   }
 
+  @Test
+  void aFloodOfCostlySearchesShedsOnlyItsOwn() {
+    assertThat(rig.floodWithCostly(5000)).isEqualTo(5000 - 4096);
+
+    assertAllQuick(rig.offer(0.7, 2, null));
+  }
+
   private void assertAllQuick(Outcomes outcomes) {
     rig.world.runFor(Duration.ofMillis(250));
     assertThat(outcomes.answered()).as("%s", outcomes).isEqualTo(outcomes.offered);

@@ -5,16 +5,20 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.fanout.FanOut;
+import io.evenkeel.fanout.Job;
 import io.evenkeel.fanout.Lane;
+import io.evenkeel.fanout.Scope;
 import io.evenkeel.fanout.ShareIndex;
 import io.evenkeel.fanout.ShareServer;
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.plan.NoStatistics;
+import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.query.result.Hit;
@@ -22,6 +26,7 @@ import io.evenkeel.query.result.Partial;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.ScanPage;
+import io.evenkeel.replication.ShareGuard;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.runtime.Address;
@@ -37,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -49,6 +55,9 @@ class SearchTest {
   private static final IndexInfo INDEX = new IndexInfo(1, "jobs", Schema.define(new byte[0]), 1, 0);
 
   private final SimWorld world = new SimWorld(1);
+  private ShareGuard guard = (_, _) -> true;
+  private Consumer<LocalCoordinator> afterStart = _ -> {};
+  private int plansRunOnServerOne;
 
   @Test
   void aShortFirstRoundIsFollowedByAFullOneHoweverLongItTook() {
@@ -75,6 +84,21 @@ class SearchTest {
     assertThat(result.missing()).map(ServerInfo::id).containsExactly(0);
   }
 
+  @Test
+  void anOwnerThatIsMissingDoesNotRunTheSearchAgainOnANewerMap() {
+    afterStart =
+        maps -> {
+          guard = (group, _) -> group != 0;
+          plansRunOnServerOne = 0;
+          maps.apply(new Command.Drain(11));
+        };
+
+    SearchResult result = search(Duration.ofMillis(1), _ -> false);
+
+    assertThat(result.missing()).hasSize(3);
+    assertThat(plansRunOnServerOne).as("asked for few hits, and then in full").isEqualTo(2);
+  }
+
   private SearchResult search(Duration frameTime, Predicate<String> deleted) {
     ClusterMap laidOut = Layout.example(12, 48, 3, 1);
     var map =
@@ -88,12 +112,19 @@ class SearchTest {
           node,
           node.calls(),
           maps,
-          (_, shares) -> new Matches(shares.getFirst().owner() == 0 ? MATCHES : 0),
-          (_, _) -> true,
+          (_, shares) -> {
+            plansRunOnServerOne += server.id() == 1 && shares.size() > 3 ? 1 : 0;
+            return new Matches(shares.getFirst().owner() == 0 ? MATCHES : 0);
+          },
+          (group, version) -> guard.canAnswer(group, version),
           new ShareServer.Threads(searching, searching));
     }
     SimNode router = world.boot(new Address("router", 1));
     var fanOut = new FanOut(router, router.calls(), maps, Lane.CHEAP, 64);
+    // A router learns how many owners there are from its first search, which asks them in full.
+    long deadlineNanos = router.nowNanos() + FanOut.LONGEST_WAIT.toNanos();
+    var first = fanOut.search(Job.inFull(Plan.of(Node.ALL, 0)), map, Scope.ALL, deadlineNanos);
+    assertThat(world.runUntil(first::isDone, FanOut.LONGEST_WAIT)).isTrue();
     var parts =
         new SearchService.Parts(
             router, maps, new SettledMap(router, maps), fanOut, new Records(deleted));
@@ -101,6 +132,7 @@ class SearchTest {
         new SearchParser("jobs", Schema.parse(INDEX.definition()), new NoStatistics(), 0)
             .search("{}".getBytes(UTF_8), Map.of());
     var result = new Search(parts, INDEX, request, 1, null, router).start();
+    afterStart.accept(maps);
     assertThat(world.runUntil(result::isDone, Duration.ofSeconds(20))).isTrue();
     return result.join();
   }
