@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,7 +63,7 @@ final class Indexer implements AutoCloseable {
   private long settleAtNanos;
   private long verifyAtNanos;
   private long retryAtNanos;
-  private int failures;
+  private volatile int failures;
   private boolean startsCold;
 
   Indexer(Parts parts, Lag lag, Consumer<Snapshot> publisher, Supplier<Snapshot> published) {
@@ -110,6 +109,10 @@ final class Indexer implements AutoCloseable {
     return folding;
   }
 
+  boolean isFailing() {
+    return failures >= FAILURES_BEFORE_EMPTYING;
+  }
+
   private void run() {
     while (!closed) {
       try {
@@ -149,11 +152,11 @@ final class Indexer implements AutoCloseable {
     }
     // Until the map has arrived, nothing says that the index on disk is out of date.
     if (follower == null && map.laidOut() && clock.nowNanos() - retryAtNanos >= 0) {
-      if (failures >= FAILURES_BEFORE_EMPTYING) {
-        IOUtils.rm(parts.folder());
-      }
       long id = Snapshot.indexIdOf(map);
       LocalIndex.keepOnly(parts.folder(), id);
+      if (isFailing()) {
+        LocalIndex.delete(parts.folder(), id);
+      }
       var host = new Shelf.Host(this::isSearched, this::folded);
       var index = new LocalIndex(parts.folder(), id, parts.self(), host, clock);
       follower = new Follower(parts.self(), index, parts.records(), backlog);
@@ -246,6 +249,7 @@ final class Indexer implements AutoCloseable {
     publisher.accept(Snapshot.nothing(Snapshot.indexIdOf(parts.maps().current())));
   }
 
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only this thread writes it.
   private void failed(Throwable cause) {
     LOG.error("indexing failed; the search index will be checked against the record store", cause);
     retryAtNanos = clock.nowNanos() + Math.min(failures, 30) * NAP_NANOS;

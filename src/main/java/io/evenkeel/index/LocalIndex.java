@@ -72,6 +72,11 @@ final class LocalIndex implements AutoCloseable {
     }
   }
 
+  /** Deletes one index. The server's folder stays, since it may be a link or a mount point. */
+  static void delete(Path serversFolder, long id) throws IOException {
+    IOUtils.rm(folderOf(serversFolder, id));
+  }
+
   long id() {
     return id;
   }

@@ -97,6 +97,11 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
     return lag.keepsUp(backlog, clock.nowNanos());
   }
 
+  @Override
+  public boolean isFailing() {
+    return indexer.isFailing();
+  }
+
   /** Has the indexer look at its clock. Returns whether it was folding when it last did. */
   boolean poke() {
     indexer.wake();

@@ -17,6 +17,9 @@ public interface IndexProgress {
    */
   boolean keepsUp();
 
+  /** Whether the index has failed several times, as on a full disk, and not yet worked for long. */
+  boolean isFailing();
+
   /** Runs the task, on any thread, whenever a position advances or the index keeps up again. */
   void onProgress(Runnable task);
 }

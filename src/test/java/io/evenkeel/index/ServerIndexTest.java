@@ -252,6 +252,26 @@ class ServerIndexTest {
   }
 
   @Test
+  void anIndexThatKeepsFailingSaysSoAndIsEmptiedWithinItsFolder(@TempDir Path elsewhere)
+      throws IOException {
+    Path link = Files.createSymbolicLink(elsewhere.resolve("index"), folder);
+    Files.writeString(folder.resolve("1"), "in the way of the index's own folder");
+    server = new IndexedServer(link, Sample.MAPPINGS).start();
+    writeMany(200, "nurse");
+
+    IndexedServer.await(() -> skipped(Duration.ofSeconds(1)).isFailing());
+    IndexedServer.await(() -> !skipped(Duration.ofSeconds(10)).isFailing());
+
+    assertAgreesWithStore();
+    assertThat(link).isSymbolicLink();
+  }
+
+  private ServerIndex skipped(Duration time) {
+    server.skip(time);
+    return server.index();
+  }
+
+  @Test
   void aCopiedGroupReplacesListingsThatHadTheSameSequenceNumber() {
     server.start();
     write("a", "nurse", 0);

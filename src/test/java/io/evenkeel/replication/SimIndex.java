@@ -38,6 +38,7 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   private boolean stalled;
   private boolean admitsStall;
   private boolean crawling;
+  private boolean failing;
 
   public SimIndex(Loop loop, RecordReader store, MapSource maps) {
     this.loop = loop;
@@ -74,7 +75,18 @@ public final class SimIndex implements ChangeListener, IndexProgress {
     crawling = true;
   }
 
+  /** Answers for no group, and so holds no write up, until it is resumed. */
+  public void fail() {
+    failing = true;
+  }
+
+  @Override
+  public boolean isFailing() {
+    return failing;
+  }
+
   public void resume() {
+    failing = false;
     crawling = false;
     stalled = false;
     stepSoon();
@@ -131,7 +143,7 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   @Override
   public long searchablePosition(int group) {
     Held held = groups.get(group);
-    return held == null ? NOT_READY : held.searchable;
+    return held == null || failing ? NOT_READY : held.searchable;
   }
 
   @Override

@@ -127,9 +127,9 @@ final class Groups {
       diskStuck |= each.diskStuck();
       holding |= each.member.releases().released() < each.member.log().applied();
     }
-    // A slow index only slows writes. One that has stopped altogether takes the server out.
+    // A slow index only slows writes. One that has stopped or keeps failing takes the server out.
     boolean indexStuck = indexWatch.stalled(holding, host.indexWaits.steps());
-    host.neighbours.ailing(diskStuck || indexStuck);
+    host.neighbours.ailing(diskStuck || indexStuck || host.index.isFailing());
     long now = host.now();
     boolean troubled = mapChanged || !host.neighbours.allWell();
     boolean round = troubled || now - roundNanos >= QUIET_ROUND;
