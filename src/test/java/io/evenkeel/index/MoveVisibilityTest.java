@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -122,6 +123,7 @@ class MoveVisibilityTest {
 
   @Test
   void movedListingsKeepTheirOwnersThroughFolds() {
+    var segments = new IntSummaryStatistics();
     var random = new Random(2);
     for (int round = 0; round < 40; round++) {
       int group = round % IndexedServer.GROUPS;
@@ -130,9 +132,11 @@ class MoveVisibilityTest {
       server.fold();
       server.publishNextGeneration(group);
       assertThat(check(server.current())).isEmpty();
+      segments.accept(server.index().readServed(served -> served.segments().size()));
     }
-    int segments = server.index().readServed(served -> served.segments().size());
-    assertThat(segments).isBetween(2, 4);
+
+    // A base whose listings have all been edited again is dropped, which leaves only the delta.
+    assertThat(segments.getMax()).isBetween(2, 4);
   }
 
   @Test
