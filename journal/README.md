@@ -9,7 +9,10 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Who places a listing](who-places.md)
 - [How counts, means and the word list stay current](word-counts.md)
 - [When to move a listing](when-to-move.md)
-- [Making writes wait for balance](waiting-for-balance.md)
+- [Making writes wait for balance](waiting-for-balance.md), and [the one rule](one-rule-for-waiting.md) that replaced it
+- [Orders that must not follow the groups](order-of-ties.md)
+- [A slow server serves less](shedding-listings.md)
+- [Placement's runs at the first release](placement-runs-0.1.md)
 - [The promise in a first load, and while a server fills](bulk-load-and-filling.md)
 - [Making fills and rebuilds cheap, and making them wait](yielding.md)
 

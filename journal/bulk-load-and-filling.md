@@ -1,5 +1,7 @@
 # The promise in a first load, and while a server fills
 
+This is the first release's design. [One rule](one-rule-for-waiting.md) has replaced its waits and its rising floor.
+
 A green cluster was above 1.3x in two cases: 2.11x on six servers while empty ones filled, and 1.5x
 to 1.7x early in a bulk load.
 
@@ -75,7 +77,7 @@ Three first loads on real local servers, on two busy cores:
 It is not enough on a cold, saturated cluster, which loads in fits: a pause of 15 s brings the floor
 down, and the next 16,000 listings land at once. On 108 servers tracked words reached 1.50x, and were
 above 1.3x for 6 s of 343. With the floor at 32 it was 1.80x and 49 s. That was at 001d629, on slow virtual machines;
-[Placement](../docs/placement.md#balance) has later loads.
+[Placement](placement-runs-0.1.md#balance) has later loads.
 
 One of those slowed from about 10,000 listings a second to under 3,000 for 40 s, a little past half way, while 2,800
 listings moved. The worst word was at 1.15x then, so the trigger had probably dropped from its bulk-load level. It was not traced.

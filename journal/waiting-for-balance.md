@@ -1,5 +1,7 @@
 # Making writes wait for balance
 
+This is the first release's design. [One rule](one-rule-for-waiting.md) has replaced its waits and its rising floor.
+
 `verify` saw green clusters above 1.3x in about 2% of its looks, up to 1.74x. Those histories are
 gone, so the causes come from new runs on four to six servers. They are few: the old code was above 1.3x
 in 3 of 721 green looks, all in one run with four servers of 1,500 listings.

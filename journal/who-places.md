@@ -5,7 +5,7 @@ who sees one server as lowest sends it every copy until the next report.
 
 | Who | Verdict |
 |---|---|
-| Routers | Each needs every server's counts, and sees a fiftieth of the choices. Simulated: the "Routers choose" row in [Placement](../docs/placement.md#simulated). |
+| Routers | Each needs every server's counts, and sees a fiftieth of the choices. Simulated: the "Routers choose" row in [Placement](placement-runs-0.1.md#simulated). |
 | The group's leader | Chosen. It needs about nine servers' counts, and sees all of its groups' choices, so it can add them to the reports. |
 
 A chooser that adds nothing of its own behaves the same wherever it runs, so the simulator models

@@ -77,7 +77,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     steers = cluster.placement() == ClusterConfig.Placement.TWO_CHOICE;
     ownGroups = new OwnGroups(host.server());
     loads = new Loads(host.server());
-    var gate = new Gate(loads, Gate.Mode.GUARDED);
+    var gate = new Gate(loads);
     counter =
         new ShareCounter(
             host.server(), counting, host.maps(), host.records(), () -> loads.means().words());

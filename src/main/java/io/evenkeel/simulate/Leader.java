@@ -70,12 +70,12 @@ final class Leader {
     this.method = method;
     this.random = random;
     loads = new Loads(id);
-    gate = new Gate(loads, method.mode);
+    gate = new Gate(loads);
   }
 
   void watch(List<Integer> servers, int upServers, boolean healthy) {
     watched = servers;
-    loads.watch(servers, upServers, healthy);
+    loads.watch(servers, upServers, healthy && method == Method.EVENKEEL);
   }
 
   /** Does a round's duties. */
@@ -189,6 +189,9 @@ final class Leader {
             : gate.place(group.id, at, candidates, WordChange.adding(Texts.hashesOf(ranks)));
     if (owner == Gate.WAIT) {
       return false;
+    }
+    if (method == Method.ROUTERS_CHOOSE) {
+      loads.abandoning(group.id).run();
     }
     shelf.add(owner, kind);
     group.log(owner, ranks, 1);

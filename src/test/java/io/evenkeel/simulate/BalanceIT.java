@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.Request;
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.testing.TestCluster;
+import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class BalanceIT {
@@ -57,6 +60,24 @@ class BalanceIT {
       assertThat(cluster.balance().path("filling")).isEmpty();
       assertThat(cluster.status().at("/servers/3/listings").asInt())
           .isGreaterThan((LISTINGS - 300) / 6);
+
+      // One group has three of the four servers, so its listings cannot be within 1.3x.
+      int groups = cluster.status().at("/groups/total").asInt();
+      List<Long> ofOneGroup =
+          LongStream.iterate(LISTINGS, number -> number + 1)
+              .filter(
+                  number -> ClusterMap.groupIndex(Hashes.of(Long.toString(number)), groups) == 0)
+              .limit(200)
+              .boxed()
+              .toList();
+      writes.writeAll(ofOneGroup, "cornered");
+      JsonNode health = cluster.get("/_cluster/health");
+      assertThat(health.path("unlevelable_words").toString()).contains("cornered");
+      assertThat(health.path("status").asText()).isEqualTo("green");
+      assertThat(cluster.balance().path("waited").asLong()).isPositive();
+
+      writes.deleteAll(ofOneGroup);
+      await(() -> cluster.get("/_cluster/health").path("unlevelable_words").isEmpty());
     }
   }
 

@@ -3,6 +3,7 @@ package io.evenkeel.placement.moves;
 import io.evenkeel.placement.rule.Gate;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.rule.Relief;
+import io.evenkeel.runtime.Headroom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,13 @@ public final class Planner<M extends Movable> {
 
   /** Until a lost server's listings have moved, every search needs a cover for them. */
   private static final float LEAST_HEADROOM_IF_LOST = 1 / 3f;
+
+  /**
+   * A lost server's listings go to the survivors of its groups at first. They must not pile up
+   * there faster than those can pass others on, so a group moves this part of a server's listings
+   * at most.
+   */
+  private static final float LOST_PART_A_SECOND = 0.005f;
 
   /** A batch of any size costs a sync and a map version, so paced moves are saved up this long. */
   private static final long PACED_EVERY_NANOS = Duration.ofMillis(500).toNanos();
@@ -147,7 +155,9 @@ public final class Planner<M extends Movable> {
     }
     pacedAtNanos = nowNanos;
     float part = Math.max(now.headroom(), now.lost() ? LEAST_HEADROOM_IF_LOST : 0);
-    return (int) Math.round(saved / 1e9 * PACE * part);
+    float most = now.lost() ? LOST_PART_A_SECOND * loads.meanListings() : PACE;
+    return (int)
+        Math.round(saved / 1e9 * Math.min(PACE * part, Math.max(most, PACE * Headroom.LEAST)));
   }
 
   private void add(List<Planned<M>> batch, M listing, int target) {

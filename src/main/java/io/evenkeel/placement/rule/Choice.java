@@ -12,12 +12,9 @@ final class Choice {
   private static final double TWOS_PER_E = 1 / Math.log(2);
 
   private final Loads loads;
-  private final boolean herds;
 
-  /** Without {@code herds}, a leader's own changes in flight count for nothing. */
-  Choice(Loads loads, boolean herds) {
+  Choice(Loads loads) {
     this.loads = loads;
-    this.herds = herds;
   }
 
   int best(int[] candidates, int[] slots) {
@@ -88,7 +85,7 @@ final class Choice {
    */
   int estimate(View view, int slot) {
     int own = view.gains[slot] - view.losses[slot];
-    if (own == 0 || !herds) {
+    if (own == 0) {
       return view.counts[slot];
     }
     return view.counts[slot] + (loads.isContended(slot) ? view.leaders * own : own);

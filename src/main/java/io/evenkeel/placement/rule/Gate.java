@@ -24,25 +24,13 @@ public final class Gate {
   /** A write that adds so few steered words is aimed at them, and may be the first of a burst. */
   private static final int FEW_WORDS = 16;
 
-  /** What a leader does besides applying the two-choice rule. The simulator compares them. */
-  public enum Mode {
-    /** It ignores its own choices, as routers would have to, and no write waits. */
-    BLIND,
-    /** It allows for its own choices, and no write waits. */
-    OPEN,
-    /** It also holds writes to the promise. Servers use this. */
-    GUARDED
-  }
-
   final Choice choice;
 
   private final Loads loads;
-  private final Mode mode;
 
-  public Gate(Loads loads, Mode mode) {
+  public Gate(Loads loads) {
     this.loads = loads;
-    this.mode = mode;
-    choice = new Choice(loads, mode != Mode.BLIND);
+    choice = new Choice(loads);
   }
 
   /**
@@ -114,9 +102,7 @@ public final class Gate {
   }
 
   boolean fits(int server, WordChange change) {
-    return mode != Mode.GUARDED
-        || !loads.isPromised()
-        || check(server, change, loads.means().unlevelable()::contains);
+    return !loads.isPromised() || check(server, change, loads.means().unlevelable()::contains);
   }
 
   /** Returns false at the first word that could pass its limit and is not excused. */

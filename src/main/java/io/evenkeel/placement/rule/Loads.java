@@ -147,6 +147,11 @@ public final class Loads {
     levels();
   }
 
+  /** The mean number of listings on a server. */
+  public synchronized float meanListings() {
+    return levels().mean[SteeredWords.TOTAL];
+  }
+
   Levels levels() {
     if (outdated) {
       outdated = false;

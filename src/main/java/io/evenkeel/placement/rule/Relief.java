@@ -172,15 +172,13 @@ public final class Relief {
     for (int i = 0; i < levels.warm.size(); i++) {
       int slot = levels.warm.get(i);
       float scale = Math.max(levels.mean[slot], levels.floor[slot]);
-      if (view.counts[slot] + view.gains[slot] > scale * (1 + LEAST_HOT)) {
-        float part = Math.clamp(HOT_DEVIATIONS / (float) Math.sqrt(scale), LEAST_HOT, mostHot);
-        float hot = crowding * scale * (1 + part);
-        // The moves for a burst are decided with its writes, before any report shows them.
-        boolean bursting = loads.isBursting(slot);
-        float over = view.counts[slot] + (bursting ? view.gains[slot] : 0) - hot;
-        if (over > 0 && want(source, slot, bursting ? Float.MAX_VALUE : over)) {
-          source.filter()[cellOf(words[slot])] |= 1L << words[slot];
-        }
+      float part = Math.clamp(HOT_DEVIATIONS / (float) Math.sqrt(scale), LEAST_HOT, mostHot);
+      float hot = crowding * scale * (1 + part);
+      // The moves for a burst are decided with its writes, before any report shows them.
+      boolean bursting = loads.isBursting(slot);
+      float over = view.counts[slot] + (bursting ? view.gains[slot] : 0) - hot;
+      if (over > 0 && want(source, slot, bursting ? Float.MAX_VALUE : over)) {
+        source.filter()[cellOf(words[slot])] |= 1L << words[slot];
       }
     }
     if (gap(view, TOTAL) > UNEVEN * levels.mean[TOTAL] + 2 * RAREST_EXCESS) {

@@ -121,7 +121,7 @@ class PlannerTest {
   }
 
   private List<Planned<Listing>> evacuated(boolean lost) {
-    Planner<Listing> planner = planner(new Leaders(counts(900), counts(900), counts(900)));
+    Planner<Listing> planner = planner(new Leaders(counts(90_000), counts(90_000), counts(90_000)));
     var situation = new Situation(1, SERVERS, List.of(7), lost, 1 / 8f);
     return planner.evacuate(situation, this::offer, planner.byRule(situation), 0);
   }

@@ -14,7 +14,7 @@ public final class Leaders {
   public static final int[] SERVERS = {0, 1, 2};
 
   public final Loads loads = new Loads(0);
-  public final Gate gate = new Gate(loads, Gate.Mode.GUARDED);
+  public final Gate gate = new Gate(loads);
 
   /** The leaders of every server's groups, in their order of turns. */
   public List<Integer> turns = List.of(0);

@@ -1,0 +1,28 @@
+# A slow server serves less
+
+Every server answers every search, so a machine at half the others' speed halves the cluster's rate. [Covering it](slow-servers.md)
+hides a stall, but a lasting deficit would keep its neighbours covering for ever.
+
+| Option | Verdict |
+|---|---|
+| A weight that the operator sets | Nobody knows that a machine has become slow. Rejected. |
+| A weight from a benchmark at start | It misses a noisy neighbour that comes later. Rejected. |
+| A weight in inverse proportion to the time per listing | Part of a search's cost is fixed, so shedding would raise that figure and run away. Rejected by reasoning. |
+| Steps of a tenth, until the time per search is near the neighbours' median | Chosen (e34aa02). |
+
+The time is on the clock, so waits for a core count. It covers only cheap searches of the server's own listings, which are the same
+searches everywhere. There is a dead band from 1.05 to 1.3 times the median, and a server that is nearly idle sheds nothing more, because
+each step moves a tenth of its listings.
+
+The promise bounds only the busiest server, so the rule needed no change: a slow server's counts are judged as if it already had the part
+that it sheds. Leaders scale the shedding down so that the others serve at most 5% above the mean, which keeps their slack.
+
+## On real processes
+
+Three servers held 90,000 listings, on an overloaded machine. One ran with the quick compiler only, which made a search take 190 to 200 us
+against 60 to 90. It took its first step after 20 s, and within 80 s served 27,550 listings against 31,200, with the worst word at 1.12x. That is
+near the most that three servers allow. One of the others took a step in error, and took it back 20 s later. The gain in rate could not be told
+from the machine's noise.
+
+A server that shared its core with a busy loop shed nothing, at 7,000 searches a second on 20,000 listings, and the rate held. The cause was
+not traced: either it searched for under a tenth of its time, or it waited for the core before its searches began, which is not counted.
