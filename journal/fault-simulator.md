@@ -101,3 +101,8 @@ At `586a3bb` two more of 100,000 failed, and are open. Seed 88785 is another slo
 server lost was answered at once and changed nothing, as happens while the server runs and has the only current copy. The network repeated
 messages with delays of up to 10 s, and 5 s later, with the server marked down, the map made it gone. The command names only a server, so a
 late copy cannot be told from a new order. It should carry the version of the map that the operator saw, as `DropOwner` does.
+[It now does](damage-and-scrub.md#refused-orders).
+
+At `099c64a`, seed 105772 left a server in sync that never answered. It had proposed a recovery with a longer log, and at once owed its
+index every entry of that log. Another server won, and those entries were truncated. The debt now begins only when a log has won.
+`RejoinTest` has the case. Seeds 102,000 to 106,999 then passed at `b58f632`.

@@ -25,6 +25,9 @@ went to sleep on the lock that its waker held.
 Copies, batches of moves and the tidying of tombstones now read off the loop too. It still opens a group's log at a start, and reads the
 entries for a member that is catching up, 512 KiB at a time and in order.
 
+At `b58f632` these threads took 6.4%, and the whole server 13.3% with 640 wake-ups a second, of which 2.6% was the compiler still
+warming up. Idle, the server took 2.0%. The targets of 4% and 1% are missed.
+
 ## The roofline
 
 A write is ten messages: the request and its reply, and two rounds with each follower. It is also two RocksDB batches, one read and one
