@@ -26,13 +26,6 @@ import org.apache.lucene.util.IOUtils;
  * rest. Confined to the indexer's thread.
  */
 final class LocalIndex implements AutoCloseable {
-  /**
-   * Puts every listing on one shelf. That saves a delta and its folds, but makes the server's own
-   * searches a fifth dearer, so it is off. It is here to be measured: see
-   * journal/serving-and-standby.md.
-   */
-  private static final boolean ONE_SHELF = Boolean.getBoolean("evenkeel.oneShelf");
-
   private final long id;
   private final int self;
   private final Clock clock;
@@ -84,7 +77,7 @@ final class LocalIndex implements AutoCloseable {
   /** Indexes a listing that is not a tombstone, and whose id has no live slot. */
   void add(int group, Listing listing, Schema schema) throws IOException {
     var values = schema.analyse(Objects.requireNonNull(listing.source()), listing.mappingVersion());
-    boolean own = ONE_SHELF || listing.owner().server() == self;
+    boolean own = listing.owner().server() == self;
     (own ? served : standby).add(group, listing, values, clock.nowNanos());
     servedChanges += own ? 1 : 0;
     changed = true;

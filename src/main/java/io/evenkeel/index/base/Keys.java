@@ -11,7 +11,7 @@ record Keys(int terms, int paired) {
    * A phrase that has a rarer word than these is quick to check listing by listing. See
    * journal/phrases.md for the other sizes.
    */
-  private static final int MOST_PAIRED = Integer.getInteger("evenkeel.pairedTerms", 192);
+  private static final int MOST_PAIRED = 192;
 
   /** The pairs of a small base are kept to about one for each listing. */
   static Keys ofText(int terms, int slots) {
