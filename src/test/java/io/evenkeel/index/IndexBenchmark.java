@@ -2,6 +2,8 @@ package io.evenkeel.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.carrotsearch.hppc.LongHashSet;
+import io.evenkeel.index.segment.Identity;
 import com.google.errorprone.annotations.FormatMethod;
 import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.ThreadMXBean;
@@ -120,7 +122,7 @@ public final class IndexBenchmark implements Callable<Integer> {
         load(index);
         return 0;
       }
-      // The listings are written again as they are, so the folder stays good for the next run.
+      reconcile(index);
       for (int edit = 0; edit < edits; edit++) {
         rewrite(index, edit);
       }
@@ -171,7 +173,7 @@ public final class IndexBenchmark implements Callable<Integer> {
     double indexing = (THREADS.getCurrentThreadCpuTime() - generating) / each;
     double loading = (system.getProcessCpuTime() - started - generating) / each;
     for (int edit = 0; edit < 400; edit++) {
-      rewrite(index, listings - 1 - edit); // This brings the last of the load out of the delta.
+      rewrite(index, listings - 1 - edit);
     }
     double settled = (system.getProcessCpuTime() - started - generating) / each;
     print(
@@ -180,6 +182,16 @@ public final class IndexBenchmark implements Callable<Integer> {
         loading,
         settled,
         segments(index).mapToLong(s -> s.segment().bytes()).sum() >> 20);
+  }
+
+  /** As a server does at a start: the files lack the last run's delta, and its dead slots. */
+  private void reconcile(LocalIndex index) throws IOException {
+    LongHashSet held = index.stamps(0);
+    for (Listing listing : (Iterable<Listing>) served()::iterator) {
+      if (!held.contains(Identity.stamp(listing))) {
+        index.add(0, listing, schema);
+      }
+    }
   }
 
   /** One write of twenty a second, and whatever folding follows it. */
