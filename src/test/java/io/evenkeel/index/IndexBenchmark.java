@@ -3,7 +3,6 @@ package io.evenkeel.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.carrotsearch.hppc.LongHashSet;
-import io.evenkeel.index.segment.Identity;
 import com.google.errorprone.annotations.FormatMethod;
 import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.ThreadMXBean;
@@ -12,6 +11,7 @@ import io.evenkeel.corpus.Job;
 import io.evenkeel.corpus.Search;
 import io.evenkeel.corpus.Searches;
 import io.evenkeel.index.kernel.Kernel;
+import io.evenkeel.index.segment.Identity;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Selection;
 import io.evenkeel.index.segment.ShownSegment;

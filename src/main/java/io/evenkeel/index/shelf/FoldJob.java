@@ -1,10 +1,12 @@
 package io.evenkeel.index.shelf;
 
+import io.evenkeel.index.base.Base;
 import io.evenkeel.index.base.Fold;
 import io.evenkeel.index.base.FoldPace;
 import io.evenkeel.index.base.Seating;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Segment;
+import io.evenkeel.runtime.Background;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,6 +23,18 @@ final class FoldJob {
   private static final Executor THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("fold-", 0).daemon().factory());
 
+  /** For folds of bases alone, which no write waits for. A thread cannot get its priority back. */
+  private static final Executor BACKGROUND_THREADS =
+      task ->
+          Thread.ofPlatform()
+              .name("fold-bases")
+              .daemon()
+              .start(
+                  () -> {
+                    Background.enter();
+                    task.run();
+                  });
+
   private static final Counter LISTINGS =
       Counter.builder()
           .name("evenkeel_index_folded_listings_total")
@@ -36,15 +50,17 @@ final class FoldJob {
   FoldJob(List<LiveSegment> sources, Path file, FoldPace pace, Runnable whenDone) {
     this.sources = List.copyOf(sources);
     this.pace = pace;
-    THREADS.execute(
-        () -> {
-          try {
-            result.complete(Fold.write(this.sources, file, pace));
-          } catch (IOException | RuntimeException | InternalError e) {
-            result.completeExceptionally(e);
-          }
-          whenDone.run();
-        });
+    boolean basesAlone = sources.stream().allMatch(source -> source.segment() instanceof Base);
+    (basesAlone ? BACKGROUND_THREADS : THREADS)
+        .execute(
+            () -> {
+              try {
+                result.complete(Fold.write(this.sources, file, pace));
+              } catch (IOException | RuntimeException | InternalError e) {
+                result.completeExceptionally(e);
+              }
+              whenDone.run();
+            });
   }
 
   boolean reads(Segment segment) {

@@ -41,6 +41,8 @@ public final class Shelf implements AutoCloseable {
   /** With this many sealed deltas on the heap, the next waits. */
   private static final int MOST_SEALED = 2;
 
+  private static final int CROWD = 24;
+
   /**
    * What a shelf needs of its server.
    *
@@ -64,7 +66,12 @@ public final class Shelf implements AutoCloseable {
   private double changesPerSecond;
   private int changesSinceRate;
   private long rateAtNanos;
+
+  /** Whether the next delta is about to need the room of one that is being folded. */
   private volatile boolean pressed;
+
+  /** Whether there are so many bases that folding them matters more than resting for searches. */
+  private volatile boolean crowded;
 
   /** Opens the bases in a folder, with every slot live. */
   public Shelf(Path path, FoldPolicy policy, Host host, long nowNanos) throws IOException {
@@ -181,16 +188,18 @@ public final class Shelf implements AutoCloseable {
         (live.segment() instanceof Base ? bases : deltas).add(live);
       }
     }
-    if (folds.size() < 2) {
+    if (folds.size() < (deltas.isEmpty() ? 1 : 2)) {
       double ratio = policy.ratio(changesPerSecond);
       int most = folds.isEmpty() && deltas.isEmpty() ? Segment.MAX_SLOTS : MOST_IN_SMALL_FOLD;
       List<LiveSegment> chosen = FoldPolicy.choose(deltas, bases, ratio, most);
       if (!chosen.isEmpty()) {
-        var pace = new FoldPace(() -> !pressed && host.searched.getAsBoolean());
+        BooleanSupplier hurry = deltas.isEmpty() ? () -> crowded : () -> pressed;
+        var pace = new FoldPace(() -> !hurry.getAsBoolean() && host.searched.getAsBoolean());
         folds.add(new FoldJob(chosen, folder.newFile(), pace, host.wake));
       }
     }
     pressed = isBehind() || delta.fullness() > 0.8;
+    crowded = sealed.size() >= CROWD;
     return deltas.size() + bases.size() < idle.size();
   }
 
