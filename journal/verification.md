@@ -2,7 +2,7 @@
 
 The simulator shares its authors' picture of the system, and runs neither Lucene, RocksDB, Netty nor the
 HTTP layer. `verify` was written apart from the rest, from the promises and the API page. docs/verify.md is
-its manual, and docs/guarantees.md has the results.
+its manual, and docs/guarantees.md lists each promise with its check. The runs are here.
 
 ## One writer per id, not a general linearizability search
 
@@ -52,6 +52,26 @@ A search with hits is a poor test of the first, since a router could repair its 
 deletes, and at once asks every router for counts without hits. On the old index, in the 70 s process test, 575 of 879 counts
 after a delete still held it, and 191 of 1,583 totals disagreed with their page.
 
+## Reviewing the tests of the rewrite
+
+The index, the fan-out and the gate were replaced together with their tests, so a second reader compared the new tests with those of 0.1.0.
+
+| Change | Verdict |
+|---|---|
+| No test searched while the indexer wrote, nor in an old view after folds | Lost, and restored in `PlanAnswersTest`. |
+| Index files that are cut short, or damaged in their headers | Lost, and restored in `ServerIndexTest`. |
+| Frames whose messages are lost, and the bound on frames to servers that are all behind | Lost, and restored in `FramesOutTest` with the new bound. |
+| Three exact lists of broken promises in `CheckerTest` became "contains" | Restored. |
+| A facet may now exceed its total, since dropped hits leave only the total | Right, but nothing asked for a reason. Each such listing must now have had a stored form that did not match. |
+| A slow server was hedged in 55 to 60 of 100 searches, and the test now asked for over 10 | It is 22, because the budget now counts each neighbour that is asked. The test holds that figure. |
+| `LeasesTest` reads up to 20 times for a write to show, before it freezes the leader | Only its set-up. What must hold afterwards is unchanged. |
+| The simulator's index trails by up to 10 ms, not 400 | It follows the real one, but narrows the window for faults. 3,000 seeds also passed with 400 ms put back. |
+| A drained server's name may fill again without counting against balance | Right: it joins as a new server. |
+| 504 became 500 on writes; the benchmark's share of repeated searches fell | Deliberate changes, and as strict. |
+
+No seed of the simulator gives the run that it gave in 0.1.0, because the simulated nodes draw their random numbers differently.
+So that 83049 and 88785 pass shows little. The first one's fault has a test of its own, `aLateCopyOfARefusedOrderChangesNothing`.
+
 ## Planted bugs
 
 Each was a patch to a scratch copy, run once with `--seed 1 --listings 6000`.
@@ -90,6 +110,7 @@ of the extended lease, and on that overloaded machine writes stalled for 26 s.
 | An export page showed revision 898, 0.4 s after a search had shown 899 | Seed 4001 at `346cc23`, `one-way-cut` | A scan needed only the writes of 2 s ago. It now polls the other members as a get does; `LeasesTest` reproduces it. |
 | The router with relays named a killed server as missing for 40 s, in searches of changing listings | Seed 4002 at `346cc23`, after a one-way cut, an isolation and a freeze | It was [its range's only relay](relays.md#a-range-with-one-relay). Fixed in `8249588`. |
 | Paging by score through 2,000 unchanged listings gave 273 of them, while others were being written | A script that tried the promises that no process test covered, at `15e4df3` | A cursor had never pinned the statistics: JSON carried its score as a float, which cut the version off. The unit test skipped the JSON, and `verify`'s scores all tie. Fixed in `cd166ee`. |
+| A server's index could not be written for minutes, and health stayed green. With its folder a mount point, it never recovered | A real full file system under the index alone, at `8e66131`. `full-disk` misses this, since its limit stops the store first | Such a server leaves its groups, and only the folder's contents are deleted (`1e09350`). |
 
 The short page, the refresh and the damaged index came from 21 short runs side by side on slow 2-core machines, while 55 minutes of single runs
 had shown nothing. Each struck once in about 700 faults, so an hour without a violation proves little. Their
@@ -126,6 +147,89 @@ Promises that no test follows on real processes, on six local servers at `cd166e
 | Two or all members of a group die | As documented. No acknowledged write was absent afterwards, and no refused one present. |
 | A rolling restart of three machines, under `verify --url` | No violation and no incomplete answer. But one election took 14 s, and writes waited 16 s. On an idle machine at `eb399fb`, it took 1 s and no write waited over 1.1 s. |
 | A leaked key is replaced | The cluster came back with all its listings, and the old passwords and authority no longer worked. |
+
+## Runs before 0.1.0 was released
+
+The machines were virtual, with AMD EPYC cores of uneven speed, and traffic between them went through tunnels.
+
+### Random faults
+
+Each run is `verify --seed S --seconds N` on six cores, or four at `586a3bb`, starting from 6 servers and 3 routers. **No answer was wrong, no acknowledged
+write was lost, and every run recovered from every fault. But three of the five broke the promise of balance.**
+
+| Commit | Seed | Length | Faults | Acknowledged writes | Searches | Green looks above 1.3x | Worst green look | Longest spell |
+|---|---|---|---|---|---|---|---|---|
+| `eb399fb` | 5101 | An hour | 141 | 227,568 | 711,693 | **13** of 899 | 1.37x | 5.2 s |
+| `eb399fb` | 5102 | An hour, overloaded | 75 | 190,731 | 407,635 | **5** of 545 | 1.35x | 2.0 s |
+| `2c8bbbe` | 5101 | 17 minutes of adding and draining | 13 | 82,006 | 227,777 | **5** of 234 | 1.34x | 1.9 s |
+| `586a3bb` | 5101 | 14 minutes of cuts, freezes and kills | 54 | 36,929 | 94,612 | 0 of 243 | 1.25x | |
+| `2c8bbbe` | 5101 | An hour | 141 | 228,799 | 685,805 | 0 of 867 | 1.29x | |
+
+Those looks are four spells, each of a word that the clients delete in bulk. In the longest, a drain stopped the bulk from waiting, which
+`2c8bbbe` cures. The other three began within 6 s of a new server's filling, probably because a wait ran out. That is not cured.
+
+| In the two hours at `eb399fb` | Times | Searches | Incomplete or failed | Slowest search ms | Longest write stall ms |
+|---|---|---|---|---|---|
+| A server is killed or frozen | 11 | 33,748 | 0 | 353 | 3,286 |
+| A zone is killed or frozen | 12 | 30,585 | 0 | 804 | 3,525 |
+| Six one-way cuts pile up | 6 | 62,537 | 189 | 8,756 | 23,602 |
+
+The first two rows' stalls over 3 s are unknown outcomes after a change of mapping. In the later runs,
+writes that were already waiting when the fault struck took up to 3.9 s. Green took up to 173 s from the start of a
+fault that left groups with one copy, since their members are replaced at once and then handed back. A drain and rejoin took up to 208 s.
+
+### Faults on separate machines
+
+Commit `15e4df3` ran on 12 machines of 2 cores with 3 servers each, in three zones, with the security that `init` sets up. Two
+routers had a machine of their own. One was set to use relays, and all else was default. A third router was on the machine
+that was cut off. Two runs of `verify --url` shared the cluster for 15 minutes, with `--listings` 36,000 and 18,000.
+
+They saw 76,400 acknowledged writes, 132,700 searches and 49,900 moves. No write was lost and no answer was wrong. The worst word
+in 1,090 green looks was at 1.27x, or 1.70x if words too new to be tracked count, during the loads.
+
+Each fault struck once. Its row is the larger run's, through the first two routers, and lasts until green.
+
+| Fault | Searches | Incomplete or failed | Slowest search ms | Longest write stall ms | Green after its end, s |
+|---|---|---|---|---|---|
+| None | 41,544 | 0 | 1,572, just after a start | 3,143 | |
+| A machine is frozen | 2,127 | 0 | 280 | 3,301 | 8 |
+| A machine loses power and its unsynced writes | 7,519 | 0 | 274 | 3,517 | 50 |
+| A machine's disk is full, and its servers' and coordinator's writes fail | 10,959 | 0 | 274 | 2,666 | 35 |
+| A machine with a coordinator is destroyed and replaced | 12,597 | 0 | 256 | 2,450 | 73 |
+| A machine cannot be heard | 3,341 | 0 | 134 | 2,504 | 6 |
+| A machine cannot hear | 3,828 | 0 | 158 | 3,160 | 12 |
+| A machine is cut off | 3,188 | 0 | 227 | 3,441 | 6 |
+| A zone is cut off | 3,427 | 0 | 383 | 3,650 | 5 |
+| Those four, seen by the smaller run, which also used the cut-off router | 3,212 | 860 | 8,583 | 21,189 | |
+| A zone loses power | 8,794 | 0 | 2,724 | 3,441 | 83 |
+| Two machines' wall clocks jump an hour, one each way | 755 | 0 | 202 | 1,095 | |
+
+Most stalls over 3 s are those unknown outcomes, since the clients changed the mapping about every 2 s. The one without a fault fits a
+wait for balance, but waits are not logged.
+
+Last, with the clocks still wrong, all the machines and routers lost power at once. Answers were complete 37 s after they were started,
+and health was green after 46 s.
+
+### One failure under load
+
+The targets, at 70% of the peak, are no incomplete answer, no search over 500 ms, and writes resuming within 3 s. For a
+zone, the target is complete answers at half of the peak.
+
+On the same cluster at `cd166ee`, `bench --listings 72000 --words 100` found a peak of 2,752 searches/s through one router without relays, at 7
+writes/s. The rows come from three runs of `bench --rate N --writes-per-second 100`, of 205, 100 and 120 s. No answer was wrong.
+
+| Fault | Searches/s | Incomplete | 429s | Slowest search ms | Slowest write ms |
+|---|---|---|---|---|---|
+| None, for 20 and 15 s | 1,926 | 0 | 0 | 133, 166 | 119, 371 |
+| A server is killed, twice | 1,926 | 0 | 0 | 211, 211 | 2,450, 2,364 |
+| It starts again | 1,926 | 0 | 0 | 293, 184 | 748, 412 |
+| A server is frozen for 15 s, twice | 1,926 | 0 | 0 | 145, 150 | 2,390, 2,304 |
+| The same while a killed one is still rejoining, which left a group with one copy | 1,926 | 0 | 0 | 383, 444 | **4,974, 4,017** |
+| A zone is killed for 25 s, with its coordinator | 1,376 | 0 | **5,021** | 1,073 | 2,854 |
+| It starts again, for 80 s | 1,376 | 0 | **5,260** | 1,458 | 2,671 |
+
+One server's failure meets the targets. **Without a zone, every answer is complete, but not every search is answered:** 15% got a 429,
+nearly all in the first 15 s. While it rejoined, 5% did.
 
 ## Earlier runs
 
