@@ -111,7 +111,7 @@ time. The first release was not measured in the same way. In a bulk load, the ga
 
 ## What it costs
 
-A first load of 60,000 listings takes 13 to 16 s, where hashing takes 9. Each round lets the words near the floor grow by a few percent,
+A first load of 60,000 listings takes 13 to 24 s, where hashing takes 8 to 17. Each round lets the words near the floor grow by a few percent,
 so the cost follows the logarithm of the size, and has ended by about 20,000 listings a server.
 
 `placement` grew from 4,240 lines to about 5,100, and its named numbers fell only from 99 to 90. The gate itself shrank from 601 lines to
