@@ -33,7 +33,10 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 ## Searches
 
 - [Plans that need nothing from the server](self-contained-plans.md)
-- [The search kernel](search-kernel.md)
+- [Making the kernel the index](kernel-as-index.md), and [the kernel as a cache](search-kernel.md) before it
+- [Finding phrases](phrases.md)
+- [Reading mapped memory](reading-mapped-memory.md)
+- [Lucene over the base](lucene-over-the-base.md)
 - [Weighing cached filters and plans](weighing-caches.md)
 - [The queries that cost more than in OpenSearch](costly-queries.md)
 - [Two indexes, or one with a mask](serving-and-standby.md)
@@ -53,7 +56,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 ## Indexing
 
 - [Analysing a listing](analysing-listings.md)
-- [The cost of indexing and merging](indexing-cost.md)
+- [Folding](folding.md), and [the cost of indexing in Lucene](indexing-cost.md) before it
 
 ## Measuring
 

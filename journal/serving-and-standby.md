@@ -46,3 +46,22 @@ needed all the same.
 It failed once. A group remembered the newest move it had been told of, to refuse a version whose moves
 were not yet indexed. After an index was deleted and created again, the new index never saw that move,
 and refused the group for good (dd724dc).
+
+## Again, for bases and a delta
+
+The figures above are of the kernel as a cache. With [the kernel as the index](kernel-as-index.md), both were built again
+(`-Devenkeel.oneShelf=true` at 12d8b3f), for 200,000 served and 400,000 standby listings. The four runs were made at the same time, once.
+
+| | Two shelves (chosen) | One |
+|---|---|---|
+| A search of the server's own listings: mean, median and p99 µs | 62, 18, 492 | 72, 28, 743 |
+| Segments that it reads | 2 | 4 |
+| A cover of 36,000 listings: mean and median | 35, 15 | 30, 15 |
+| Loading, µs a listing | 230 | 201 |
+| MiB | 1,427 | 1,426 |
+
+One shelf spreads a server's own listings over three large bases, and each costs its lookups. Two also let standby fold far less often.
+
+A cover costs the same the first time that it is asked, but not little. Its lookups do not shrink with the share, so 36,000 listings cost over half of what 200,000 do.
+Summed over the eleven neighbours of a server in a cluster of twelve, that is about five times the owner's cost, against a target of 1.5. Covering from
+fewer neighbours would be cheaper in sum, and would load each of them more.
