@@ -26,3 +26,12 @@ from the machine's noise.
 
 A server that shared its core with a busy loop shed nothing, at 7,000 searches a second on 20,000 listings, and the rate held. The cause was
 not traced: either it searched for under a tenth of its time, or it waited for the core before its searches began, which is not counted.
+
+## On separate machines, and why it is off
+
+On 12 machines of 2 cores with 200,000 listings each (e7c2a4b), no rate held, not even 2,000 searches a second. Every 20 s some servers took a step, and about
+29,000 listings moved within two seconds. Search p99 then went from 60 ms to between 250 and 940, writes took up to 2.2 s, and from 6,000 searches a second there were
+429s. Servers also flapped: a search's time ranged from 115 to 314 µs while folds ran beside it, and the moves set off more folds.
+
+The guess was that equal searches make servers' times comparable over 20 s. A large fold lasts longer than that. So it is off by default. To be on, it needs moves
+paced to a few hundred a second, and a measure over several minutes.

@@ -108,7 +108,9 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     if (steers) {
       reporter.start();
       host.network().listen(Reporter.Update.class, planning, (_, update) -> reported(update));
-      counting.every(Shedding.PERIOD, this::compareSpeed);
+      if (Shedding.ENABLED) {
+        counting.every(Shedding.PERIOD, this::compareSpeed);
+      }
       counting.every(WAITS_LOGGED_EVERY, () -> waits.log(counter.counts()::nameOrHash));
     }
     host.maps().subscribe(counting, this::mapChanged);

@@ -50,7 +50,8 @@ import picocli.CommandLine.Option;
 
 /**
  * Times one server's index on one thread, with no network and no record store. The server holds a
- * twelfth of a corpus, so most searches come from listings that it lacks. docs/kernel.md has the commands.
+ * twelfth of a corpus, so most searches come from listings that it lacks. docs/kernel.md has the
+ * commands.
  */
 @Command(name = "IndexBenchmark", mixinStandardHelpOptions = true)
 public final class IndexBenchmark implements Callable<Integer> {

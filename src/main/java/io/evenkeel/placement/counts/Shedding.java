@@ -12,6 +12,14 @@ import java.util.function.LongSupplier;
  * on the number of listings.
  */
 public final class Shedding {
+  /**
+   * It lets a machine that is always slower serve up to half as much. It is off because each step
+   * moves a tenth of a share at once, which on 12 machines took p99 from 60 ms to as much as 940,
+   * and because folds make a healthy server look slow. Turn it on, on every server, only where one
+   * machine sets the rate for good. See journal/shedding-listings.md.
+   */
+  public static final boolean ENABLED = Boolean.getBoolean("evenkeel.shedListings");
+
   /** Long enough for one step's moves to be done. */
   public static final Duration PERIOD = Duration.ofSeconds(20);
 
