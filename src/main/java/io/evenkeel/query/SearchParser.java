@@ -150,14 +150,14 @@ public record SearchParser(
     Node postFilter =
         postFilterJson == null ? null : new QueryParser(context).filter(postFilterJson);
     Map<String, Node> named = context.named().isEmpty() ? Map.of() : new HashMap<>(context.named());
-    SearchRequest page = hits(context, options, query, 10, MAX_WINDOW);
+    SearchRequest page = hits(context, options, query, Hits.PAGE);
     List<SearchRequest> topHits = new ArrayList<>(0);
     var parser =
         new AggregationParser(
             context,
             query,
             (own, scoring) -> {
-              topHits.add(hits(context, own, scoring, 3, MAX_INNER_WINDOW));
+              topHits.add(hits(context, own, scoring, Hits.TOP));
               return topHits.getLast().plan();
             });
     Aggregations aggregations = parser.parse(options);
@@ -189,18 +189,26 @@ public record SearchParser(
             : null);
   }
 
+  /** The kinds of lists of hits: a search's own, {@code inner_hits} and {@code top_hits}. */
+  private enum Hits {
+    PAGE,
+    INNER,
+    TOP
+  }
+
   /** Reads what a search shares with the lists of hits inside it: which to show, and how. */
   private SearchRequest hits(
-      ParseContext context, Options options, Node query, int usualSize, int maxWindow) {
+      ParseContext context, Options options, Node query, Hits kind) {
     int from = options.integer("from", 0, 0, Integer.MAX_VALUE);
-    int size = options.integer("size", usualSize, 0, Integer.MAX_VALUE);
-    checkWindow((long) from + size, maxWindow);
+    int size = options.integer("size", kind == Hits.PAGE ? 10 : 3, 0, Integer.MAX_VALUE);
+    checkWindow((long) from + size, kind == Hits.PAGE ? MAX_WINDOW : MAX_INNER_WINDOW);
     List<SortField> sort = new SortParser(context).parse(options.list("sort"));
     List<SortKey> keys = sort.isEmpty() ? List.of() : sort.stream().map(SortField::key).toList();
-    boolean wantsScores =
-        options.flag("track_scores", false)
-            || keys.isEmpty()
-            || keys.stream().anyMatch(SortKey.Score.class::isInstance);
+    boolean tracked = options.flag("track_scores", false) || keys.isEmpty();
+    boolean wantsScores = tracked || keys.stream().anyMatch(SortKey.Score.class::isInstance);
+    // As in OpenSearch, a sort by score shows scores unasked, but not in top_hits.
+    boolean showsScores = tracked || kind != Hits.TOP;
+    boolean showsBest = tracked || (showsScores && keys.getFirst().equals(new SortKey.Score(true)));
     boolean scored = wantsScores && size > 0;
     JsonNode highlight = options.get("highlight");
     return new SearchRequest(
@@ -215,7 +223,7 @@ public record SearchParser(
         from,
         size,
         SourceFilter.parse(options.get("_source")),
-        shown(options),
+        shown(options, showsBest, showsScores),
         sort,
         highlight == null ? null : new Highlighter(schema, highlight, query),
         Aggregations.NONE,
@@ -237,7 +245,7 @@ public record SearchParser(
     for (JsonNode json : options.list("inner_hits")) {
       Options own = ParseContext.options(json, "inner_hits");
       own.allowOnly("ignore_unmapped", "false");
-      SearchRequest list = hits(context, own, query, 3, MAX_INNER_WINDOW);
+      SearchRequest list = hits(context, own, query, Hits.INNER);
       if (inner.put(own.text("name"), list) != null || inner.size() > MAX_INNER_LISTS) {
         throw options.error(
             "takes up to " + MAX_INNER_LISTS + " [inner_hits], with different names");
@@ -264,7 +272,7 @@ public record SearchParser(
         : Duration.ofMillis((long) Math.min(Units.millis(text), Integer.MAX_VALUE));
   }
 
-  private static SearchRequest.Shown shown(Options options) {
+  private static SearchRequest.Shown shown(Options options, boolean maxScore, boolean score) {
     options.allowOnly("explain", "false");
     options.allowOnly("profile", "false");
     // A number asks for a total that is exact at least that far, and totals are always exact.
@@ -274,7 +282,7 @@ public record SearchParser(
             || COUNT.matcher(track).matches()
             || options.flag("track_total_hits", true);
     return new SearchRequest.Shown(
-        total, options.flag("version", false), options.flag("seq_no_primary_term", false));
+        total, maxScore, score, options.flag("version", false), options.flag("seq_no_primary_term", false));
   }
 
   private static List<SortValue> after(Options options, List<SortField> sort, int from) {

@@ -38,8 +38,9 @@ public record SearchRequest(
     Aggregations aggregations,
     @Nullable Duration timeout,
     @Nullable Extras extras) {
-  /** Optional parts of a response: {@code hits.total}, and each hit's version and sequence. */
-  public record Shown(boolean total, boolean version, boolean seqNoAndTerm) {}
+  /** Optional parts of a response: of all the hits, and of each. */
+  public record Shown(
+      boolean total, boolean maxScore, boolean score, boolean version, boolean seqNoAndTerm) {}
 
   /** Writes the hit's values for the first {@code count} sort fields. */
   public void writeSort(Hit hit, int count, JsonGenerator json) throws IOException {

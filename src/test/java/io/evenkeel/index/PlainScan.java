@@ -192,7 +192,7 @@ final class PlainScan {
               samples,
               s ->
                   keys(p.field(), Objects.toString(p.missing(), null), s).stream()
-                      .map(key -> String.valueOf(p.rounding().keyOf(Long.parseLong(key))))
+                      .map(key -> String.valueOf(p.rounding().rounder().keyOf(Long.parseLong(key))))
                       .distinct()
                       .toList());
       case AggPlan.Distinct p ->

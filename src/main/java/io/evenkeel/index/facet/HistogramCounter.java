@@ -6,14 +6,9 @@ import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Rounding;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Counts matches by rounded value. Rounding a date is slow, so each bucket remembers the span of
- * the numbers that it has had, and a number within one is not rounded again.
- */
+/** Counts matches by rounded value. */
 final class HistogramCounter {
   /** A bucket that is not empty. */
   static final class Bar {
@@ -44,10 +39,11 @@ final class HistogramCounter {
 
   private final AggPlan.Histogram plan;
   private final LongObjectHashMap<Bar> byKey = new LongObjectHashMap<>();
-  private final TreeMap<Long, Bar> byMin = new TreeMap<>();
+  private final Rounding.Rounder rounder;
 
   private HistogramCounter(AggPlan.Histogram plan) {
     this.plan = plan;
+    rounder = plan.rounding().rounder();
   }
 
   /** {@code lacking} matches have no number, and count as having the plan's {@code missing}. */
@@ -81,12 +77,7 @@ final class HistogramCounter {
 
   /** Null if the number's key is not wanted. */
   private @Nullable Bar barOf(long number) {
-    boolean slow = plan.rounding() instanceof Rounding.ByTime;
-    Map.Entry<Long, Bar> below = slow ? byMin.floorEntry(number) : null;
-    if (below != null && number <= below.getValue().max) {
-      return below.getValue();
-    }
-    long key = plan.rounding().keyOf(number);
+    long key = rounder.keyOf(number);
     if (!plan.keys().has(key)) {
       return null;
     }
@@ -95,10 +86,6 @@ final class HistogramCounter {
       bar = new Bar(key, number);
       byKey.put(key, bar);
       AggPlan.checkBuckets(byKey.size());
-    }
-    if (slow && number <= bar.min) {
-      byMin.remove(bar.min);
-      byMin.put(number, bar);
     }
     bar.min = Math.min(bar.min, number);
     bar.max = Math.max(bar.max, number);

@@ -46,7 +46,7 @@ final class DateIntervals {
     return switch (text) {
       case "second", "1s" -> new Interval(Rounding.Unit.FIXED, 1000);
       case "minute", "1m" -> new Interval(Rounding.Unit.FIXED, 60_000);
-      case "hour", "1h" -> new Interval(Rounding.Unit.FIXED, 3_600_000);
+      case "hour", "1h" -> new Interval(Rounding.Unit.HOUR, 3_600_000);
       case "day", "1d" -> new Interval(Rounding.Unit.DAY, DAY_MILLIS);
       case "week", "1w" -> new Interval(Rounding.Unit.WEEK, 7 * DAY_MILLIS);
       case "month", "1M" -> new Interval(Rounding.Unit.MONTH, 31 * DAY_MILLIS);

@@ -72,7 +72,7 @@ final class HistogramAggregation implements Aggregation {
 
   /**
    * The keys within {@code hard_bounds}. OpenSearch holds a number's bucket to them by its start
-   * without the offset, and leaves out the bucket of dates that they end in.
+   * without the offset. It rounds dates' bounds without the offset, and leaves their end out.
    */
   private AggPlan.Range hardBounds(Options bounds) {
     if (rounding instanceof Rounding.ByWidth by) {
@@ -81,10 +81,11 @@ final class HistogramAggregation implements Aggregation {
           (long) Math.ceil(bounds.number("min", Double.NEGATIVE_INFINITY) / by.width()),
           (long) Math.floor(bounds.number("max", Double.POSITIVE_INFINITY) / by.width()));
     }
+    long offset = ((Rounding.ByTime) rounding).offset();
     return checked(
         bounds,
-        bounds.has("min") ? key(bounds, "min") : Long.MIN_VALUE,
-        bounds.has("max") ? key(bounds, "max") - 1 : Long.MAX_VALUE);
+        bounds.has("min") ? key(bounds, "min") - offset : Long.MIN_VALUE,
+        bounds.has("max") ? key(bounds, "max") - offset - 1 : Long.MAX_VALUE);
   }
 
   private AggPlan.Range checked(Options bounds, long min, long max) {
@@ -106,7 +107,7 @@ final class HistogramAggregation implements Aggregation {
     long millis =
         value.isNumber() ? value.longValue() : Long.parseLong(field.key(options.text(bound)));
     // OpenSearch rounds a bound before it applies the offset.
-    return rounding.keyOf(
+    return rounding.rounder().keyOf(
         Math.clamp(millis, -MAX_MILLIS, MAX_MILLIS) + ((Rounding.ByTime) rounding).offset());
   }
 
@@ -156,7 +157,8 @@ final class HistogramAggregation implements Aggregation {
     if (minCount == 0) {
       long first = Math.min(extended.min(), byKey.isEmpty() ? Long.MAX_VALUE : byKey.firstKey());
       long last = Math.max(extended.max(), byKey.isEmpty() ? Long.MIN_VALUE : byKey.lastKey());
-      for (long key = first; key <= last; key = rounding.after(key)) {
+      Rounding.Rounder rounder = rounding.rounder();
+      for (long key = first; key <= last; key = rounder.after(key)) {
         byKey.putIfAbsent(key, new Bucket(key, 0, -1));
         AggPlan.checkBuckets(byKey.size());
       }

@@ -5,8 +5,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.PostingsEnum;
@@ -102,21 +100,21 @@ final class PhrasePrefixQuery extends Query {
   private PhraseQuery.@Nullable PostingsAndFreq words(
       TermsEnum dictionary, int position, FixedBitSet candidates) throws IOException {
     var documents = new FixedBitSet(candidates.length());
-    Map<Term, PostingsEnum> found = new TreeMap<>();
+    List<Term> found = new ArrayList<>();
+    List<PostingsEnum> each = new ArrayList<>();
     for (BytesRef word : textsAt(position)) {
       if (dictionary.seekExact(word)) {
         documents.or(dictionary.postings(null, PostingsEnum.NONE));
-        found.put(
-            new Term(phrase.field(), word), dictionary.postings(null, PostingsEnum.POSITIONS));
+        found.add(new Term(phrase.field(), word));
+        each.add(dictionary.postings(null, PostingsEnum.POSITIONS));
       }
     }
     candidates.and(documents);
     if (candidates.scanIsEmpty()) {
       return null;
     }
-    List<PostingsEnum> each = List.copyOf(found.values());
     var any = each.size() == 1 ? each.getFirst() : new MultiPhraseQuery.UnionPostingsEnum(each);
-    return slot(any, position, found.keySet());
+    return slot(any, position, found);
   }
 
   /** Any term that starts with one of a position's words, in the candidates. */

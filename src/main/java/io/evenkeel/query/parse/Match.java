@@ -15,7 +15,6 @@ import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.search.BooleanClause.Occur;
-import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.QueryBuilder;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +25,7 @@ final class Match {
   enum Kind {
     WORDS,
     WORDS_PREFIX,
-    /** As {@code WORDS_PREFIX}, unless anything follows the last word, such as a space. */
+    /** As {@code WORDS_PREFIX}, unless anything follows the last word, such as a space. As in OpenSearch, that makes no difference to a text with a synonym of several words. */
     WORDS_SO_FAR,
     PHRASE,
     PHRASE_PREFIX
@@ -159,19 +158,34 @@ final class Match {
 
   /** As {@link #analyzed}, for any kind and any graph of terms. */
   @Nullable Node built(Mapped.Leaf field, TextLeaves leaves) {
-    var builder = new QueryBuilder(requireNonNull(analyzerOf(field)));
+    var builder =
+        new QueryBuilder(requireNonNull(analyzerOf(field))) {
+          private boolean severalWordSynonyms;
+
+          @Override
+          protected Query analyzeGraphBoolean(String name, TokenStream graph, Occur occur)
+              throws IOException {
+            severalWordSynonyms = true;
+            return super.analyzeGraphBoolean(name, graph, occur);
+          }
+
+          @Override
+          protected Query analyzeGraphPhrase(TokenStream graph, String name, int phraseSlop)
+              throws IOException {
+            return phraseSlop > 0
+                ? super.analyzeGraphPhrase(graph, name, phraseSlop)
+                : new Carrier(leaves.anyPhrase(graph, kind == Kind.PHRASE_PREFIX));
+          }
+        };
     builder.setAutoGenerateMultiTermSynonymsPhraseQuery(synonymPhrases);
     Query query =
         isPhrase()
             ? builder.createPhraseQuery(field.path(), text, slop)
             : builder.createBooleanQuery(field.path(), text, operator.occur());
-    if (isPhrase() && slop == 0 && query instanceof BooleanQuery spellings) {
-      return leaves.anyPhrase(spellings, kind == Kind.PHRASE_PREFIX);
-    }
     Kind own =
         kind != Kind.WORDS_SO_FAR
             ? kind
-            : endsInAWord(builder.getAnalyzer()) ? Kind.WORDS_PREFIX : Kind.WORDS;
+            : builder.severalWordSynonyms || endsInAWord(builder.getAnalyzer()) ? Kind.WORDS_PREFIX : Kind.WORDS;
     return query == null ? null : leaves.convert(query, own, isPhrase() ? null : minimumShould);
   }
 

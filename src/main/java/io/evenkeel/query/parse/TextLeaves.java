@@ -3,10 +3,12 @@ package io.evenkeel.query.parse;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Node.Phrase.Word;
 import io.evenkeel.query.plan.Nodes;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
+import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
@@ -39,10 +41,10 @@ class TextLeaves {
               bool,
               minimumShould,
               (clause, last) -> convert(clause, kindOf(clause, kind, last), null));
-
+      case Carrier carrier -> (Node) carrier.cargo();
       case TermQuery term -> alternatives(List.of(term.getTerm().text()), kind);
       case SynonymQuery synonyms ->
-          alternatives(synonyms.getTerms().stream().map(Term::text).distinct().toList(), kind);
+          alternatives(synonyms.getTerms().stream().map(Term::text).toList(), kind);
       case PhraseQuery phrase -> phrase(words(phrase), phrase.getSlop(), prefix);
       case MultiPhraseQuery phrase -> phrase(words(phrase), phrase.getSlop(), prefix);
       default -> throw new IllegalStateException("unexpected query from analysis: " + query);
@@ -84,9 +86,11 @@ class TextLeaves {
   }
 
   /** An exact phrase that synonyms of several words have given several spellings. */
-  final Node anyPhrase(BooleanQuery spellings, boolean prefix) {
-    var each = spellings.clauses().stream().map(clause -> words(clause.query())).distinct();
-    return context.weights().anyPhrase(field, each.toList(), prefix, boost);
+  final Node anyPhrase(TokenStream graph, boolean prefix) throws IOException {
+    Spellings spellings = Spellings.of(graph, prefix, context);
+    return spellings.all().isEmpty()
+        ? Node.NONE
+        : context.weights().anyPhrase(field, spellings, prefix, boost);
   }
 
   /**
@@ -140,7 +144,6 @@ class TextLeaves {
 
   private List<Word> words(Query spelling) {
     return switch (spelling) {
-      case TermQuery term -> words(new Term[][] {{term.getTerm()}}, new int[] {0});
       case PhraseQuery phrase ->
           words(
               Stream.of(phrase.getTerms()).map(term -> new Term[] {term}).toArray(Term[][]::new),

@@ -77,30 +77,19 @@ final class Weights {
    * The spellings of one phrase share one weight, so that a listing does not win by using a rare
    * synonym or a long one. As in OpenSearch, it is that of all their distinct words.
    */
-  Node anyPhrase(String field, List<List<Word>> spellings, boolean prefix, float boost) {
+  Node anyPhrase(String field, Spellings spellings, boolean prefix, float boost) {
     List<Node> phrases = new ArrayList<>();
-    Set<String> texts = new TreeSet<>();
-    for (List<Word> words : spellings) {
-      if (prefix && spellings.stream().anyMatch(other -> isShorter(other, words))) {
-        continue;
-      }
+    for (List<Word> words : spellings.counted()) {
       var phrase = new Node.Phrase(field, words, 0, 0, 1);
       phrases.add(prefix ? new Node.PhrasePrefix(phrase) : phrase);
-      texts.addAll(weighed(field, words, prefix));
       if (prefix) {
         countPhrasePrefix();
       }
     }
+    Set<String> texts = new TreeSet<>();
+    spellings.all().forEach(words -> texts.addAll(weighed(field, words, prefix)));
     float weight = boost * idfSum(field, existing(field, List.copyOf(texts)));
     return new Node.AnyPhrase(field, phrases, weight, averageLength(field));
-  }
-
-  /** Whether two spellings differ only in that the second goes on with the last word. */
-  private static boolean isShorter(List<Word> a, List<Word> b) {
-    return !a.equals(b)
-        && a.subList(0, a.size() - 1).equals(b.subList(0, b.size() - 1))
-        && a.getLast().position() == b.getLast().position()
-        && b.getLast().text().startsWith(a.getLast().text());
   }
 
   /** Unfinished words on their own. All their completions match, and the first ones score. */

@@ -95,7 +95,7 @@ record Answer(String index, @Nullable SearchResult result, @Nullable Scrolled sc
     } else if (style.totalAsNumber()) {
       json.writeNumberField("total", -1);
     }
-    writeScore(json, "max_score", result == null ? 0 : result.maxScore());
+    writeScore(json, "max_score", result == null || result.request().shown().maxScore(), result == null ? 0 : result.maxScore());
     json.writeArrayFieldStart("hits");
     if (result != null) {
       for (SearchResult.Shown shown : result.page()) {
@@ -131,7 +131,7 @@ record Answer(String index, @Nullable SearchResult result, @Nullable Scrolled sc
       throws IOException {
     json.writeObjectFieldStart("hits");
     writeTotal(json, found.total(), style);
-    writeScore(json, "max_score", found.maxScore());
+    writeScore(json, "max_score", list.shown().maxScore(), found.maxScore());
     json.writeArrayFieldStart("hits");
     for (Hit hit : found.from(list.from())) {
       Listing listing = whole.inner().listings().get(hit.id());
@@ -174,7 +174,7 @@ record Answer(String index, @Nullable SearchResult result, @Nullable Scrolled sc
       json.writeNumberField("_seq_no", listing.seqNo());
       json.writeNumberField("_primary_term", listing.term());
     }
-    writeScore(json, "_score", shown.hit().score());
+    writeScore(json, "_score", request.shown().score(), shown.hit().score());
     if (request.source().enabled()) {
       RawJson.writeField(json, "_source", shown.whole() ? request.source().apply(source) : source);
     }
@@ -226,8 +226,8 @@ record Answer(String index, @Nullable SearchResult result, @Nullable Scrolled sc
     json.writeEndObject();
   }
 
-  private static void writeScore(JsonGenerator json, String field, float score) throws IOException {
-    if (Float.isNaN(score)) {
+  private static void writeScore(JsonGenerator json, String field, boolean wanted, float score) throws IOException {
+    if (!wanted || Float.isNaN(score)) {
       json.writeNullField(field);
     } else {
       json.writeNumberField(field, score);
