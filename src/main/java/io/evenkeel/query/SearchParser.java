@@ -197,8 +197,7 @@ public record SearchParser(
   }
 
   /** Reads what a search shares with the lists of hits inside it: which to show, and how. */
-  private SearchRequest hits(
-      ParseContext context, Options options, Node query, Hits kind) {
+  private SearchRequest hits(ParseContext context, Options options, Node query, Hits kind) {
     int from = options.integer("from", 0, 0, Integer.MAX_VALUE);
     int size = options.integer("size", kind == Hits.PAGE ? 10 : 3, 0, Integer.MAX_VALUE);
     checkWindow((long) from + size, kind == Hits.PAGE ? MAX_WINDOW : MAX_INNER_WINDOW);
@@ -282,7 +281,11 @@ public record SearchParser(
             || COUNT.matcher(track).matches()
             || options.flag("track_total_hits", true);
     return new SearchRequest.Shown(
-        total, maxScore, score, options.flag("version", false), options.flag("seq_no_primary_term", false));
+        total,
+        maxScore,
+        score,
+        options.flag("version", false),
+        options.flag("seq_no_primary_term", false));
   }
 
   private static List<SortValue> after(Options options, List<SortField> sort, int from) {

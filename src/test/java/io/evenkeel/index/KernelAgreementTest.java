@@ -67,6 +67,30 @@ class KernelAgreementTest {
     agree(schema, 6_000, sources, queries, random);
   }
 
+  /** With so few words, matches overlap and words could take several places. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource(Seeds.SOURCE)
+  void agreesOnSlopInCrowdedText(long seed) {
+    var random = new Random(seed);
+    Schema schema = Schema.parse(Schema.define(IRREGULAR.getBytes(UTF_8)));
+    List<String> few = List.of("w1", "w2", "w3", "w4", "w5", "w6", "w17", "w40", "w41");
+    IntFunction<byte[]> sources =
+        _ -> {
+          var text = Sample.some(random.nextInt(30), () -> few.get(random.nextInt(few.size())));
+          return ("{\"body\":\"" + String.join(" ", text) + "\"}").getBytes(UTF_8);
+        };
+    Supplier<Node> queries =
+        () -> {
+          List<Node.Phrase.Word> words = new ArrayList<>();
+          for (int position = 0, left = 2 + random.nextInt(3); left > 0; left--) {
+            words.add(new Node.Phrase.Word(few.get(random.nextInt(few.size())), position));
+            position += 1 + random.nextInt(5) / 4;
+          }
+          return new Node.Phrase("body", words, 1 + random.nextInt(5), 2, 15);
+        };
+    agree(schema, 3_000, sources, queries, random);
+  }
+
   /** The rarer of that many terms take two units each in a base. */
   @ParameterizedTest(name = "seed {0}")
   @MethodSource(Seeds.SOURCE)
@@ -82,7 +106,7 @@ class KernelAgreementTest {
           int from = random.nextInt(text.size() - length + 1);
           var words =
               IntStream.range(0, length).mapToObj(i -> new Node.Phrase.Word(text.get(from + i), i));
-          var phrase = new Node.Phrase("body", words.toList(), 0, 2, 90);
+          var phrase = new Node.Phrase("body", words.toList(), random.nextInt(2) * 3, 2, 90);
           return random.nextInt(4) == 0 ? new Node.PhrasePrefix(phrase) : phrase;
         };
     IntFunction<byte[]> sources =

@@ -302,4 +302,9 @@ final class BaseTerms extends TermField implements PhraseIndex {
       int[] numbers, @Nullable IntPredicate next, Postings anchor, int anchorAt) {
     return new PhraseCounter(this, numbers, next, (BasePostings) anchor, anchorAt);
   }
+
+  @Override
+  public NearCounter nearCounter(Postings anchor, int[] others, int[] offsets, int slop) {
+    return new SlopCounter(this, (BasePostings) anchor, others, offsets, slop);
+  }
 }

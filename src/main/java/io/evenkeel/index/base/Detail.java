@@ -64,6 +64,12 @@ final class Detail {
     return FREQUENCIES[detail & CODE_MASK];
   }
 
+  /** The term comes no more often than this. */
+  static int mostTimes(int detail) {
+    int frequency = frequency(detail);
+    return frequency == MOST_FREQUENCY ? Integer.MAX_VALUE : frequency;
+  }
+
   /** The term first comes in this thirty-second of the text, or a later one. */
   static int hint(int detail) {
     return FIRST_HINTS[detail & CODE_MASK];

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PhraseCounter implements PhraseIndex.Counter {
 
-  private static final int TOUCHED_AHEAD = Slots.WORDS;
+  static final int TOUCHED_AHEAD = Slots.WORDS;
 
   private final BaseTerms field;
   private final @Nullable IntPredicate next;
@@ -55,7 +55,7 @@ final class PhraseCounter implements PhraseIndex.Counter {
     field.fetchStarts(slots, 0, count);
     for (int from = 0; from < count; from += TOUCHED_AHEAD) {
       int to = Math.min(count, from + TOUCHED_AHEAD);
-      touch(slots, out, from, to);
+      touch(field, anchor, slots, out, from, to);
       for (int i = from; i < to; i++) {
         out[i] = Postings.presence(count(slots[i], out[i]), field.norm(slots[i], out[i]));
       }
@@ -63,7 +63,8 @@ final class PhraseCounter implements PhraseIndex.Counter {
   }
 
   /** Brings the texts into the cache in short loops with no branch, so that the misses overlap. */
-  private void touch(int[] slots, int[] details, int from, int to) {
+  static void touch(
+      BaseTerms field, BasePostings anchor, int[] slots, int[] details, int from, int to) {
     long[] hinted = anchor.buffer.words;
     int sum = 0;
     for (int i = from; i < to; i++) {
@@ -75,22 +76,18 @@ final class PhraseCounter implements PhraseIndex.Counter {
     Fetch.keep(sum);
   }
 
-  private static long hinted(long start, long end, int detail) {
+  static long hinted(long start, long end, int detail) {
     return start + ((((end - start) * Detail.hint(detail)) >>> Detail.HINT_BITS) & -2L);
   }
 
   private int count(int slot, int detail) {
     long start = field.unitsOf(slot);
     long end = field.unitsOf(slot + 1);
-    int frequency = Detail.frequency(detail);
-    int anchorsLeft = frequency == Detail.MOST_FREQUENCY ? Integer.MAX_VALUE : frequency;
+    int anchorsLeft = Detail.mostTimes(detail);
     long wanted = units[sought] * Units.EACH;
     int found = 0;
     for (long at = hinted(start, end, detail); anchorsLeft > 0 && at < end; at += Long.BYTES) {
-      long equal = Units.zeroUnits(Memory.i64(at) ^ wanted);
-      for (equal = Memory.LITTLE_ENDIAN ? equal : Long.reverse(equal);
-          equal != 0;
-          equal &= equal - 1) {
+      for (long equal = Units.places(at, wanted); equal != 0; equal &= equal - 1) {
         long phrase = at + 2L * ((Long.numberOfTrailingZeros(equal) >>> 4) - sought);
         if (has(phrase, anchorFrom, anchorTo, start, end)) {
           anchorsLeft--;

@@ -58,13 +58,12 @@ final class Units {
    * would, but it passes four units at a time while none is the term or half of a token.
    */
   static void find(long from, long to, int term, int most, IntArrayList out) {
-    long wanted = (term & 0xFFFF) * EACH;
+    long wanted = sought(term);
     int left = most;
     int position = 0;
     long at = from;
     while (at < to && left > 0) {
-      long four = Memory.i64(at);
-      long notable = (zeroUnits(four ^ wanted) | (four & four << 1)) & ~LOW_BITS;
+      long notable = notable(at, wanted);
       if (notable == 0) {
         at += Long.BYTES;
         position += 4;
@@ -84,8 +83,30 @@ final class Units {
     }
   }
 
+  /** Where the token that ends at an address starts. */
+  static long before(long address) {
+    return address - (Memory.u16(address - 2) < LOW ? 2 : 4);
+  }
+
+  /** The last unit of a token, four times over. */
+  static long sought(int token) {
+    return (token < HIGH ? token : LOW | (token & HALF)) * EACH;
+  }
+
+  /** Bit {@code 16 * i + 15} says that unit {@code i} of the four at an address is the wanted. */
+  static long places(long address, long wanted) {
+    long equal = zeroUnits(Memory.i64(address) ^ wanted);
+    return Memory.LITTLE_ENDIAN ? equal : Long.reverse(equal);
+  }
+
+  /** The top bit of each of four units that is the wanted, or half of a token or gap. */
+  static long notable(long address, long wanted) {
+    long four = Memory.i64(address);
+    return (zeroUnits(four ^ wanted) | (four & four << 1)) & ~LOW_BITS;
+  }
+
   /** The top bit of each of four units that is zero, and no other bit. */
-  static long zeroUnits(long four) {
+  private static long zeroUnits(long four) {
     return ~(((four & LOW_BITS) + LOW_BITS) | four | LOW_BITS);
   }
 

@@ -242,6 +242,13 @@ public final class Compiler {
     }
     boolean hasScores = scored && LuceneLeaves.scores(node);
     Scorer scorer = lucene.scorer(node, in, hasScores);
-    return scorer == null ? Clause.NONE : new LuceneClause(scorer, hasScores, scratch);
+    if (scorer == null) {
+      return Clause.NONE;
+    }
+    Clause quicker =
+        node instanceof Node.Phrase phrase
+            ? SlopCheck.of(phrase, in, scorer, scored, scratch)
+            : null;
+    return quicker == null ? new LuceneClause(scorer, hasScores, scratch) : quicker;
   }
 }

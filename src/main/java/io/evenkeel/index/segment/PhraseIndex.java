@@ -14,6 +14,15 @@ public interface PhraseIndex {
     void count(int[] slots, int count, int[] out);
   }
 
+  /** Counts one phrase with slop, as Lucene would, wherever its matches do not crowd each other. */
+  interface NearCounter {
+    /** The frequency in a listing whose words could be grouped into matches in several ways. */
+    float UNSURE = -1;
+
+    /** Writes the frequency and the norm of some slots that have all its words. */
+    void count(int[] slots, int count, float[] frequencies, int[] norms);
+  }
+
   /** The slots with stacked terms, or null if there are none. */
   @Nullable Postings stacked(Postings.Buffer buffer);
 
@@ -31,4 +40,13 @@ public interface PhraseIndex {
    * @param anchor the postings of the term or pair that starts at {@code numbers[anchorAt]}
    */
   Counter counter(int[] numbers, @Nullable IntPredicate next, Postings anchor, int anchorAt);
+
+  /**
+   * Prepares to count a phrase with slop, which copes with stacked terms too.
+   *
+   * @param anchor the postings of its rarest term
+   * @param others its other terms, all different, the rarest first
+   * @param offsets their positions from the anchor's
+   */
+  NearCounter nearCounter(Postings anchor, int[] others, int[] offsets, int slop);
 }

@@ -107,8 +107,9 @@ final class HistogramAggregation implements Aggregation {
     long millis =
         value.isNumber() ? value.longValue() : Long.parseLong(field.key(options.text(bound)));
     // OpenSearch rounds a bound before it applies the offset.
-    return rounding.rounder().keyOf(
-        Math.clamp(millis, -MAX_MILLIS, MAX_MILLIS) + ((Rounding.ByTime) rounding).offset());
+    return rounding
+        .rounder()
+        .keyOf(Math.clamp(millis, -MAX_MILLIS, MAX_MILLIS) + ((Rounding.ByTime) rounding).offset());
   }
 
   @Override

@@ -25,7 +25,10 @@ final class Match {
   enum Kind {
     WORDS,
     WORDS_PREFIX,
-    /** As {@code WORDS_PREFIX}, unless anything follows the last word, such as a space. As in OpenSearch, that makes no difference to a text with a synonym of several words. */
+    /**
+     * As {@code WORDS_PREFIX}, unless anything follows the last word, such as a space. As in
+     * OpenSearch, that makes no difference to a text with a synonym of several words.
+     */
     WORDS_SO_FAR,
     PHRASE,
     PHRASE_PREFIX
@@ -185,7 +188,9 @@ final class Match {
     Kind own =
         kind != Kind.WORDS_SO_FAR
             ? kind
-            : builder.severalWordSynonyms || endsInAWord(builder.getAnalyzer()) ? Kind.WORDS_PREFIX : Kind.WORDS;
+            : builder.severalWordSynonyms || endsInAWord(builder.getAnalyzer())
+                ? Kind.WORDS_PREFIX
+                : Kind.WORDS;
     return query == null ? null : leaves.convert(query, own, isPhrase() ? null : minimumShould);
   }
 

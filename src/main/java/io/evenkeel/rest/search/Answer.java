@@ -95,7 +95,11 @@ record Answer(String index, @Nullable SearchResult result, @Nullable Scrolled sc
     } else if (style.totalAsNumber()) {
       json.writeNumberField("total", -1);
     }
-    writeScore(json, "max_score", result == null || result.request().shown().maxScore(), result == null ? 0 : result.maxScore());
+    writeScore(
+        json,
+        "max_score",
+        result == null || result.request().shown().maxScore(),
+        result == null ? 0 : result.maxScore());
     json.writeArrayFieldStart("hits");
     if (result != null) {
       for (SearchResult.Shown shown : result.page()) {
@@ -226,7 +230,8 @@ record Answer(String index, @Nullable SearchResult result, @Nullable Scrolled sc
     json.writeEndObject();
   }
 
-  private static void writeScore(JsonGenerator json, String field, boolean wanted, float score) throws IOException {
+  private static void writeScore(JsonGenerator json, String field, boolean wanted, float score)
+      throws IOException {
     if (!wanted || Float.isNaN(score)) {
       json.writeNullField(field);
     } else {

@@ -1,0 +1,140 @@
+package io.evenkeel.index.base;
+
+import io.evenkeel.index.segment.PhraseIndex;
+import io.evenkeel.index.segment.TermField;
+import java.util.Arrays;
+
+/**
+ * Counts a phrase with slop by looking only around its rarest word, the <em>anchor</em>.
+ *
+ * <p>A word's <em>shift</em> is how far it stands from where the exact phrase would have it. The
+ * words match if their shifts differ by no more than the slop, and add {@code 1 / (1 + difference)}
+ * to the frequency. If a word could take either of two places, Lucene's choice depends on the rest
+ * of the text, so such a listing is left to it.
+ */
+final class SlopCounter implements PhraseIndex.NearCounter {
+  private final BaseTerms field;
+  private final BasePostings anchor;
+  private final int[] others;
+  private final int[] offsets;
+  private final int slop;
+  private final int reachBack;
+  private final int reachOn;
+
+  // What has been found around one anchor. A bit of seen stands for each of the other words.
+  private int seen;
+  private int leastShift;
+  private int mostShift;
+  private boolean crowded;
+
+  SlopCounter(BaseTerms field, BasePostings anchor, int[] others, int[] offsets, int slop) {
+    this.field = field;
+    this.anchor = anchor;
+    this.others = others;
+    this.offsets = offsets;
+    this.slop = slop;
+    // Two anchors can share a word if they are up to twice the slop apart. The later one notices.
+    reachBack = Math.max(2 * slop, slop - Arrays.stream(offsets).min().orElseThrow());
+    reachOn = slop + Arrays.stream(offsets).max().orElseThrow();
+  }
+
+  @Override
+  public void count(int[] slots, int count, float[] frequencies, int[] norms) {
+    int[] details = norms;
+    anchor.details(slots, count, details);
+    field.fetchStarts(slots, 0, count);
+    for (int from = 0; from < count; from += PhraseCounter.TOUCHED_AHEAD) {
+      int to = Math.min(count, from + PhraseCounter.TOUCHED_AHEAD);
+      PhraseCounter.touch(field, anchor, slots, details, from, to);
+      for (int i = from; i < to; i++) {
+        frequencies[i] = count(field.unitsOf(slots[i]), field.unitsOf(slots[i] + 1), details[i]);
+        norms[i] = field.norm(slots[i], details[i]);
+      }
+    }
+  }
+
+  private float count(long start, long end, int detail) {
+    int number = anchor.number();
+    long wanted = Units.sought(number);
+    int lastUnit = Units.length(number) - 1;
+    int anchorsLeft = Detail.mostTimes(detail);
+    long at = PhraseCounter.hinted(start, end, detail);
+    if (anchorsLeft > 1) {
+      Fetch.range(at, end);
+    }
+    float frequency = 0;
+    for (; anchorsLeft > 0 && at < end; at += Long.BYTES) {
+      for (long equal = Units.places(at, wanted); equal != 0; equal &= equal - 1) {
+        long token = at + 2L * ((Long.numberOfTrailingZeros(equal) >>> 4) - lastUnit);
+        if (token >= end || (lastUnit > 0 && Units.read(token) != number)) {
+          continue;
+        }
+        anchorsLeft--;
+        if (mayMatch(token, start, end) && hasEveryWordNear(token, start, end)) {
+          if (crowded) {
+            return UNSURE;
+          }
+          int difference = mostShift - leastShift;
+          frequency += difference <= slop ? 1f / (1f + difference) : 0;
+        }
+      }
+    }
+    return frequency;
+  }
+
+  /** Rules out most anchors without decoding: each unit nearby is a whole word, but another. */
+  private boolean mayMatch(long token, long start, long end) {
+    long wanted = Units.sought(others[0]);
+    // One more unit on each side shows whether the farthest word in reach is stacked.
+    long first = Math.max(start, token + 2L * (Math.min(0, offsets[0] - slop) - 1));
+    long last = Math.min(end - 2, token + 2L * (Math.max(0, offsets[0] + slop) + 1));
+    long notable = 0;
+    for (long at = first; at <= last; at += Long.BYTES) {
+      notable |= Units.notable(at, wanted);
+    }
+    return notable != 0;
+  }
+
+  private boolean hasEveryWordNear(long anchorToken, long start, long end) {
+    seen = 0;
+    leastShift = 0;
+    mostShift = 0;
+    crowded = false;
+    int position = 0;
+    int step = 1;
+    for (long at = anchorToken; at > start && position >= -reachBack; ) {
+      at = Units.before(at);
+      int token = Units.read(at);
+      if (token >= 0) {
+        position -= step;
+        note(token, position);
+        crowded |= token == anchor.number() && position >= -2 * slop;
+      }
+      step = token < 0 ? TermField.increment(token) : 1;
+    }
+    position = 0;
+    step = 0;
+    for (long at = anchorToken; at < end && position <= reachOn; ) {
+      int token = Units.read(at);
+      at += 2L * Units.length(token);
+      if (token >= 0) {
+        position += step;
+        note(token, position);
+      }
+      step = token < 0 ? TermField.increment(token) : 1;
+    }
+    return Integer.bitCount(seen) == others.length;
+  }
+
+  private void note(int token, int position) {
+    for (int word = 0; word < others.length; word++) {
+      int shift = position - offsets[word];
+      if (token == others[word] && Math.abs(shift) <= slop) {
+        crowded |= (seen & 1 << word) != 0;
+        seen |= 1 << word;
+        leastShift = Math.min(leastShift, shift);
+        mostShift = Math.max(mostShift, shift);
+      }
+    }
+  }
+}
