@@ -75,7 +75,7 @@ final class StuckWords {
                 int slot = list.slotOf(words[i]);
                 double floor =
                     CensusTaker.pinnedIn(map).contains(words[i]) ? Means.FLOOR : trackedFrom;
-                double limit = Gate.LIMIT * Math.max(tally.mean(slot), floor);
+                double limit = Gate.LIMIT * Math.max(tally.mean(slot), Gate.FLOOR_MARGIN * floor);
                 boolean stillOver = unlevelable.containsKey(words[i]) && tally.max()[slot] > limit;
                 if (stillOver
                     || !Spread.fits(holdings(counts, i, map), (int) limit - WORKING_ROOM)) {

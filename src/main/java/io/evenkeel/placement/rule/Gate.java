@@ -21,6 +21,12 @@ public final class Gate {
   /** The limit as a multiple of the mean. It is short of the promise, for what chance adds. */
   public static final float LIMIT = 1.29f;
 
+  /**
+   * A word that is not tracked has the limit of one whose mean is this part of the least tracked.
+   * That mean shifts, and at 32 the limit would leave not one listing for chance.
+   */
+  public static final float FLOOR_MARGIN = 0.95f;
+
   /** A write that adds so few steered words is aimed at them, and may be the first of a burst. */
   private static final int FEW_WORDS = 16;
 

@@ -20,9 +20,6 @@ final class Levels {
    */
   private static final float UNTRACKED_ALLOWANCE = 0.25f;
 
-  /** Words are held to their limits from a little below the last tracked rank, which shifts. */
-  private static final float RANK_MARGIN = 0.95f;
-
   private static final float WARM = 1.12f;
 
   final float[] mean;
@@ -30,7 +27,7 @@ final class Levels {
   /** The mean that limits are taken from. It trusts a rise only when all servers show it. */
   final float[] sureMean;
 
-  /** The mean from which the word is tracked. */
+  /** The least mean that the word's limit is taken from. */
   final float[] floor;
 
   /** The count at which a word's load is zero, and what one listing adds to that load. */
@@ -91,9 +88,9 @@ final class Levels {
     }
     perListing = 1 / Math.max(1, mean[TOTAL]);
     float shrunk = Math.min(1, (mean[TOTAL] + 1) / (counted[TOTAL] + 1));
-    usualFloor = Math.max(Means.FLOOR, RANK_MARGIN * shrunk * census.trackedFrom());
+    usualFloor = Gate.FLOOR_MARGIN * Math.max(Means.FLOOR, shrunk * census.trackedFrom());
     Arrays.fill(floor, usualFloor);
-    setFloor(census, census.pinned(), Means.FLOOR);
+    setFloor(census, census.pinned(), Gate.FLOOR_MARGIN * Means.FLOOR);
     for (int slot = 0; slot < mean.length; slot++) {
       float scale = Math.max(mean[slot], Means.FLOOR);
       float distance = Math.min(Math.max(floor[slot] - mean[slot], 0), scale);
