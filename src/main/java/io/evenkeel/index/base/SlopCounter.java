@@ -10,7 +10,7 @@ import java.util.Arrays;
  * <p>A word's <em>shift</em> is how far it stands from where the exact phrase would have it. The
  * words match if their shifts differ by no more than the slop, and add {@code 1 / (1 + difference)}
  * to the frequency. If a word could take either of two places, Lucene's choice depends on the rest
- * of the text, so such a listing is left to it.
+ * of the text, so such a listing is left unsure.
  */
 final class SlopCounter implements PhraseIndex.NearCounter {
   private final BaseTerms field;
@@ -20,6 +20,11 @@ final class SlopCounter implements PhraseIndex.NearCounter {
   private final int slop;
   private final int reachBack;
   private final int reachOn;
+
+  // The rarest of the other words, and the bytes around an anchor in which plain text may have it.
+  private final long neighbour;
+  private final int nearFrom;
+  private final int nearTo;
 
   // What has been found around one anchor. A bit of seen stands for each of the other words.
   private int seen;
@@ -36,6 +41,10 @@ final class SlopCounter implements PhraseIndex.NearCounter {
     // Two anchors can share a word if they are up to twice the slop apart. The later one notices.
     reachBack = Math.max(2 * slop, slop - Arrays.stream(offsets).min().orElseThrow());
     reachOn = slop + Arrays.stream(offsets).max().orElseThrow();
+    neighbour = Units.sought(others[0]);
+    // One more unit on each side shows whether the farthest word in reach is stacked.
+    nearFrom = 2 * (Math.min(0, offsets[0] - slop) - 1);
+    nearTo = 2 * (Math.max(0, offsets[0] + slop) + 1);
   }
 
   @Override
@@ -63,7 +72,7 @@ final class SlopCounter implements PhraseIndex.NearCounter {
       Fetch.range(at, end);
     }
     float frequency = 0;
-    for (; anchorsLeft > 0 && at < end; at += Long.BYTES) {
+    for (; anchorsLeft > 0 && (at = Units.skipTo(wanted, at, end)) < end; at += Long.BYTES) {
       for (long equal = Units.places(at, wanted); equal != 0; equal &= equal - 1) {
         long token = at + 2L * ((Long.numberOfTrailingZeros(equal) >>> 4) - lastUnit);
         if (token >= end || (lastUnit > 0 && Units.read(token) != number)) {
@@ -84,13 +93,12 @@ final class SlopCounter implements PhraseIndex.NearCounter {
 
   /** Rules out most anchors without decoding: each unit nearby is a whole word, but another. */
   private boolean mayMatch(long token, long start, long end) {
-    long wanted = Units.sought(others[0]);
-    // One more unit on each side shows whether the farthest word in reach is stacked.
-    long first = Math.max(start, token + 2L * (Math.min(0, offsets[0] - slop) - 1));
-    long last = Math.min(end - 2, token + 2L * (Math.max(0, offsets[0] + slop) + 1));
+    if (token + nearFrom < start || token + nearTo >= end) {
+      return true;
+    }
     long notable = 0;
-    for (long at = first; at <= last; at += Long.BYTES) {
-      notable |= Units.notable(at, wanted);
+    for (long at = token + nearFrom; at <= token + nearTo; at += Long.BYTES) {
+      notable |= Units.notable(at, neighbour);
     }
     return notable != 0;
   }
@@ -128,8 +136,8 @@ final class SlopCounter implements PhraseIndex.NearCounter {
 
   private void note(int token, int position) {
     for (int word = 0; word < others.length; word++) {
-      int shift = position - offsets[word];
-      if (token == others[word] && Math.abs(shift) <= slop) {
+      if (token == others[word] && Math.abs(position - offsets[word]) <= slop) {
+        int shift = position - offsets[word];
         crowded |= (seen & 1 << word) != 0;
         seen |= 1 << word;
         leastShift = Math.min(leastShift, shift);

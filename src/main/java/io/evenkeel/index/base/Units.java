@@ -99,6 +99,15 @@ final class Units {
     return Memory.LITTLE_ENDIAN ? equal : Long.reverse(equal);
   }
 
+  /** The first four units from an address that have the wanted, or else the end or beyond. */
+  static long skipTo(long wanted, long from, long end) {
+    long at = from;
+    while (at < end && zeroUnits(Memory.i64(at) ^ wanted) == 0) {
+      at += Long.BYTES;
+    }
+    return at;
+  }
+
   /** The top bit of each of four units that is the wanted, or half of a token or gap. */
   static long notable(long address, long wanted) {
     long four = Memory.i64(address);

@@ -43,6 +43,7 @@ public final class Compiler {
       case Node.Constant n -> constant(compile(n.filter(), in, false), n.score(), scored);
       case Node.Phrase n when isExact(n) ->
           phrases(n.field(), List.of(n), n.weight(), n.averageLength(), in, scored);
+      case Node.Phrase n when SlopCheck.canFind(n) -> SlopCheck.of(n, in, scored, scratch);
       case Node.All _ -> Clause.ALL;
       case Node.None _ -> Clause.NONE;
       case Node.Exists n -> exists(n.field(), in);
@@ -242,13 +243,6 @@ public final class Compiler {
     }
     boolean hasScores = scored && LuceneLeaves.scores(node);
     Scorer scorer = lucene.scorer(node, in, hasScores);
-    if (scorer == null) {
-      return Clause.NONE;
-    }
-    Clause quicker =
-        node instanceof Node.Phrase phrase
-            ? SlopCheck.of(phrase, in, scorer, scored, scratch)
-            : null;
-    return quicker == null ? new LuceneClause(scorer, hasScores, scratch) : quicker;
+    return scorer == null ? Clause.NONE : new LuceneClause(scorer, hasScores, scratch);
   }
 }

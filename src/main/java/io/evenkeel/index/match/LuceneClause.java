@@ -8,10 +8,7 @@ import org.apache.lucene.search.TwoPhaseIterator;
 import org.jspecify.annotations.Nullable;
 
 /** A query that Lucene runs over the segment, asked only about what the other clauses left. */
-sealed class LuceneClause extends Filter permits SlopCheck {
-  /** The bits of no score. */
-  static final int NO_MATCH = -1;
-
+final class LuceneClause extends Filter {
   private final Scorer scorer;
   private final DocIdSetIterator candidates;
   private final @Nullable TwoPhaseIterator check;
@@ -31,36 +28,21 @@ sealed class LuceneClause extends Filter permits SlopCheck {
     int mark = scratch.ints.mark();
     int[] scoreBits = scratch.ints.take();
     int kept = 0;
-    judge(slots, count, scoreBits);
-    for (int i = 0; i < count; i++) {
-      int bits = scoreBits[i];
-      slots[kept] = slots[i];
-      scoreBits[kept] = bits;
-      kept += bits == NO_MATCH ? 0 : 1;
+    try {
+      for (int i = 0; i < count; i++) {
+        int slot = slots[i];
+        int next = candidates.docID() < slot ? candidates.advance(slot) : candidates.docID();
+        if (next == slot && (check == null || check.matches())) {
+          scoreBits[kept] = scored ? Float.floatToRawIntBits(scorer.score()) : 0;
+          slots[kept++] = slot;
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     scores.add(slots, scoreBits, scored ? kept : 0);
     scratch.ints.release(mark);
     return kept;
-  }
-
-  /** Writes the bits of each slot's score, or {@link #NO_MATCH}. */
-  void judge(int[] slots, int count, int[] scoreBits) {
-    for (int i = 0; i < count; i++) {
-      scoreBits[i] = ask(slots[i]);
-    }
-  }
-
-  /** Lucene's judgement of a slot. They must be asked about in order. */
-  final int ask(int slot) {
-    try {
-      int next = candidates.docID() < slot ? candidates.advance(slot) : candidates.docID();
-      if (next != slot || (check != null && !check.matches())) {
-        return NO_MATCH;
-      }
-      return scored ? Float.floatToRawIntBits(scorer.score()) : 0;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   @Override
@@ -69,12 +51,6 @@ sealed class LuceneClause extends Filter permits SlopCheck {
       super.score(slots, count, out);
       return;
     }
-    int mark = scratch.ints.mark();
-    int[] scoreBits = scratch.ints.take();
-    scores.read(slots, count, scoreBits);
-    for (int i = 0; i < count; i++) {
-      out[i] = Float.intBitsToFloat(scoreBits[i]);
-    }
-    scratch.ints.release(mark);
+    scores.read(slots, count, out, scratch);
   }
 }

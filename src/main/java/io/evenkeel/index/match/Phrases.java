@@ -16,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses how one segment is to find one exact phrase. */
 final class Phrases {
+  private static final int MOST_COMPLETIONS = 256;
+
+  /** Reading a term's postings costs about as much as reading that many listings' texts. */
+  private static final int CANDIDATES_PER_COMPLETION = 8;
+
   private final TermField field;
   private final boolean scored;
   private final Scratch scratch;
@@ -68,21 +73,46 @@ final class Phrases {
       phrase.numbers[i] = word.number();
       phrase.words.add(new PostingsClause(word, field.slots()));
     }
-    phrase.find(out);
+    phrase.find(prefix ? phrase.completed(new BytesRef(words.getLast().text())) : Clause.ALL, out);
   }
 
-  private void find(List<Counted> out) {
+  /** The slots that have a completion, or all if to list them costs more than it can save. */
+  private Clause completed(BytesRef prefix) {
+    if (field.phrases() == null) {
+      return Clause.ALL;
+    }
+    int candidates = words.stream().mapToInt(word -> word.postings.count()).min().orElseThrow();
+    int most = Math.min(MOST_COMPLETIONS, candidates / CANDIDATES_PER_COMPLETION);
+    var buffer = new BytesRefBuilder();
+    int first = field.ceiling(prefix, buffer);
+    IntPredicate fits =
+        rank -> rank < field.size() && StringHelper.startsWith(field.termAt(rank, buffer), prefix);
+    if (fits.test(first + most)) {
+      return Clause.ALL;
+    }
+    List<Counted> terms = new ArrayList<>();
+    for (int rank = first; fits.test(rank); rank++) {
+      var term =
+          new PostingsClause(field.postings(field.numberAt(rank), scratch.buffer), field.slots());
+      terms.add(new Counted(term, term));
+    }
+    scratch.budget.spend(terms.size());
+    Counted any = AnyOccurrences.of(terms, false, scratch);
+    return any == null ? Clause.NONE : any.matcher();
+  }
+
+  private void find(Clause among, List<Counted> out) {
     PhraseIndex index = field.phrases();
     if (index == null || offsets[offsets.length - 1] != offsets.length - 1) {
-      out.add(scanned(Clause.ALL));
+      out.add(scanned(among));
       return;
     }
     Postings stacked = index.stacked(scratch.buffer);
-    Clause plain = Clause.ALL;
+    Clause plain = among;
     if (stacked != null) {
       var irregular = new PostingsClause(stacked, field.slots());
-      out.add(scanned(irregular));
-      plain = Not.of(irregular, scratch);
+      out.add(scanned(AllOf.of(among, irregular)));
+      plain = AllOf.of(among, Not.of(irregular, scratch));
     }
     Counted quick = indexed(index, plain);
     if (quick != null) {

@@ -14,6 +14,17 @@ final class SlotValues {
     values.add(theirValues, 0, count);
   }
 
+  /** As the other {@code read}, for values that are the bits of floats. */
+  void read(int[] wanted, int count, float[] out, Scratch scratch) {
+    int mark = scratch.ints.mark();
+    int[] bits = scratch.ints.take();
+    read(wanted, count, bits);
+    for (int i = 0; i < count; i++) {
+      out[i] = Float.intBitsToFloat(bits[i]);
+    }
+    scratch.ints.release(mark);
+  }
+
   /** Writes the values of some slots that it has, which are in order. */
   void read(int[] wanted, int count, int[] out) {
     int[] known = slots.buffer;
