@@ -50,10 +50,10 @@ final class Indexer implements AutoCloseable {
   private final Lag lag;
   private final Rests rests;
   private final Rehearsal rehearsal;
+  private final Patrol patrol;
   private final Consumer<Snapshot> publisher;
   private final Thread thread = new Thread(this::run, "indexer");
   private volatile boolean closed;
-  private volatile boolean suspect;
   private volatile boolean foldEnded;
   private volatile boolean folding;
   private volatile long searchedAtNanos;
@@ -61,7 +61,6 @@ final class Indexer implements AutoCloseable {
   private ClusterMap settling = ClusterMap.EMPTY;
   private long maintainAtNanos;
   private long settleAtNanos;
-  private long verifyAtNanos;
   private long retryAtNanos;
   private volatile int failures;
   private boolean startsCold;
@@ -75,7 +74,7 @@ final class Indexer implements AutoCloseable {
     this.rests = new Rests(parts.self(), parts.headroom(), clock.nowNanos());
     this.publisher = publisher;
     retryAtNanos = clock.nowNanos();
-    verifyAtNanos = retryAtNanos;
+    patrol = new Patrol(published, retryAtNanos);
     settleAtNanos = retryAtNanos;
     maintainAtNanos = retryAtNanos;
     searchedAtNanos = retryAtNanos - NAP_NANOS;
@@ -101,7 +100,7 @@ final class Indexer implements AutoCloseable {
 
   /** Asks for the files' checksums to be verified. */
   void suspect() {
-    suspect = true;
+    patrol.suspect();
     wake();
   }
 
@@ -222,12 +221,8 @@ final class Indexer implements AutoCloseable {
       settleAtNanos = now + SETTLE_NANOS;
       failures = now - retryAtNanos >= FORGIVE_NANOS ? 0 : failures;
     }
-    if (suspect && now - verifyAtNanos >= 0) {
-      suspect = false;
-      verifyAtNanos = now + SETTLE_NANOS;
-      if (!current.index().isIntact()) {
-        throw new IOException("a file of the search index is damaged");
-      }
+    if (patrol.foundDamage(now)) {
+      throw new IOException("a file of the search index is damaged");
     }
   }
 

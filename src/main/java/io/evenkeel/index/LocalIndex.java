@@ -155,10 +155,6 @@ final class LocalIndex implements AutoCloseable {
     return !served.isSettled() || !standby.isSettled();
   }
 
-  boolean isIntact() {
-    return served.isIntact() && standby.isIntact();
-  }
-
   ServedListings served() {
     return new ServedListings(served.segments(), servedChanges);
   }

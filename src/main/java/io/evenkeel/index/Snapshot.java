@@ -1,5 +1,7 @@
 package io.evenkeel.index;
 
+import io.evenkeel.index.base.Base;
+import io.evenkeel.index.base.FoldPace;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Selection;
 import io.evenkeel.index.segment.ShownSegment;
@@ -104,6 +106,12 @@ final class Snapshot {
     long generation = asOf.group(group).generation();
     boolean movesPending = backlog.heard(group).generation() > mark.generation();
     return generation >= mark.floor() && !(movesPending && generation > mark.generation());
+  }
+
+  /** Whether every file still has its checksum. */
+  boolean isIntact(FoldPace pace) {
+    return segments.stream()
+        .allMatch(live -> !(live.segment() instanceof Base b) || b.isIntact(pace));
   }
 
   /** Adds a user, unless the snapshot is closed. */

@@ -113,19 +113,38 @@ class ServerIndexTest {
     server.start();
     writeMany(FOLDED, "nurse");
     server.fold();
+    turnNursesIntoPurses();
+    writeMany(FOLDED / 2, "driver");
+    // The clock stays short of the next patrol, so it is the fold that finds the damage.
+    server.skip(Duration.ofSeconds(30));
+    awaitRepair(FOLDED / 2, Duration.ofMillis(1));
+  }
+
+  @Test
+  void aBaseThatIsDamagedWhileNothingIsWrittenIsFoundAndRebuilt() throws IOException {
+    server.start();
+    writeMany(FOLDED, "nurse");
+    server.fold();
+    turnNursesIntoPurses();
+    awaitRepair(FOLDED, Duration.ofSeconds(30));
+  }
+
+  private void turnNursesIntoPurses() throws IOException {
     for (Path file : files().toList()) {
       int at = new String(Files.readAllBytes(file), ISO_8859_1).indexOf("nurse");
       try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
         channel.write(ByteBuffer.wrap("purse".getBytes(UTF_8)), at);
       }
     }
-    writeMany(FOLDED / 2, "driver");
+  }
+
+  private void awaitRepair(int listings, Duration step) {
     IndexedServer.await(
         () -> {
-          server.skip(Duration.ofSeconds(30));
+          server.skip(step);
           try (View view = server.index().open(server.current(), everything())) {
             Plan nurses = Plan.of(new Node.Term("title", "nurse", 1, 1), 0);
-            return IndexedServer.search(view, nurses).total() == FOLDED / 2;
+            return IndexedServer.search(view, nurses).total() == listings;
           }
         });
     assertAgreesWithStore();

@@ -235,12 +235,6 @@ public final class Shelf implements AutoCloseable {
     return folds.isEmpty();
   }
 
-  /** Whether every file still has its checksum. */
-  public boolean isIntact() {
-    return sealed.stream()
-        .allMatch(live -> !(live.segment() instanceof Base b) || b.isIntact(FoldPace.full()));
-  }
-
   /** Leaves the files. What is only in a delta is indexed again after the next start. */
   @Override
   public void close() {

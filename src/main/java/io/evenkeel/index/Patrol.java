@@ -1,0 +1,61 @@
+package io.evenkeel.index;
+
+import io.evenkeel.index.base.FoldPace;
+import java.time.Duration;
+import java.util.function.Supplier;
+
+/**
+ * Verifies the files' checksums now and then, since a page can be read from the disk again, and
+ * soon after a search has failed.
+ */
+final class Patrol {
+  private static final Duration PERIOD = Duration.ofMinutes(5);
+  private static final Duration PERIOD_IF_SUSPECT = Duration.ofSeconds(10);
+
+  private final Supplier<Snapshot> snapshots;
+  private volatile boolean suspect;
+  private volatile boolean running;
+  private volatile boolean damaged;
+  private long startedNanos;
+
+  /**
+   * Prepares one.
+   *
+   * @param snapshots gives the newest, acquired
+   */
+  Patrol(Supplier<Snapshot> snapshots, long nowNanos) {
+    this.snapshots = snapshots;
+    startedNanos = nowNanos - PERIOD_IF_SUSPECT.toNanos();
+  }
+
+  /** Brings the next round forward. Any thread may call it. */
+  void suspect() {
+    suspect = true;
+  }
+
+  /** Starts a round if one is due, and returns whether one has found damage since the last call. */
+  boolean foundDamage(long nowNanos) {
+    if (damaged) {
+      damaged = false;
+      return true;
+    }
+    boolean urgent = suspect;
+    if (!running && nowNanos - startedNanos >= (urgent ? PERIOD_IF_SUSPECT : PERIOD).toNanos()) {
+      running = true;
+      suspect = false;
+      startedNanos = nowNanos;
+      Thread.ofPlatform().name("patrol").daemon().start(() -> run(new FoldPace(() -> !urgent)));
+    }
+    return false;
+  }
+
+  private void run(FoldPace pace) {
+    Snapshot snapshot = snapshots.get();
+    try {
+      damaged = !snapshot.isIntact(pace);
+    } finally {
+      snapshot.release();
+      running = false;
+    }
+  }
+}
