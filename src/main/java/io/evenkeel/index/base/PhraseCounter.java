@@ -4,6 +4,9 @@ import io.evenkeel.index.segment.PhraseIndex;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,10 @@ final class PhraseCounter implements PhraseIndex.Counter {
   private final @Nullable IntPredicate next;
   private final BasePostings anchor;
   private final char[] units;
+
+  /** For each unit, it and the next three as a text would have them. */
+  private final long[] fours;
+
   private final int length;
   private final int anchorFrom;
   private final int anchorTo;
@@ -36,7 +43,7 @@ final class PhraseCounter implements PhraseIndex.Counter {
     this.field = field;
     this.next = next;
     this.anchor = anchor;
-    units = new char[2 * numbers.length];
+    units = new char[2 * numbers.length + 3];
     int at = 0;
     int from = 0;
     for (int i = 0; i < numbers.length; i++) {
@@ -44,6 +51,10 @@ final class PhraseCounter implements PhraseIndex.Counter {
       at = Units.write(numbers[i], units, at);
     }
     length = at;
+    fours = new long[length];
+    var bytes = ByteBuffer.allocate(Character.BYTES * units.length).order(ByteOrder.nativeOrder());
+    bytes.asCharBuffer().put(units);
+    Arrays.setAll(fours, i -> bytes.getLong(Character.BYTES * i));
     anchorFrom = from;
     anchorTo = from + (anchor.number() == TermField.NO_TERM ? 2 : Units.length(anchor.number()));
     sought = units[anchorTo - 1] > units[anchorFrom] ? anchorTo - 1 : anchorFrom;
@@ -86,7 +97,9 @@ final class PhraseCounter implements PhraseIndex.Counter {
     int anchorsLeft = Detail.mostTimes(detail);
     long wanted = units[sought] * Units.EACH;
     int found = 0;
-    for (long at = hinted(start, end, detail); anchorsLeft > 0 && at < end; at += Long.BYTES) {
+    for (long at = hinted(start, end, detail);
+        anchorsLeft > 0 && (at = Units.skipTo(wanted, at, end)) < end;
+        at += Long.BYTES) {
       for (long equal = Units.places(at, wanted); equal != 0; equal &= equal - 1) {
         long phrase = at + 2L * ((Long.numberOfTrailingZeros(equal) >>> 4) - sought);
         if (has(phrase, anchorFrom, anchorTo, start, end)) {
@@ -103,11 +116,19 @@ final class PhraseCounter implements PhraseIndex.Counter {
     if (phrase + 2L * from < start || phrase + 2L * to > end) {
       return false;
     }
-    int differs = 0;
-    for (int i = from; i < to; i++) {
-      differs |= Memory.u16(phrase + 2L * i) ^ units[i];
+    // The first four are compared outside the loop, which costs more to enter than they do.
+    long differs = differences(phrase, from, to);
+    for (int i = from + 4; i < to; i += 4) {
+      differs |= differences(phrase, i, to);
     }
     return differs == 0;
+  }
+
+  /** Zero if the four units from one, or as many as come before {@code to}, are the phrase's. */
+  private long differences(long phrase, int from, int to) {
+    long differs = Memory.i64(phrase + 2L * from) ^ fours[from];
+    int spare = Character.SIZE * Math.max(0, from + 4 - to);
+    return Memory.LITTLE_ENDIAN ? differs << spare : differs >>> spare;
   }
 
   private boolean isCompleted(long phrase, long end) {

@@ -18,6 +18,10 @@ final class SlopCounter implements PhraseIndex.NearCounter {
   private final int[] others;
   private final int[] offsets;
   private final int slop;
+
+  /** The bit of each other word's number, modulo 64, so that most tokens take one test. */
+  private final long sieve;
+
   private final int reachBack;
   private final int reachOn;
 
@@ -38,6 +42,7 @@ final class SlopCounter implements PhraseIndex.NearCounter {
     this.others = others;
     this.offsets = offsets;
     this.slop = slop;
+    sieve = Arrays.stream(others).mapToLong(number -> 1L << number).reduce(0, (a, b) -> a | b);
     // Two anchors can share a word if they are up to twice the slop apart. The later one notices.
     reachBack = Math.max(2 * slop, slop - Arrays.stream(offsets).min().orElseThrow());
     reachOn = slop + Arrays.stream(offsets).max().orElseThrow();
@@ -135,6 +140,9 @@ final class SlopCounter implements PhraseIndex.NearCounter {
   }
 
   private void note(int token, int position) {
+    if ((sieve >>> token & 1) == 0) {
+      return;
+    }
     for (int word = 0; word < others.length; word++) {
       if (token == others[word] && Math.abs(position - offsets[word]) <= slop) {
         int shift = position - offsets[word];
