@@ -74,7 +74,9 @@ e34aa02. Their sum survives for the two cases in which nothing tells the rate: a
   log that took its old listings away. The report said 1.18x while the indexes had 1.32x. `verify` found it (fixed in e3a9bc7).
 - **At the floor, 1.29x left nothing for chance.** Both it and 1.3x of 32 allow 41 listings, and leaders that chose alike by chance made
   that 42 or 43. In a first load of 60,000 on 12 real servers, 4 of 114 looks were above 1.3x, up to 1.34x, all at a mean of 32.0 to 32.25.
-  The simulator showed 1.28x at most. Words below the floor now stop at 39: then none of 210 looks in two loads was above, and they were no slower.
+  The simulator showed 1.28x at most. Stopping words below the floor at 39 left 2 of 542 looks in five loads, each one listing over at a mean
+  of 35 to 38. Keeping every limit a whole listing short of 1.3x as well left none of 412 in four loads, which were no slower. A rare word is
+  now hot from 1.23x, so that one at its limit is always being moved. This makes an excess rarer, and does not rule it out.
   Setting three deviations aside for the other leaders instead made the simulated load 70% slower.
 - **We relearned [an old lesson](when-to-move.md#a-fixed-115x-fights-placement)**: a trigger just under the rule's own drift starts a storm.
 

@@ -75,7 +75,8 @@ final class StuckWords {
                 int slot = list.slotOf(words[i]);
                 double floor =
                     CensusTaker.pinnedIn(map).contains(words[i]) ? Means.FLOOR : trackedFrom;
-                double limit = Gate.LIMIT * Math.max(tally.mean(slot), Gate.FLOOR_MARGIN * floor);
+                double limit =
+                    Gate.limitAt((float) Math.max(tally.mean(slot), Gate.FLOOR_MARGIN * floor));
                 boolean stillOver = unlevelable.containsKey(words[i]) && tally.max()[slot] > limit;
                 if (stillOver
                     || !Spread.fits(holdings(counts, i, map), (int) limit - WORKING_ROOM)) {

@@ -2,6 +2,7 @@ package io.evenkeel.placement.rule;
 
 import static io.evenkeel.placement.steering.SteeredWords.TOTAL;
 
+import io.evenkeel.placement.steering.Means;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.LongPredicate;
@@ -23,7 +24,7 @@ public final class Gate {
 
   /**
    * A word that is not tracked has the limit of one whose mean is this part of the least tracked.
-   * That mean shifts, and at 32 the limit would leave not one listing for chance.
+   * That mean shifts, and so many words are near their limits below it that chance adds more.
    */
   public static final float FLOOR_MARGIN = 0.95f;
 
@@ -37,6 +38,14 @@ public final class Gate {
   public Gate(Loads loads) {
     this.loads = loads;
     choice = new Choice(loads);
+  }
+
+  /**
+   * The most that a server may have of a word with that mean. Under a mean of 100, {@link #LIMIT}
+   * alone would leave less than one listing for chance.
+   */
+  public static float limitAt(float mean) {
+    return Math.min(LIMIT * mean, (float) Means.PROMISE * mean - 1);
   }
 
   /**

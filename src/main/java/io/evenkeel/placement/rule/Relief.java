@@ -31,7 +31,7 @@ public final class Relief {
   private static final float RAREST_EXCESS = 9.5f;
 
   /** A word is hot from here whatever its drift, so that writes keep some slack. */
-  private static final float MOST_HOT = 0.24f;
+  private static final float MOST_HOT = 0.23f;
 
   /** Members whose totals differ by this part of the mean are levelled. So a new server fills. */
   private static final float UNEVEN = 0.06f;

@@ -39,7 +39,7 @@ final class Slack {
   boolean mayGainUnsteered(long word) {
     // Two listings often share some rare word, so the first counts for less.
     float own = Math.max(0, view.unsteeredGains.get(word) - 0.5f);
-    return view.mostOf(word) + inBurst(own) <= Gate.LIMIT * levels.usualFloor;
+    return view.mostOf(word) + inBurst(own) <= Gate.limitAt(levels.usualFloor);
   }
 
   /** A loss here lowers the mean, and with it the limit on every other server. */
@@ -89,7 +89,7 @@ final class Slack {
               + (loads.isContended(slot) ? 1 : CHANCE_FALL);
       fall = (own + more + (loads.servers() - 1) * each) / loads.servers();
     }
-    return Gate.LIMIT * Math.max(levels.sureMean[slot] - fall, levels.floor[slot]);
+    return Gate.limitAt(Math.max(levels.sureMean[slot] - fall, levels.floor[slot]));
   }
 
   /**

@@ -39,7 +39,7 @@ class PlannerTest {
     var leader = new Leaders(counts(9_000, 129, 90), counts(9_000, 91, 90), counts(9_000, 80, 90));
 
     assertThat(level(leader))
-        .hasSize(5)
+        .hasSize(6)
         .allMatch(move -> move.target() == 2 && move.listing().words()[0] == 1);
   }
 

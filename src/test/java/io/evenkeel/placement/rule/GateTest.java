@@ -111,7 +111,7 @@ class GateTest {
     assertThat(editsTaken(0, WORD)).isZero();
 
     leader.report(0, 0, counts(0, 0), counts(0, 0), counts(0, 0));
-    assertThat(editsTaken(0, WORD)).isEqualTo(39);
+    assertThat(editsTaken(0, WORD)).isEqualTo(38);
   }
 
   @Test
