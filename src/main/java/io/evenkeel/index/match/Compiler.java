@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.apache.lucene.search.Scorer;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** Binds one search's queries to one segment after another. */
@@ -44,6 +45,7 @@ public final class Compiler {
       case Node.Phrase n when isExact(n) ->
           phrases(n.field(), List.of(n), n.weight(), n.averageLength(), in, scored);
       case Node.Phrase n when SlopCheck.canFind(n) -> SlopCheck.of(n, in, scored, scratch);
+      case Node.Prefix n -> prefix(n, in);
       case Node.All _ -> Clause.ALL;
       case Node.None _ -> Clause.NONE;
       case Node.Exists n -> exists(n.field(), in);
@@ -93,6 +95,15 @@ public final class Compiler {
       }
     }
     return weighed(terms, field, weight, length, scored);
+  }
+
+  private Clause prefix(Node.Prefix node, Segment in) {
+    TermField field = in.terms(node.field());
+    Clause listed =
+        field == null
+            ? Clause.NONE
+            : Prefixes.of(field, new BytesRef(node.prefix()), Prefixes.MOST_TERMS, scratch);
+    return listed == null ? byLucene(node, in, false) : listed;
   }
 
   private static Node.Phrase phraseOf(Node phraseOrPrefix) {

@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses how one segment is to find one exact phrase. */
 final class Phrases {
-  private static final int MOST_COMPLETIONS = 256;
-
   /** Reading a term's postings costs about as much as reading that many listings' texts. */
   private static final int CANDIDATES_PER_COMPLETION = 8;
 
@@ -82,23 +80,9 @@ final class Phrases {
       return Clause.ALL;
     }
     int candidates = words.stream().mapToInt(word -> word.postings.count()).min().orElseThrow();
-    int most = Math.min(MOST_COMPLETIONS, candidates / CANDIDATES_PER_COMPLETION);
-    var buffer = new BytesRefBuilder();
-    int first = field.ceiling(prefix, buffer);
-    IntPredicate fits =
-        rank -> rank < field.size() && StringHelper.startsWith(field.termAt(rank, buffer), prefix);
-    if (fits.test(first + most)) {
-      return Clause.ALL;
-    }
-    List<Counted> terms = new ArrayList<>();
-    for (int rank = first; fits.test(rank); rank++) {
-      var term =
-          new PostingsClause(field.postings(field.numberAt(rank), scratch.buffer), field.slots());
-      terms.add(new Counted(term, term));
-    }
-    scratch.budget.spend(terms.size());
-    Counted any = AnyOccurrences.of(terms, false, scratch);
-    return any == null ? Clause.NONE : any.matcher();
+    int most = Math.min(Prefixes.MOST_TERMS, candidates / CANDIDATES_PER_COMPLETION);
+    Clause any = Prefixes.of(field, prefix, most, scratch);
+    return any == null ? Clause.ALL : any;
   }
 
   private void find(Clause among, List<Counted> out) {
