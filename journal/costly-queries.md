@@ -45,8 +45,33 @@ A base keeps each listing's term numbers in order, and no positions. That made t
 | Find a term's positions four units at a time, without decoding the text | 2,240 | |
 | Judge each term against the prefix once | | 3,250 |
 
-An exact phrase takes 46. Slop is still 1.8 times OpenSearch's cost, all processes counted. The next step would be to look only near the
-rarest word, as exact phrases do, and ask Lucene only about the listings that pass.
+An exact phrase takes 46.
+
+## Slop and prefixes
+
+Slop still cost twice OpenSearch's CPU. These are ms for a search over all processes, Evenkeel's against OpenSearch's in the same run. The
+machine's load changed between runs, so only the ratios compare, to within about 15%.
+
+| Step | 15,000 listings | 120,000 |
+|---|---|---|
+| Slop, at first | 12.3 against 5.4 | |
+| Look only around the rarest word, and ask Lucene where matches crowd each other (f50a0ef) | 6.3 against 5.5 | |
+| Group those positions without Lucene, whose setup was a tenth of a server's time (1ef5f6b) | 5.4 against 6.0 | 13.1 against 10.3 |
+| One test for most tokens near that word (c6726cd) | 3.1 against 2.9 | 18.4 against 18.6 |
+| Phrase prefix of 3 letters, at first | 7.6 against 8.0 | |
+| Only listings that have a completion (1ef5f6b) | 8.4 against 10.8 | 26 against 22 |
+| Compare four units at a time (c6726cd) | 4.9 against 5.9 | 35 against 29 |
+| `prefix`, through Lucene | | 7.4 against 5.7 |
+| Join its terms' postings in the kernel | | 3.0 against 6.9 |
+| `date_histogram` by `java.time` and a tree of buckets | 4.1 against 5.0 | |
+| By arithmetic between changes of the clocks (a75e0c3) | 0.9 against 1.8 | 3.2 against 5.1 |
+
+A window around a word cannot always give Lucene's frequency: when two words tie, the one that moves first depends on occurrences any
+distance back. So `SlopCounter` says when it is unsure. Both steps of c6726cd took their methods off the top of the profile, but the
+whole search did not measurably gain. Half of what slop has left is fetching and scanning text, which only positions in the postings would remove.
+
+In `docs/search.md`, the small index's cells are from e7c2a4b, but for phrases and `date_histogram` (c6726cd). The large one's are from
+1ef5f6b, but for slop and the prefixes, which have every step above.
 
 ## The table before that (7d0a92f)
 

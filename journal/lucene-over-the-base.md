@@ -22,3 +22,5 @@ flatters the base where there are many. All 960 answers agreed.
 
 A second index would more than double the cost of a write, and bring back the refresh that kept deletes in totals. It is better only for phrases that the pairs
 do not help: a base has no positions in its postings, so each candidate's text is read.
+
+Slop and short lists of completions have since moved into the kernel: see [their figures](costly-queries.md#slop-and-prefixes).
