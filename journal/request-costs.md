@@ -64,3 +64,17 @@ Time follows size, so that is under half a second. Such a search leaves the I/O 
 
 Matching wildcards term by term would need no automata. It was not built: it gives up skipping through the dictionary, and would
 leave fuzzy terms, prefixes and regular expressions to be bounded some other way.
+
+## Replies that came faster than they could be held
+
+`SmallHeapIT` passed until servers answered faster. Then 75 pages of 500 listings of 20 KB ended a router in one run, and all three
+servers in another. A server's heap dump had 62 MB in reads that took turns, each gathering its 4 MiB reply at once. The router's limit counted
+only what had arrived, so it refused a read after asking for all of it, and it did not count listings taken from its cache.
+
+| Option | Outcome |
+|---|---|
+| Drop replies when a connection's queue is long | Not built. Heartbeats share the connection, and each drop spends the retry budget. |
+| A window of messages for each server | Not built. It bounds nothing across 2,000 servers. |
+| Start a read only while the bytes that reads expect fit, count cached listings, and cap what a server has gathered | Chosen. No node ended with listings of 20 KB or 500 KB, on heaps of 160 and 512 MiB. |
+
+What a read expects is an average of recent listings, so a sudden run of large ones still rests on the two caps.

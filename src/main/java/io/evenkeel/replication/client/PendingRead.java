@@ -28,9 +28,13 @@ public final class PendingRead {
 
   private static final int MOST_URGENT_IDS = 200;
 
-  /** What all of a router's open calls have gathered. */
+  private static final int LISTINGS_AVERAGED = 32;
+
+  /** What all of a router's open calls have gathered, and what they expect to. */
   public static final class Gathered {
     private long bytes;
+    private long expectedBytes;
+    private long usualListingBytes = 16 << 10;
   }
 
   /** One id, and how far the asking has got. */
@@ -72,6 +76,8 @@ public final class PendingRead {
   private final ReadResult[] results;
   private int unanswered;
   private long bytes;
+  private long expectedOfEach;
+  private boolean started;
 
   public PendingRead(
       Gathered gathered,
@@ -100,14 +106,53 @@ public final class PendingRead {
     return results.length > MOST_URGENT_IDS;
   }
 
-  /** Gives up if this call is too large, or if it is not small and all together are too large. */
+  /** Whether it is likely to be so small that it need not wait for room. */
+  boolean looksSmall() {
+    return results.length * gathered.usualListingBytes <= SMALL_BYTES;
+  }
+
+  /** Whether its likely bytes fit beside those that other calls have asked for and not yet got. */
+  boolean hasRoom() {
+    return gathered.expectedBytes == 0
+        || gathered.expectedBytes + results.length * gathered.usualListingBytes <= MAX_BYTES;
+  }
+
+  /** Notes that its ids are being asked for. */
+  void start() {
+    started = true;
+    expectedOfEach = gathered.usualListingBytes;
+    gathered.expectedBytes += unanswered * expectedOfEach;
+  }
+
+  /** Holds a cached listing until a member confirms it. It counts as gathered. */
+  void keep(Lookup lookup, ListingCache.Kept kept) {
+    lookup.kept = kept;
+    gather(length(kept.found()));
+  }
+
   public void accept(int slot, ReadResult result) {
     results[slot] = result;
-    if (result instanceof ReadResult.Found(Listing listing)) {
-      int length = requireNonNull(listing.source()).length;
-      bytes += length;
-      gathered.bytes += length;
+    unanswered--;
+    gathered.expectedBytes -= expectedOfEach;
+    int length = length(result);
+    gathered.usualListingBytes += (length - gathered.usualListingBytes) / LISTINGS_AVERAGED;
+    ListingCache.Kept kept = lookups.get(slot).kept;
+    gather(length - (kept == null ? 0 : length(kept.found())));
+    if (unanswered == 0 && !done.isDone()) {
+      finish();
     }
+  }
+
+  private static int length(ReadResult result) {
+    return result instanceof ReadResult.Found(Listing listing)
+        ? requireNonNull(listing.source()).length
+        : 0;
+  }
+
+  /** Gives up if this call is too large, or if it is not small and all together are too large. */
+  private void gather(int length) {
+    bytes += length;
+    gathered.bytes += length;
     if (bytes > MAX_BYTES) {
       fail(
           ApiException.badRequest(
@@ -115,10 +160,21 @@ public final class PendingRead {
                   + (MAX_BYTES >> 20)
                   + " MiB for one request; ask for fewer at a time"));
     } else if (bytes > SMALL_BYTES && gathered.bytes > MAX_BYTES_OF_ALL) {
-      fail(ApiException.overloaded("too many large reads are under way"));
-    } else if (--unanswered == 0) {
-      finish();
+      failForRoom();
     }
+  }
+
+  /** Ends it with what it has, unless it never got its turn. */
+  void expire() {
+    if (started) {
+      finish();
+    } else {
+      failForRoom();
+    }
+  }
+
+  private void failForRoom() {
+    fail(ApiException.overloaded("too many large reads are under way"));
   }
 
   void finish() {
@@ -134,6 +190,9 @@ public final class PendingRead {
 
   private void release() {
     gathered.bytes -= bytes;
+    gathered.expectedBytes -= unanswered * expectedOfEach;
     bytes = 0;
+    expectedOfEach = 0;
+    lookups.forEach(lookup -> lookup.kept = null);
   }
 }

@@ -16,6 +16,7 @@ import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
 import io.evenkeel.runtime.WatchedClock;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -76,6 +77,9 @@ final class ReadSender {
   private final LinkedHashMap<Long, Sent> sent = new LinkedHashMap<>();
   private final List<PendingRead> reads = new ArrayList<>();
 
+  /** The reads that wait for room, so that replies never come faster than they can be held. */
+  private final Queue<PendingRead> waitingForRoom = new ArrayDeque<>();
+
   /** The ids that every member has refused, which wait for the next sweep. */
   private final List<Lookup> postponed = new ArrayList<>();
 
@@ -110,20 +114,50 @@ final class ReadSender {
     var cached = new ArrayList<Lookup>();
     for (PendingRead read; (read = arrivals.poll()) != null; ) {
       reads.add(read);
-      for (Lookup lookup : read.lookups) {
-        lookup.kept = cache.find(read.indexId, lookup.id, lookup.hash, read.excerptNumber);
-        if (lookup.kept == null) {
-          route(map, lookup);
-        } else {
-          cached.add(lookup);
-        }
+      if (read.looksSmall()) {
+        start(map, read, cached);
+      } else {
+        waitingForRoom.add(read);
       }
     }
-    cached.forEach(lookup -> route(map, lookup));
+    startThoseThatFit(map, cached);
     flush(map);
     if (!sweeping) {
       sweeping = true;
       loop.schedule(SWEEP, this::sweep);
+    }
+  }
+
+  private void startThoseThatFit(ClusterMap map, List<Lookup> cached) {
+    for (PendingRead read; (read = waitingForRoom.peek()) != null; waitingForRoom.remove()) {
+      if (!read.done.isDone()) {
+        if (!read.hasRoom()) {
+          break;
+        }
+        start(map, read, cached);
+      }
+    }
+    for (Lookup lookup : cached) {
+      if (lookup.open()) {
+        route(map, lookup);
+      }
+    }
+  }
+
+  /** Leaves the cached ids for the caller to route, after all the others. */
+  private void start(ClusterMap map, PendingRead read, List<Lookup> cached) {
+    read.start();
+    for (Lookup lookup : read.lookups) {
+      if (!lookup.open()) {
+        return;
+      }
+      var kept = cache.find(read.indexId, lookup.id, lookup.hash, read.excerptNumber);
+      if (kept == null) {
+        route(map, lookup);
+      } else {
+        read.keep(lookup, kept);
+        cached.add(lookup);
+      }
     }
   }
 
@@ -212,6 +246,7 @@ final class ReadSender {
         answer(map, lookup, message.to.server, result);
       }
     }
+    startThoseThatFit(map, new ArrayList<>());
     flush(map);
   }
 
@@ -249,8 +284,10 @@ final class ReadSender {
     ClusterMap map = maps.current();
     long realNanos = loop.nowNanos();
     for (PendingRead read : List.copyOf(reads)) {
-      if (realNanos - read.deadlineNanos >= 0 || Reads.isReplaced(map, read.indexId)) {
+      if (Reads.isReplaced(map, read.indexId)) {
         read.finish();
+      } else if (realNanos - read.deadlineNanos >= 0) {
+        read.expire();
       }
     }
     reads.removeIf(read -> read.done.isDone());
@@ -263,6 +300,7 @@ final class ReadSender {
       }
     }
     postponed.removeIf(lookup -> !lookup.open() || now >= lookup.dueNanos);
+    startThoseThatFit(map, new ArrayList<>());
     flush(map);
     sweeping = !reads.isEmpty();
     if (sweeping) {

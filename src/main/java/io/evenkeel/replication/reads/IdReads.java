@@ -39,6 +39,9 @@ final class IdReads {
   /** A large read goes to the back of the queue this often, so that it holds up no small one. */
   private static final int IDS_PER_TURN = 16;
 
+  /** Past this, a read replies with what it has, and the router asks again for the rest. */
+  private static final long MOST_UNSENT_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
   private final Reads reads;
   private final Host host;
   private final Address from;
@@ -110,6 +113,7 @@ final class IdReads {
     } catch (StoreException e) {
       // The store reports its own failure, and the router asks another member.
       LOG.debug("A read failed", e);
+      reads.unsentBytes.addAndGet(-bytes);
       return;
     }
     if (doubted.isEmpty()) {
@@ -134,7 +138,7 @@ final class IdReads {
     int group = host.map.groupOf(hash).id();
     Standing before = reads.standing(group);
     CompletableFuture<Boolean> poll = polls.get(group);
-    if (before == null || bytes >= ClientMessage.REPLY_BYTES || (poll != null && !poll.join())) {
+    if (before == null || isFull() || (poll != null && !poll.join())) {
       return Finding.UNCONFIRMED;
     }
     long committed = before.log().committed();
@@ -151,10 +155,17 @@ final class IdReads {
     }
     Listing wanted = listing.cutTo(request.excerpt());
     bytes += wanted.bytes();
+    reads.unsentBytes.addAndGet(wanted.bytes());
     return new Finding(new ReadResult.Found(wanted), before.epoch(), committed);
   }
 
+  private boolean isFull() {
+    return bytes >= ClientMessage.REPLY_BYTES
+        || (bytes > 0 && reads.unsentBytes.get() >= MOST_UNSENT_BYTES);
+  }
+
   private void reply() {
+    reads.unsentBytes.addAndGet(-bytes);
     var all = new ArrayList<Finding>(findings.length);
     for (Finding finding : findings) {
       all.add(requireNonNull(finding));

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Answers reads by id, scans and the share guard from any thread, under this server's leases. */
@@ -31,6 +32,9 @@ public final class Reads implements ShareGuard {
 
   private static final int SCAN_TRIES = 20;
   private static final Duration SCAN_PAUSE = Duration.ofMillis(10);
+
+  /** The listings that reads by id have taken from the store, and not yet sent. */
+  final AtomicLong unsentBytes = new AtomicLong();
 
   private final Host host;
   private final Map<Integer, Member> members;
