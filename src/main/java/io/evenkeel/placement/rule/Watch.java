@@ -59,8 +59,10 @@ public record Watch(
     List<Integer> watched = all ? up : partners;
     // Nothing can move to or from a member that is away, so waiting for moves would be no use. A
     // group that is being handed over keeps all its copies, and moves go on between them.
+    // A leader that watches every server can be held up by any of them, and so by any group.
+    List<Group> needed = all ? map.groups() : led;
     boolean healthy =
-        led.stream().allMatch(group -> map.serving(group).size() >= group.members().size())
+        needed.stream().allMatch(group -> map.serving(group).size() >= group.members().size())
             && watched.stream().noneMatch(id -> map.server(id).filling())
             && filling * NOTICED_ONE_IN < up.size();
     List<Integer> watchers =
