@@ -105,7 +105,7 @@ final class Ask {
       if (peers.lateness.isLost(address)) {
         failed(false);
       } else if (gather.isOverdue(ageNanos, hops, peers.lateness.isLate(address))) {
-        hedge();
+        hedge(ageNanos);
       }
     }
     if (second != null && matters()) {
@@ -114,13 +114,15 @@ final class Ask {
   }
 
   /** A costly frame's time says little about its server, so only a cheap one makes it late. */
-  private void hedge() {
+  private void hedge(long ageNanos) {
     if (!overdue) {
       overdue = true;
       peers.get(server).overdue++;
       debt = gather.frame.costly() ? null : peers.lateness.overdue(address, false);
     }
-    if (second == null && peers.lateness.budget().allowsMore()) {
+    // Older frames get at the budget first, and hopeless ones can keep it empty for seconds.
+    boolean mayOverdraw = attempt.parent() == null && gather.isStuck(ageNanos);
+    if (second == null && (mayOverdraw || peers.lateness.budget().allowsMore())) {
       HEDGED.inc(units.getFirst().owners().size());
       second = new Attempt(gather, this);
       // About half of a request's cost is fixed, and half follows its shares.

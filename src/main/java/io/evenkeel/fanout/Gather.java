@@ -97,7 +97,11 @@ final class Gather {
       return ageNanos >= Lateness.allowanceNanos(medianNanos, hops);
     }
     return (firstRequests < MANY_REQUESTS || flight.isOvertaken())
-        && (peerIsLate || (!frame.costly() && ageNanos >= STUCK_NANOS));
+        && (peerIsLate || isStuck(ageNanos));
+  }
+
+  boolean isStuck(long ageNanos) {
+    return !frame.costly() && ageNanos >= STUCK_NANOS;
   }
 
   /** Notes an answer, whether or not it will count. */

@@ -20,6 +20,12 @@ class FaultSimulationTest {
     }
   }
 
+  /** In this seed they keep the budget empty just as a relay is cut off. */
+  @Test
+  void oldSearchesThatAskAgainAndAgainHoldUpNoNewOne() {
+    assertThat(Seeds.run(63_777, 1).failures).isEmpty();
+  }
+
   @Test
   void aSeedAlwaysGivesTheSameRun() {
     for (long seed = 0; seed < 5; seed++) {
