@@ -63,6 +63,8 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [The benchmark's corpus and method](benchmark-method.md)
 - [The first version](first-version.md)
 - [Climbing to 2,000 servers](climbing-to-2000.md)
+- [The run on 2,000 servers](two-thousand-servers.md)
+- [Twelve and forty-eight machines](forty-eight-machines.md)
 
 ## Plumbing and tools
 

@@ -2,7 +2,7 @@
 
 The aim was 2,000 servers on 500 machines, with the bottleneck fixed at each size on the way. The
 machines were virtual, with two cores, and there was enough machine time for about a quarter of an hour
-at full size. [Large clusters](../docs/scale.md) has that run. All runs had TLS and 20,000 listings a server.
+at full size. That run has [its own page](two-thousand-servers.md). All runs had TLS and 20,000 listings a server.
 
 ## Cold JVMs
 

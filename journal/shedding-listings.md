@@ -34,4 +34,4 @@ On 12 machines of 2 cores with 200,000 listings each (e7c2a4b), no rate held, no
 429s. Servers also flapped: a search's time ranged from 115 to 314 µs while folds ran beside it, and the moves set off more folds.
 
 The guess was that equal searches make servers' times comparable over 20 s. A large fold lasts longer than that. So it is off by default. To be on, it needs moves
-paced to a few hundred a second, and a measure over several minutes.
+paced to a few hundred a second, and a measure over several minutes. Pacing alone [was tried](forty-eight-machines.md#shedding-lost), and was not enough.
