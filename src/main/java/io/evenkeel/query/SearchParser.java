@@ -163,6 +163,10 @@ public record SearchParser(
     Aggregations aggregations = parser.parse(options);
     Plan plan = page.plan();
     List<SortValue> after = after(options, page.sortFields(), page.from());
+    Plan best =
+        plan.scored() && !plan.sort().isEmpty() && options.flag("track_scores", false)
+            ? new Plan(query, postFilter, List.of(), List.of(), 1, true, List.of())
+            : null;
     Collapse collapse = null;
     if (options.has("collapse")) {
       var whole =
@@ -184,8 +188,8 @@ public record SearchParser(
         page.highlighter(),
         aggregations,
         timeout(options.text("timeout", "-1")),
-        preview || collapse != null || !named.isEmpty() || context.filtersByScore()
-            ? new Extras(schema, topHits, collapse, named, preview)
+        preview || best != null || collapse != null || !named.isEmpty() || context.filtersByScore()
+            ? new Extras(schema, topHits, collapse, named, preview, best)
             : null);
   }
 
@@ -207,7 +211,8 @@ public record SearchParser(
     boolean wantsScores = tracked || keys.stream().anyMatch(SortKey.Score.class::isInstance);
     // As in OpenSearch, a sort by score shows scores unasked, but not in top_hits.
     boolean showsScores = tracked || kind != Hits.TOP;
-    boolean showsBest = tracked || (showsScores && keys.getFirst().equals(new SortKey.Score(true)));
+    boolean bestFirst = keys.isEmpty() || keys.getFirst().equals(new SortKey.Score(true));
+    boolean showsBest = bestFirst ? showsScores : tracked && kind == Hits.PAGE;
     boolean scored = wantsScores && size > 0;
     JsonNode highlight = options.get("highlight");
     return new SearchRequest(

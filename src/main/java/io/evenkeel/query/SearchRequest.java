@@ -77,6 +77,12 @@ public record SearchRequest(
         other, 0, 0, source, shown, List.of(), null, Aggregations.NONE, timeout, null);
   }
 
+  /** A search for only the first hit of another plan. */
+  public SearchRequest firstHitOf(Plan other) {
+    return new SearchRequest(
+        other, 0, 1, source, shown, List.of(), null, Aggregations.NONE, timeout, null);
+  }
+
   /** Whether showing a hit takes all of its source. */
   public boolean needsWholeListings() {
     return highlighter != null || (extras != null && !extras.named().isEmpty());

@@ -108,14 +108,11 @@ public final class SearchService {
     }
     BiFunction<SearchRequest, Statistics, CompletableFuture<SearchResult>> start =
         (parsed, used) ->
-            ExtraHits.search(
-                track.parts,
-                index,
-                parsed,
-                each ->
-                    new Search(track.parts, index, each, used.version(), onlyServers, caller)
-                        .start(),
-                caller);
+            {
+              Function<SearchRequest, CompletableFuture<SearchResult>> plain =
+                  each -> new Search(track.parts, index, each, used.version(), onlyServers, caller).start();
+              return BestScore.search(parsed, each -> ExtraHits.search(track.parts, index, each, plain, caller));
+            };
     return Futures.attempt(
             () -> {
               var other = otherStatistics(index, request, newest, none);

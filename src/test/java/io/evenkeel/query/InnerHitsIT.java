@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Named queries, {@code top_hits} and {@code collapse}, on a real cluster. */
 class InnerHitsIT {
@@ -41,6 +42,18 @@ class InnerHitsIT {
   @MethodSource("searches")
   void answersAsOpenSearchDoes(String search, String recorded) {
     OpenSearchAnswersTest.assertSame(search, recorded, search(search));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ",\"collapse\":{\"field\":\"city\"}"})
+  void aSortedSearchThatTracksScoresGivesTheBestScoreOfAllMatches(String more) {
+    String query = "{\"query\":{\"match\":{\"body\":\"night nurse\"}},\"size\":1";
+    double best = search(query + "}").at("/hits/max_score").asDouble();
+    JsonNode worstFirst =
+        search(query + ",\"sort\":{\"_score\":\"asc\"},\"track_scores\":true" + more + "}");
+
+    assertThat(worstFirst.at("/hits/hits/0/_score").asDouble()).isPositive().isLessThan(best);
+    assertThat(worstFirst.at("/hits/max_score").asDouble()).isEqualTo(best);
   }
 
   @Test
