@@ -9,7 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Finds {@code max_score} by a second search, where a sort can keep the best match off the page. */
+/**
+ * Finds {@code max_score} by a second search, where a sort can keep the best match off the page.
+ */
 final class BestScore {
   private BestScore() {}
 
@@ -19,7 +21,9 @@ final class BestScore {
     Plan best = extras == null ? null : extras.bestScore();
     return best == null
         ? search.apply(request)
-        : search.apply(request).thenCombine(search.apply(request.firstHitOf(best)), BestScore::join);
+        : search
+            .apply(request)
+            .thenCombine(search.apply(request.firstHitOf(best)), BestScore::join);
   }
 
   private static SearchResult join(SearchResult main, SearchResult best) {
@@ -33,7 +37,9 @@ final class BestScore {
         main.merged(),
         main.page(),
         // A write may have come between the two searches.
-        main.maxScore() > best.maxScore() || best.page().isEmpty() ? main.maxScore() : best.maxScore(),
+        main.maxScore() > best.maxScore() || best.page().isEmpty()
+            ? main.maxScore()
+            : best.maxScore(),
         Math.max(main.servers(), missing.size()),
         missing,
         main.timedOut() || best.timedOut(),

@@ -107,12 +107,13 @@ public final class SearchService {
       return CompletableFuture.failedFuture(SHED);
     }
     BiFunction<SearchRequest, Statistics, CompletableFuture<SearchResult>> start =
-        (parsed, used) ->
-            {
-              Function<SearchRequest, CompletableFuture<SearchResult>> plain =
-                  each -> new Search(track.parts, index, each, used.version(), onlyServers, caller).start();
-              return BestScore.search(parsed, each -> ExtraHits.search(track.parts, index, each, plain, caller));
-            };
+        (parsed, used) -> {
+          Function<SearchRequest, CompletableFuture<SearchResult>> plain =
+              each ->
+                  new Search(track.parts, index, each, used.version(), onlyServers, caller).start();
+          return BestScore.search(
+              parsed, each -> ExtraHits.search(track.parts, index, each, plain, caller));
+        };
     return Futures.attempt(
             () -> {
               var other = otherStatistics(index, request, newest, none);
