@@ -148,6 +148,36 @@ Promises that no test follows on real processes, on six local servers at `cd166e
 | A rolling restart of three machines, under `verify --url` | No violation and no incomplete answer. But one election took 14 s, and writes waited 16 s. On an idle machine at `eb399fb`, it took 1 s and no write waited over 1.1 s. |
 | A leaked key is replaced | The cluster came back with all its listings, and the old passwords and authority no longer worked. |
 
+## Runs after the rewrite
+
+All were on one 32-core machine that other work kept overloaded. No answer was wrong, no acknowledged write was lost, and every run recovered
+from every fault. A row with "all" is `verify --seed S --listings N`, with each of the 37 faults, and more while the index is recreated.
+A row with "by script" is `verify --url` on a cluster from `up`, since `verify`'s own nodes run without the optimizing compiler.
+
+| Commit | Seed | Listings | Minutes | Faults | Acknowledged writes | Searches | Moves | Healthy looks above 1.3x |
+|---|---|---|---|---|---|---|---|---|
+| `8e66131` | 9001 | 60,000 | 9 | 37, all | 29,308 | 74,013 | 174,895 | 0 of 455 |
+| `fb0bd26` | 9002 | 90,000 | 10 | 51, all | 33,986 | 110,756 | 507,111 | 0 of 503 |
+| `5f04a28` | 9003 | 120,000 | 5 | 11, by script | 26,946 | 74,155 | 200,235 | 0 of 711 |
+| `83a35e2` | 9004 | 60,000 | 6 | 20, of disks and members | 28,067 | 85,482 | 222,649 | 0 of 601 |
+| `f6f811d` | 9005 | 60,000 | 8 | 43, all | 25,371 | 91,651 | 173,748 | 0 of 556 |
+| `f6f811d` | 9006 | 120,000 | 3 | 7, by script | 15,490 | 46,188 | 123,740 | **1** of 511 |
+
+That look counted 1.32x by searching, when the report said 1.11x. An uneven delete had just caused 4,800 moves in under a second, and searches name a
+map that is 0.7 s old, which fits. It is not cured: the gate would have to wait that long in every round.
+
+A script checked what `verify` does not ask: phrases with facets against a model, collapsing, scrolls, updates by query beside edits and deletes,
+and `cardinality` and `top_hits` straight after a delete. Servers were killed and stopped during a fold, frozen, added and drained, and two had real
+file systems that were filled. Four runs of five minutes made 323,000 writes and checked 37,000 answers, and none was wrong.
+
+| Finding | Outcome |
+|---|---|
+| A first load on 12 servers took words that had just become tracked to 1.34x | [Made rare](one-rule-for-waiting.md#what-went-wrong), in `83a35e2` and `f6f811d`. |
+| While one server's index had failed, a leader that shared no group with it refused writes for balance, for 33 s | In a small cluster, no write waits while any group lacks a member. The slowest write in that fault then took 0.3 s. |
+| Simulator seed 63777, one of 54,000: with a relay cut off, a search took over 2 s. Searches from an earlier outage kept the budget for asking twice empty | A stuck request may overdraw it (`966d14d`). |
+| A word added to 600 listings of one of nine servers reached 5.6x to 6.5x, and was at 1.30x to 1.44x after 23 s | Health named it as unlevelable. Seven servers can hold those listings, so 1.29x is the best possible. |
+| Eight bytes overwritten in a blob file went unnoticed for 150 s, in 1 of 15 trials. The others took 3 to 42 s | Not traced. Up to 4% of those listings moved after the restart, which leaves dead bytes in that file. In a simulation, the scrub found all of 1,440 planted differences. |
+
 ## Runs before 0.1.0 was released
 
 The machines were virtual, with AMD EPYC cores of uneven speed, and traffic between them went through tunnels.
