@@ -162,6 +162,7 @@ A row with "by script" is `verify --url` on a cluster from `up`, since `verify`'
 | `83a35e2` | 9004 | 60,000 | 6 | 20, of disks and members | 28,067 | 85,482 | 222,649 | 0 of 601 |
 | `f6f811d` | 9005 | 60,000 | 8 | 43, all | 25,371 | 91,651 | 173,748 | 0 of 556 |
 | `f6f811d` | 9006 | 120,000 | 3 | 7, by script | 15,490 | 46,188 | 123,740 | **1** of 511 |
+| `966d14d`, without the change to large reads | 9008 | 60,000 | 7 | 37, all | 26,812 | 87,439 | 172,953 | 0 of 567 |
 
 That look counted 1.32x by searching, when the report said 1.11x. An uneven delete had just caused 4,800 moves in under a second, and searches name a
 map that is 0.7 s old, which fits. It is not cured: the gate would have to wait that long in every round.
@@ -174,7 +175,7 @@ file systems that were filled. Four runs of five minutes made 323,000 writes and
 |---|---|
 | A first load on 12 servers took words that had just become tracked to 1.34x | [Made rare](one-rule-for-waiting.md#what-went-wrong), in `83a35e2` and `f6f811d`. |
 | While one server's index had failed, a leader that shared no group with it refused writes for balance, for 33 s | In a small cluster, no write waits while any group lacks a member. The slowest write in that fault then took 0.3 s. |
-| Simulator seed 63777, one of 54,000: with a relay cut off, a search took over 2 s. Searches from an earlier outage kept the budget for asking twice empty | A stuck request may overdraw it (`966d14d`). |
+| Simulator seed 63777, one of 54,000: with a relay cut off, a search took over 2 s. Searches from an earlier outage kept the budget for asking twice empty | A stuck request may overdraw it (`966d14d`). 19,000 seeds then passed, that one among them. |
 | A word added to 600 listings of one of nine servers reached 5.6x to 6.5x, and was at 1.30x to 1.44x after 23 s | Health named it as unlevelable. Seven servers can hold those listings, so 1.29x is the best possible. |
 | Eight bytes overwritten in a blob file went unnoticed for 150 s, in 1 of 15 trials. The others took 3 to 42 s | Not traced. Up to 4% of those listings moved after the restart, which leaves dead bytes in that file. In a simulation, the scrub found all of 1,440 planted differences. |
 
