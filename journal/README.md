@@ -61,6 +61,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 ## Measuring
 
 - [The benchmark's corpus and method](benchmark-method.md)
+- [Measurements at the first release](performance-0.1.md)
 - [The first version](first-version.md)
 - [Climbing to 2,000 servers](climbing-to-2000.md)
 - [The run on 2,000 servers](two-thousand-servers.md)
