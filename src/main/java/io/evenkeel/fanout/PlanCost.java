@@ -48,6 +48,8 @@ public final class PlanCost {
             case AggPlan.Filters filters ->
                 leaves(filters.filters()) + filters.filters().size() * weight(filters.subs());
             case AggPlan.Stats _ -> 1;
+            case AggPlan.TopHits hits when hits.plan().equals(hits.plan().forBestScore()) ->
+                leaves(hits.plan().query());
             case AggPlan.TopHits hits
                 when hits.collapsed() && hits.plan().topN() <= MAX_CHEAP_HITS ->
                 isCostly(hits.plan().sort().subList(0, hits.plan().sort().size() - 1))

@@ -1,7 +1,6 @@
 package io.evenkeel.query;
 
 import io.evenkeel.query.plan.Node;
-import io.evenkeel.query.plan.Plan;
 import io.evenkeel.schema.Schema;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param named the queries that have a {@code _name}
  * @param needsPreview whether the aggregations must be walked before they are written, to find
  *     their hits or to count their buckets
- * @param bestScore finds the best score of all matches, if the page may not have it
+ * @param bestScore the number of the hidden aggregation that finds the best score of all matches,
+ *     if the page may not have it
  */
 public record Extras(
     Schema schema,
@@ -22,4 +22,4 @@ public record Extras(
     @Nullable Collapse collapse,
     Map<String, Node> named,
     boolean needsPreview,
-    @Nullable Plan bestScore) {}
+    @Nullable Integer bestScore) {}

@@ -163,18 +163,17 @@ public record SearchParser(
     Aggregations aggregations = parser.parse(options);
     Plan plan = page.plan();
     List<SortValue> after = after(options, page.sortFields(), page.from());
-    Plan best =
-        plan.scored() && !plan.sort().isEmpty() && options.flag("track_scores", false)
-            ? new Plan(query, postFilter, List.of(), List.of(), 1, true, List.of())
-            : null;
+    var whole =
+        new Plan(
+            plan.query(), postFilter, plan.sort(), after, plan.topN(), plan.scored(), List.of());
+    Integer best = null;
     Collapse collapse = null;
     if (options.has("collapse")) {
-      var whole =
-          new Plan(
-              plan.query(), postFilter, plan.sort(), after, plan.topN(), plan.scored(), List.of());
       collapse = collapse(context, options.object("collapse"), query, whole, parser);
       plan = Plan.of(Nodes.unscored(query), 0);
       after = List.of();
+    } else if (whole.mayHideBestScore() && options.flag("track_scores", false)) {
+      best = parser.hide(new AggPlan.TopHits(whole.forBestScore(), false));
     }
     List<AggPlan> aggs = parser.plans(aggregations);
     boolean preview = AggregationParser.mostBuckets(aggs) > AggPlan.MAX_BUCKETS;
@@ -212,7 +211,7 @@ public record SearchParser(
     // As in OpenSearch, a sort by score shows scores unasked, but not in top_hits.
     boolean showsScores = tracked || kind != Hits.TOP;
     boolean bestFirst = keys.isEmpty() || keys.getFirst().equals(new SortKey.Score(true));
-    boolean showsBest = bestFirst ? showsScores : tracked && kind == Hits.PAGE;
+    boolean showsBest = bestFirst ? showsScores : tracked;
     boolean scored = wantsScores && size > 0;
     JsonNode highlight = options.get("highlight");
     return new SearchRequest(

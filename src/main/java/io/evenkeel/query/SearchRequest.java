@@ -8,6 +8,7 @@ import io.evenkeel.query.parse.SortField;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.render.Highlighter;
 import io.evenkeel.query.render.SourceFilter;
+import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.schema.json.StrictJson;
@@ -77,10 +78,13 @@ public record SearchRequest(
         other, 0, 0, source, shown, List.of(), null, Aggregations.NONE, timeout, null);
   }
 
-  /** A search for only the first hit of another plan. */
-  public SearchRequest firstHitOf(Plan other) {
-    return new SearchRequest(
-        other, 0, 1, source, shown, List.of(), null, Aggregations.NONE, timeout, null);
+  /** The best score of all matches if it was sought apart from the hits, and otherwise NaN. */
+  public float bestScore(Partial merged) {
+    Integer hidden = extras == null ? null : extras.bestScore();
+    return hidden != null
+            && Rendering.hidden(merged.aggs(), hidden) instanceof AggPartial.TopHits best
+        ? best.maxScore()
+        : Float.NaN;
   }
 
   /** Whether showing a hit takes all of its source. */

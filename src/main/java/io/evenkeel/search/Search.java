@@ -263,9 +263,9 @@ final class Search {
       missing.addAll(page.shortOf());
     }
     List<Shown> shown = page.shown();
-    float maxScore = Float.NaN;
+    float maxScore = request.bestScore(answer.partial());
     for (Hit hit : request.from() == 0 ? page.hits() : answer.partial().hits()) {
-      maxScore = maxScore >= hit.score() ? maxScore : hit.score();
+      maxScore = Hit.better(maxScore, hit.score());
     }
     if (!plan.sort().isEmpty()) {
       shown.replaceAll(

@@ -111,8 +111,7 @@ public final class SearchService {
           Function<SearchRequest, CompletableFuture<SearchResult>> plain =
               each ->
                   new Search(track.parts, index, each, used.version(), onlyServers, caller).start();
-          return BestScore.search(
-              parsed, each -> ExtraHits.search(track.parts, index, each, plain, caller));
+          return ExtraHits.search(track.parts, index, parsed, plain, caller);
         };
     return Futures.attempt(
             () -> {

@@ -26,10 +26,27 @@ final class BucketHits {
       Compiler compiler,
       Scratch scratch) {
     Plan plan = request.plan();
+    List<Hit> hits = rank(plan, request.collapsed(), bucket, segments, compiler, scratch);
+    List<Hit> best =
+        plan.mayHideBestScore()
+            ? rank(plan.forBestScore(), false, bucket, segments, compiler, scratch)
+            : hits;
+    float maxScore = best.isEmpty() ? Float.NaN : best.getFirst().score();
+    return new AggPartial.TopHits(
+        plan.sort(), plan.topN(), request.collapsed(), bucket.size(), maxScore, hits);
+  }
+
+  private static List<Hit> rank(
+      Plan plan,
+      boolean collapsed,
+      Matches bucket,
+      List<ShownSegment> segments,
+      Compiler compiler,
+      Scratch scratch) {
     var out = new AnswerWriter(new Glossary());
     out.begin(plan);
     if (plan.topN() > 0) {
-      var ranking = new Ranking(plan, request.collapsed(), scratch);
+      var ranking = new Ranking(plan, collapsed, scratch);
       for (ShownSegment shown : segments) {
         var mark = scratch.mark();
         offer(plan, bucket, shown, ranking, compiler, scratch);
@@ -38,9 +55,7 @@ final class BucketHits {
       ranking.write(out);
     }
     out.end();
-    List<Hit> hits = out.finish().read(0, plan).hits();
-    return new AggPartial.TopHits(
-        plan.sort(), plan.topN(), request.collapsed(), bucket.size(), hits);
+    return out.finish().read(0, plan).hits();
   }
 
   private static void offer(

@@ -40,6 +40,18 @@ public record Plan(
     return new Plan(query, postFilter, sort, cursor, topN, scored, aggs);
   }
 
+  /** Whether hits have scores, and the order or the cursor can keep the best from coming first. */
+  public boolean mayHideBestScore() {
+    return scored
+        && !sort.isEmpty()
+        && !(after.isEmpty() && sort.getFirst().equals(new SortKey.Score(true)));
+  }
+
+  /** The plan whose one hit has the best score of all this plan's matches. */
+  public Plan forBestScore() {
+    return new Plan(query, postFilter, List.of(), List.of(), 1, true, List.of());
+  }
+
   /** Compares two listings' sort values: negative if {@code a} is shown first. */
   public int compare(List<SortValue> a, List<SortValue> b) {
     for (int i = 0; i < sort.size(); i++) {

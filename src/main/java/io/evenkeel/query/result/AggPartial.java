@@ -92,10 +92,12 @@ public sealed interface AggPartial {
    *
    * @param most the plan's {@code topN}
    * @param collapsed whether no two hits may have the same last sort value
+   * @param maxScore the best score of any of its listings, or NaN if none was scored
    */
-  record TopHits(List<SortKey> sort, int most, boolean collapsed, long total, List<Hit> hits)
+  record TopHits(
+      List<SortKey> sort, int most, boolean collapsed, long total, float maxScore, List<Hit> hits)
       implements Summary {
-    public static final TopHits NONE = new TopHits(List.of(), 0, false, 0, List.of());
+    public static final TopHits NONE = new TopHits(List.of(), 0, false, 0, Float.NaN, List.of());
 
     @Override
     public TopHits plus(Summary summary) {
@@ -107,12 +109,8 @@ public sealed interface AggPartial {
               .filter(hit -> !collapsed || groups.add(hit.sort().getLast()))
               .limit(most)
               .toList();
-      return new TopHits(sort, most, collapsed, total + other.total, first);
-    }
-
-    /** The best score of any hit, or NaN if there is none. */
-    public float maxScore() {
-      return (float) hits.stream().mapToDouble(Hit::score).max().orElse(Double.NaN);
+      float best = Hit.better(maxScore, other.maxScore);
+      return new TopHits(sort, most, collapsed, total + other.total, best, first);
     }
 
     /** The hits after those of earlier pages. */

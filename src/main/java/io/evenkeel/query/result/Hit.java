@@ -15,6 +15,11 @@ import java.util.List;
  * @param sort one value per sort key of the plan
  */
 public record Hit(String id, long hash, long seqNo, int server, float score, List<SortValue> sort) {
+  /** The higher of two scores, where NaN stands for none. */
+  public static float better(float score, float other) {
+    return score >= other || Float.isNaN(other) ? score : other;
+  }
+
   /** The order in which hits are shown. Ties go by ascending signed hash, then by id. */
   public static Comparator<Hit> order(Plan plan) {
     boolean byScore = plan.sort().isEmpty();
