@@ -37,6 +37,11 @@ public final class Driver implements AutoCloseable {
     nextSearch = part.index();
   }
 
+  /** Opens the connections that this part needs if answers at that rate take a quarter second. */
+  void prepareFor(double searchesPerSecond) {
+    client.connect((int) (searchesPerSecond / part.count() / 4));
+  }
+
   public Step run(Workload workload, Pace pace) {
     var searches = new Searches(corpus, workload.mix(), searchSeed);
     CpuMeter.Reading before = cpu.read();

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The steps that measure a workload: a warm-up, and then fixed rates or a search for the peak. */
 record Procedure(RunOptions options, Driver driver, Report report) {
@@ -13,6 +14,9 @@ record Procedure(RunOptions options, Driver driver, Report report) {
   private static final double FIRST_GUESS = 0.7;
 
   List<Measurement> measure(Workload workload) {
+    Stream.concat(options.rates.stream(), options.guesses.stream())
+        .max(Double::compare)
+        .ifPresent(driver::prepareFor);
     List<Step> warmUp = warmUp(workload);
     if (options.flatOut) {
       return List.of(new Measurement(workload, warmUp.removeLast(), warmUp));

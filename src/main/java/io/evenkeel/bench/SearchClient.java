@@ -3,9 +3,9 @@ package io.evenkeel.bench;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.evenkeel.client.CommandException;
 import io.evenkeel.client.Endpoint;
 import io.evenkeel.client.Response;
-import io.evenkeel.client.Trust;
 import io.evenkeel.net.Sockets;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
@@ -27,20 +27,21 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.channels.ClosedChannelException;
-import java.security.NoSuchAlgorithmException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +92,31 @@ final class SearchClient implements AutoCloseable {
       lane.thread().execute(exchange);
     }
     return reply;
+  }
+
+  /**
+   * Opens about that many connections now. Opened under load, their handshakes would delay the
+   * searches, and each delayed search would open another. Those that fail are left to the searches
+   * to report.
+   */
+  void connect(int count) {
+    List<Runnable> releases = new ArrayList<>();
+    int rounds = Math.min(count, MAX_CONNECTIONS) / lanes.size();
+    for (int round = 0; round < rounds && releases.size() == round * lanes.size(); round++) {
+      List<Future<Channel>> opening = lanes.stream().map(lane -> lane.pool().acquire()).toList();
+      for (int i = 0; i < lanes.size(); i++) {
+        ChannelPool pool = lanes.get(i).pool();
+        Channel channel = opening.get(i).awaitUninterruptibly().getNow();
+        if (channel == null) {
+          continue;
+        }
+        if (channel.pipeline().first() instanceof SslHandler tls) {
+          tls.handshakeFuture().awaitUninterruptibly();
+        }
+        releases.add(() -> pool.release(channel));
+      }
+    }
+    releases.forEach(Runnable::run);
   }
 
   /** The thread that sends a user's searches. */
@@ -156,7 +182,7 @@ final class SearchClient implements AutoCloseable {
   }
 
   private Lane lane(URI url, EventLoop thread, int maxConnections) {
-    SSLContext tls = url.getScheme().equals("https") ? tls(endpoint) : null;
+    SslContext tls = url.getScheme().equals("https") ? tls(endpoint) : null;
     int usualPort = tls == null ? 80 : 443;
     int port = url.getPort() < 0 ? usualPort : url.getPort();
     var bootstrap = new Bootstrap().group(thread).channel(Sockets.clientChannel());
@@ -165,7 +191,7 @@ final class SearchClient implements AutoCloseable {
           @Override
           public void channelCreated(Channel channel) {
             if (tls != null) {
-              channel.pipeline().addLast(new SslHandler(engine(tls, url.getHost(), port)));
+              channel.pipeline().addLast(tls.newHandler(channel.alloc(), url.getHost(), port));
             }
             var whole = new HttpObjectAggregator(MAX_REPLY_BYTES);
             channel.pipeline().addLast(new HttpClientCodec(), whole, new Replies());
@@ -175,23 +201,15 @@ final class SearchClient implements AutoCloseable {
     return new Lane(url, thread, new FixedChannelPool(bootstrap, setUp, maxConnections));
   }
 
-  private static SSLContext tls(Endpoint endpoint) {
+  /** Netty's native TLS, whose first handshakes are as quick as its last. */
+  private static SslContext tls(Endpoint endpoint) {
+    var builder = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+    Path authority = endpoint.authority();
     try {
-      return endpoint.authority() == null
-          ? SSLContext.getDefault()
-          : Trust.only(endpoint.authority());
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("this Java has no TLS", e);
+      return (authority == null ? builder : builder.trustManager(authority.toFile())).build();
+    } catch (SSLException e) {
+      throw new CommandException("Cannot set up TLS: " + e.getMessage(), e);
     }
-  }
-
-  private static SSLEngine engine(SSLContext tls, String host, int port) {
-    SSLEngine engine = tls.createSSLEngine(host, port);
-    engine.setUseClientMode(true);
-    var parameters = engine.getSSLParameters();
-    parameters.setEndpointIdentificationAlgorithm("HTTPS");
-    engine.setSSLParameters(parameters);
-    return engine;
   }
 
   private static final class Replies extends SimpleChannelInboundHandler<FullHttpResponse> {
