@@ -2,6 +2,7 @@ package io.evenkeel.index;
 
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.LogPoint;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -20,7 +21,12 @@ final class Backlog {
 
   /** One log entry's changes, with what had been heard of its group once it came. */
   record Entry(
-      int group, Heard heard, long position, List<Change> changes, long bytes, long arrivedNanos) {}
+      int group,
+      Heard heard,
+      LogPoint point,
+      List<Change> changes,
+      long bytes,
+      long arrivedNanos) {}
 
   /**
    * What has been reported of a group: its number of resets, and its newest move since the last.
@@ -39,7 +45,7 @@ final class Backlog {
     this.limitBytes = limitBytes;
   }
 
-  synchronized void add(int group, long position, List<Change> changes, long nowNanos) {
+  synchronized void add(int group, LogPoint point, List<Change> changes, long nowNanos) {
     long size = BYTES_PER_CHANGE;
     long generation = 0;
     for (Change change : changes) {
@@ -55,7 +61,7 @@ final class Backlog {
       note(group, new Heard(heard.resets(), generation));
     }
     bytes.addAndGet(size);
-    entries.add(new Entry(group, heard(group), position, changes, size, nowNanos));
+    entries.add(new Entry(group, heard(group), point, changes, size, nowNanos));
   }
 
   synchronized void reset(int group) {

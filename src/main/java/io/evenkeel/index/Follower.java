@@ -1,17 +1,21 @@
 package io.evenkeel.index;
 
+import com.carrotsearch.hppc.IntLongHashMap;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.RecordReader;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +29,16 @@ final class Follower implements AutoCloseable {
   private final RecordReader records;
   private final Backlog backlog;
   private final Map<Integer, Mark> marks = new HashMap<>();
+
+  /** The groups that are still as a checkpoint left them, and have not begun to be reconciled. */
+  private final Map<Integer, Checkpoint.Group> restored = new HashMap<>();
+
   private @Nullable Reconciliation reconciling;
+
+  /** How much of each group has been indexed since the last checkpoint. */
+  private final IntLongHashMap unsavedBytes = new IntLongHashMap();
+
+  private long mostUnsavedBytes;
   private boolean marksChanged;
   private boolean withheld;
 
@@ -41,6 +54,34 @@ final class Follower implements AutoCloseable {
     return index;
   }
 
+  /** Goes on from a checkpoint, if its files are whole. It must come before all other work. */
+  void restore(Checkpoint checkpoint) {
+    if (index.restore(checkpoint)) {
+      restored.putAll(checkpoint.groups());
+    }
+  }
+
+  /** Whether some waiting group needs only the little that has changed since a checkpoint. */
+  boolean isResuming() {
+    return !restored.isEmpty() && backlog.groups().stream().anyMatch(restored::containsKey);
+  }
+
+  /** The most that a group has changed since the last call of {@link #checkpoint}. */
+  long mostUnsavedBytes() {
+    return mostUnsavedBytes;
+  }
+
+  Checkpoint checkpoint() {
+    unsavedBytes.clear();
+    mostUnsavedBytes = 0;
+    Map<Integer, LogPoint> points = new HashMap<>();
+    ready().forEach((group, mark) -> points.put(group, mark.point()));
+    points.keySet().removeIf(this::isWaiting);
+    Checkpoint checkpoint = index.checkpoint(points);
+    checkpoint.groups().putAll(restored);
+    return checkpoint;
+  }
+
   /** Whether the map still has the index that these listings belong to. */
   boolean isFor(ClusterMap map) {
     return Snapshot.indexIdOf(map) == index.id();
@@ -53,8 +94,9 @@ final class Follower implements AutoCloseable {
       return;
     }
     marksChanged = true;
+    mostUnsavedBytes = Math.max(mostUnsavedBytes, unsavedBytes.addTo(entry.group(), entry.bytes()));
     mark = mark.withGeneration(entry.heard().generation());
-    if (entry.position() <= mark.position()) {
+    if (entry.point().position() <= mark.position()) {
       marks.put(entry.group(), mark);
       return;
     }
@@ -68,7 +110,7 @@ final class Follower implements AutoCloseable {
         }
       }
     }
-    marks.put(entry.group(), mark.at(entry.position()));
+    marks.put(entry.group(), mark.at(entry.point()));
   }
 
   /** A move is indexed as an edit is, so that a server's own listings always lie together. */
@@ -115,6 +157,7 @@ final class Follower implements AutoCloseable {
       long generation = work.generation();
       marks.put(group, mark(group).withGeneration(generation).withFloor(generation - 1));
       stopReconciling();
+      mostUnsavedBytes = Long.MAX_VALUE;
       marksChanged = true;
       worked = true;
     }
@@ -126,17 +169,30 @@ final class Follower implements AutoCloseable {
       marks.remove(reconciling.group());
       stopReconciling();
     }
-    for (int group : backlog.groups()) {
-      if (reconciling == null && isWaiting(group) && group < map.groups().size()) {
-        Backlog.Heard heard = backlog.heard(group);
-        RecordReader.Scan scan = records.scan(group, index.id());
-        reconciling = new Reconciliation(group, scan, index);
-        long floor = map.group(group).generation();
-        marks.put(group, new Mark(heard.resets(), scan.position(), floor, heard.generation()));
-        reconciling.start();
-      }
+    if (reconciling == null) {
+      backlog.groups().stream()
+          .filter(group -> isWaiting(group) && group < map.groups().size())
+          .max(Comparator.comparing(restored::containsKey)) // The quick ones first.
+          .ifPresent(group -> begin(group, map.group(group).generation()));
     }
     return reconciling;
+  }
+
+  private void begin(int group, long floor) {
+    Backlog.Heard heard = backlog.heard(group);
+    Checkpoint.Group saved = restored.remove(group);
+    RecordReader.Edited edited =
+        saved == null
+            ? null
+            : records.scanEdited(group, index.id(), saved.point(), saved.unfolded());
+    RecordReader.Scan scan = edited == null ? records.scan(group, index.id()) : edited.scan();
+    reconciling = new Reconciliation(group, scan, index);
+    marks.put(group, new Mark(heard.resets(), scan.point(), floor, heard.generation()));
+    if (edited == null) {
+      reconciling.start();
+    } else {
+      reconciling.start(edited);
+    }
   }
 
   private boolean isWaiting(int group) {
@@ -150,11 +206,13 @@ final class Follower implements AutoCloseable {
 
   /** Drops the listings of groups that left while the server was down, as an old map shows. */
   void dropGroupsThatLeft(ClusterMap settled) {
-    index.removeRoles(
-        role ->
-            !marks.containsKey(role.group())
-                && role.group() < settled.groups().size()
-                && !settled.group(role.group()).involves(self));
+    Predicate<Integer> left =
+        group ->
+            !marks.containsKey(group)
+                && group < settled.groups().size()
+                && !settled.group(group).involves(self);
+    restored.keySet().removeIf(left);
+    index.removeRoles(role -> left.test(role.group()));
   }
 
   /** Whether a snapshot would differ from the one at the last call. */

@@ -37,6 +37,7 @@ final class Indexer implements AutoCloseable {
   /** What the indexer works on. */
   record Parts(
       Path folder,
+      String clusterId,
       int self,
       RecordReader records,
       MapSource maps,
@@ -58,6 +59,7 @@ final class Indexer implements AutoCloseable {
   private volatile boolean folding;
   private volatile long searchedAtNanos;
   private @Nullable Follower follower;
+  private @Nullable Checkpoints checkpoints;
   private ClusterMap settling = ClusterMap.EMPTY;
   private long maintainAtNanos;
   private long settleAtNanos;
@@ -142,7 +144,8 @@ final class Indexer implements AutoCloseable {
     maintain(current);
     publishIfChanged(current);
     folding = current.index().isFolding();
-    return backlog.peek() != null ? 0 : rest;
+    long untilCheckpoint = checkpoints == null ? rest : checkpoints.saveIfDue();
+    return backlog.peek() != null ? 0 : Math.min(rest, untilCheckpoint);
   }
 
   private @Nullable Follower followerFor(ClusterMap map) throws IOException {
@@ -159,6 +162,9 @@ final class Indexer implements AutoCloseable {
       var host = new Shelf.Host(this::isSearched, this::folded);
       var index = new LocalIndex(parts.folder(), id, parts.self(), host, clock);
       follower = new Follower(parts.self(), index, parts.records(), backlog);
+      Path folder = LocalIndex.folderOf(parts.folder(), id);
+      var file = new CheckpointFile(folder, parts.clusterId(), parts.self());
+      checkpoints = new Checkpoints(file, follower, clock);
     }
     return follower;
   }
@@ -197,7 +203,7 @@ final class Indexer implements AutoCloseable {
       return Long.MAX_VALUE;
     }
     long started = clock.nowNanos();
-    long rest = rests.untilDueNanos(waiting, map, started);
+    long rest = current.isResuming() ? 0 : rests.untilDueNanos(waiting, map, started);
     // A fold that falls behind would hold up the changes of the groups that are being searched.
     if (rest > 0 || current.index().isBehind()) {
       return rest > 0 ? rest : Long.MAX_VALUE;
@@ -254,6 +260,9 @@ final class Indexer implements AutoCloseable {
       failures++;
     }
     publishNothing();
+    if (checkpoints != null) {
+      checkpoints.discard();
+    }
     closeFollower();
   }
 
@@ -261,6 +270,7 @@ final class Indexer implements AutoCloseable {
     if (follower != null) {
       follower.close();
       follower = null;
+      checkpoints = null;
     }
   }
 
@@ -273,6 +283,9 @@ final class Indexer implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       return;
+    }
+    if (checkpoints != null) {
+      checkpoints.saveLast();
     }
     closeFollower();
   }

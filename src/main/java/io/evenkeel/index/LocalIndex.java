@@ -9,16 +9,21 @@ import io.evenkeel.index.shelf.Shelf;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.LogPoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IOUtils;
 
 /**
@@ -52,7 +57,7 @@ final class LocalIndex implements AutoCloseable {
     servedChanges = clock.nowNanos();
   }
 
-  private static Path folderOf(Path serversFolder, long id) {
+  static Path folderOf(Path serversFolder, long id) {
     return serversFolder.resolve(Long.toString(id));
   }
 
@@ -85,10 +90,47 @@ final class LocalIndex implements AutoCloseable {
 
   /** Removes every form of a listing. */
   void remove(Listing listing) {
-    var bytes = new BytesRef(listing.id());
-    servedChanges += served.remove(bytes, listing.hash()) ? 1 : 0;
-    standby.remove(bytes, listing.hash());
+    remove(listing.id(), listing.hash());
+  }
+
+  void remove(String listingId, long hash) {
+    var bytes = new BytesRef(listingId);
+    servedChanges += served.remove(bytes, hash) ? 1 : 0;
+    standby.remove(bytes, hash);
     changed = true;
+  }
+
+  /** Describes the index, of which those groups are at those points. */
+  Checkpoint checkpoint(Map<Integer, LogPoint> points) {
+    Map<Integer, Checkpoint.Group> groups = new HashMap<>();
+    points.forEach((group, at) -> groups.put(group, new Checkpoint.Group(at, new ArrayList<>())));
+    var buffer = new BytesRefBuilder();
+    for (LiveSegment delta : Stream.of(served, standby).flatMap(Shelf::deltas).toList()) {
+      Segment segment = delta.segment();
+      delta.forEachLive(
+          slot -> {
+            Checkpoint.Group group = groups.get(segment.roles().get(segment.role(slot)).group());
+            if (group != null) {
+              group.unfolded().add(segment.id(slot, buffer).utf8ToString());
+            }
+          });
+    }
+    return new Checkpoint(served.liveSlots(), standby.liveSlots(), groups);
+  }
+
+  /** Puts a newly opened index as it was, less its deltas. Returns false if a file is missing. */
+  boolean restore(Checkpoint checkpoint) {
+    if (!served.hasAll(checkpoint.served()) || !standby.hasAll(checkpoint.standby())) {
+      return false;
+    }
+    served.keepOnly(checkpoint.served());
+    standby.keepOnly(checkpoint.standby());
+    return true;
+  }
+
+  /** Rises whenever a base comes or goes. */
+  long baseChanges() {
+    return served.baseChanges() + standby.baseChanges();
   }
 
   /** Returns the stamps of a group's listings, and removes any second slot with the same stamp. */

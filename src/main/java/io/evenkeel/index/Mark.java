@@ -2,6 +2,7 @@ package io.evenkeel.index;
 
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.LogPoint;
 
 /**
  * How far the indexes have followed one group.
@@ -10,17 +11,21 @@ import io.evenkeel.store.Listing;
  * @param floor the oldest placement generation that can be answered
  * @param generation the newest placement generation whose moves are known to be indexed
  */
-record Mark(int resets, long position, long floor, long generation) {
-  Mark at(long newPosition) {
-    return new Mark(resets, newPosition, floor, generation);
+record Mark(int resets, LogPoint point, long floor, long generation) {
+  long position() {
+    return point.position();
+  }
+
+  Mark at(LogPoint newPoint) {
+    return new Mark(resets, newPoint, floor, generation);
   }
 
   Mark withFloor(long atLeast) {
-    return atLeast <= floor ? this : new Mark(resets, position, atLeast, generation);
+    return atLeast <= floor ? this : new Mark(resets, point, atLeast, generation);
   }
 
   Mark withGeneration(long atLeast) {
-    return atLeast <= generation ? this : new Mark(resets, position, floor, atLeast);
+    return atLeast <= generation ? this : new Mark(resets, point, floor, atLeast);
   }
 
   /** A listing remembers one move, so a second move makes searches from before the first wrong. */

@@ -7,6 +7,7 @@ import io.evenkeel.runtime.Headroom;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
 import io.evenkeel.store.IndexProgress;
+import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.RecordReader;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,10 +38,16 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
    * Starts indexing into the folder, which it may empty at any time, for the server {@code self}.
    */
   public static ServerIndex start(
-      Path folder, int self, RecordReader records, MapSource maps, Headroom headroom) {
+      Path folder,
+      String clusterId,
+      int self,
+      RecordReader records,
+      MapSource maps,
+      Headroom headroom) {
     var backlog = new Backlog(BACKLOG_LIMIT_BYTES);
     return start(
-        new Indexer.Parts(folder, self, records, maps, backlog, System::nanoTime, headroom));
+        new Indexer.Parts(
+            folder, clusterId, self, records, maps, backlog, System::nanoTime, headroom));
   }
 
   static ServerIndex start(Indexer.Parts parts) {
@@ -75,8 +82,8 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
   }
 
   @Override
-  public void applied(int group, long position, List<Change> changes) {
-    backlog.add(group, position, changes, clock.nowNanos());
+  public void applied(int group, LogPoint point, List<Change> changes) {
+    backlog.add(group, point, changes, clock.nowNanos());
     indexer.wake();
   }
 

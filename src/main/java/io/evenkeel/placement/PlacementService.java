@@ -22,6 +22,7 @@ import io.evenkeel.runtime.Network;
 import io.evenkeel.runtime.ThreadLoop;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
+import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
@@ -132,11 +133,11 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   }
 
   @Override
-  public void applied(int group, long position, List<Change> changes) {
+  public void applied(int group, LogPoint point, List<Change> changes) {
     moves.applied(group, changes);
     List<Change> served = changes.stream().filter(counter::concerns).toList();
     if (!served.isEmpty()) {
-      counting.execute(() -> counter.apply(group, position, served));
+      counting.execute(() -> counter.apply(group, point.position(), served));
     }
   }
 

@@ -28,6 +28,7 @@ import io.evenkeel.runtime.Workers;
 import io.evenkeel.statistics.Publisher;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
+import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.RecordStore;
 import io.evenkeel.store.StoreException;
 import io.evenkeel.tasks.TaskBoard;
@@ -138,7 +139,13 @@ public final class ServerNode implements AutoCloseable {
     TaskBoard.serve(calls, loop, tree);
     var headroom = new Headroom();
     var index =
-        ServerIndex.start(node.data().resolve("index"), self.server(), store, maps, headroom);
+        ServerIndex.start(
+            node.data().resolve("index"),
+            cluster.clusterId(),
+            self.server(),
+            store,
+            maps,
+            headroom);
     closers.push(index::close);
     var work =
         new Shedding.Work(
@@ -229,9 +236,9 @@ public final class ServerNode implements AutoCloseable {
 
   private record Both(ChangeListener first, ChangeListener second) implements ChangeListener {
     @Override
-    public void applied(int group, long position, List<Change> changes) {
-      first.applied(group, position, changes);
-      second.applied(group, position, changes);
+    public void applied(int group, LogPoint point, List<Change> changes) {
+      first.applied(group, point, changes);
+      second.applied(group, point, changes);
     }
 
     @Override

@@ -14,7 +14,7 @@ public interface ChangeListener {
    * position is reported, even one without changes. This server's current map already has the index
    * and the mapping version of each listing, or later ones.
    */
-  void applied(int group, long position, List<Change> changes);
+  void applied(int group, LogPoint point, List<Change> changes);
 
   /**
    * Says that the group's listings were replaced whole: it was opened, copied or dropped. Its

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class GroupLog {
   /** Hears, on the loop, what the disk has finished. */
   public interface Observer {
-    void applied(long position, List<Change> changes);
+    void applied(LogPoint point, List<Change> changes);
 
     /** The store shows the group as it was opened or emptied. It comes before all other calls. */
     void opened();
@@ -280,15 +280,15 @@ public final class GroupLog {
   }
 
   private void finish(GroupState newState, List<List<Change>> changes) {
-    long position = applied();
     List<Entry> done = tail.subList(0, changes.size());
+    List<LogPoint> points = done.stream().map(Entry::point).toList();
     done.forEach(entry -> release(entry, true));
     done.clear();
     state = newState;
     applying = false;
     runIfStopped();
-    for (List<Change> each : changes) {
-      observer.applied(++position, each);
+    for (int i = 0; i < points.size(); i++) {
+      observer.applied(points.get(i), changes.get(i));
     }
     observer.advanced();
   }

@@ -1,5 +1,7 @@
 package io.evenkeel.store;
 
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +12,11 @@ public interface RecordReader {
   /** A group's listings as they were at one position, in order of unsigned hash and then id. */
   interface Scan extends AutoCloseable {
     /** The last entry whose changes the scan shows. */
-    long position();
+    LogPoint point();
+
+    default long position() {
+      return point().position();
+    }
 
     /** The next listing, or null at the end. Use a scan from one thread at a time. */
     @Nullable Listing next();
@@ -18,6 +24,14 @@ public interface RecordReader {
     @Override
     void close();
   }
+
+  /**
+   * What may differ between a group now and at another point.
+   *
+   * @param scan shows the listings of those ids alone, in no order. An id may have none
+   * @param generation the placement generation of the last batch of moves that the scan reflects
+   */
+  record Edited(Set<String> ids, Scan scan, long generation) {}
 
   @Nullable Listing get(int group, long indexId, long hash, String id);
 
@@ -28,4 +42,14 @@ public interface RecordReader {
 
   /** Scans the part of a group from that unsigned hash on. */
   Scan scanFrom(int group, long indexId, long firstHash);
+
+  /**
+   * Scans the ids that the log edits between a point and now, and some more. The point is later
+   * than now if a power loss undid the applying of entries that are still logged.
+   *
+   * @return null unless the log has that point and every entry in between
+   */
+  default @Nullable Edited scanEdited(int group, long indexId, LogPoint point, List<String> more) {
+    return null;
+  }
 }

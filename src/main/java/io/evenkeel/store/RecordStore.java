@@ -86,8 +86,8 @@ public final class RecordStore implements RecordReader, AutoCloseable {
     cursor.seek(Keys.of(group, Keys.LISTING, indexId, firstHash));
     return new Scan() {
       @Override
-      public long position() {
-        return state == null ? 0 : state.applied().position();
+      public LogPoint point() {
+        return state == null ? LogPoint.ORIGIN : state.applied();
       }
 
       @Override
@@ -101,6 +101,11 @@ public final class RecordStore implements RecordReader, AutoCloseable {
         cursor.close();
       }
     };
+  }
+
+  @Override
+  public @Nullable Edited scanEdited(int group, long indexId, LogPoint point, List<String> more) {
+    return EditedScan.open(this, group, indexId, point, more);
   }
 
   /**

@@ -15,6 +15,7 @@ import io.evenkeel.runtime.Headroom;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.Owner;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.wire.Hashes;
@@ -22,14 +23,18 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Server 0's index, with a stand-in for its record store, its log and its map. */
@@ -47,6 +52,10 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   private Consumer<ClusterMap> mapListener = _ -> {};
   private long backlogLimitBytes = 1 << 26;
   private ServerIndex index;
+  private final Map<Integer, NavigableMap<Long, List<Change>>> logs = new HashMap<>();
+  private String clusterId = "cluster";
+  private long epoch = 1;
+  private int wholeScans;
 
   IndexedServer(Path folder, String mappings) {
     this.folder = folder;
@@ -74,6 +83,7 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
         ServerIndex.start(
             new Indexer.Parts(
                 folder,
+                clusterId,
                 0,
                 this,
                 this,
@@ -139,9 +149,29 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   private synchronized void commit(int group, List<Change> changes) {
     changes.forEach(change -> listings.put(change.after().id(), change.after()));
     positions[group]++;
+    logOf(group).put(positions[group], changes);
     if (index != null) {
-      index.applied(group, positions[group], changes);
+      index.applied(group, new LogPoint(epoch, positions[group]), changes);
     }
+  }
+
+  private NavigableMap<Long, List<Change>> logOf(int group) {
+    return logs.computeIfAbsent(group, _ -> new TreeMap<>());
+  }
+
+  synchronized void trimLog(int group) {
+    logOf(group).clear();
+  }
+
+  void joinCluster(String id) {
+    clusterId = id;
+  }
+
+  /** How many groups have been scanned whole since the last call. */
+  synchronized int takeWholeScans() {
+    int scans = wholeScans;
+    wholeScans = 0;
+    return scans;
   }
 
   /** Replaces a group's listings whole, as a copy or a drop does. */
@@ -149,7 +179,11 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
     listings.keySet().removeIf(id -> groupOf(id) == group);
     copied.forEach(listing -> listings.put(listing.id(), listing));
     positions[group] = position;
-    index.reset(group);
+    epoch++;
+    trimLog(group);
+    if (index != null) {
+      index.reset(group);
+    }
   }
 
   void publishNextGeneration(int group) {
@@ -240,17 +274,34 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
 
   @Override
   public synchronized Scan scanFrom(int group, long indexId, long firstHash) {
-    long position = positions[group];
+    wholeScans++;
+    return scanOf(group, indexId, _ -> true);
+  }
+
+  @Override
+  public synchronized Edited scanEdited(int group, long indexId, LogPoint from, List<String> more) {
+    var entries = logOf(group).tailMap(from.position(), false).values();
+    if (from.epoch() != epoch || entries.size() != positions[group] - from.position()) {
+      return null;
+    }
+    var ids = new HashSet<>(more);
+    entries.forEach(changes -> changes.forEach(change -> ids.add(change.latest().id())));
+    return new Edited(ids, scanOf(group, indexId, ids::contains), map.group(group).generation());
+  }
+
+  private Scan scanOf(int group, long indexId, Predicate<String> ids) {
+    var point = new LogPoint(epoch, positions[group]);
     Iterator<Listing> rest =
         listings.values().stream()
+            .filter(listing -> ids.test(listing.id()))
             .filter(listing -> listing.indexId() == indexId && groupOf(listing.id()) == group)
             .sorted((a, b) -> Long.compareUnsigned(a.hash(), b.hash()))
             .toList()
             .iterator();
     return new Scan() {
       @Override
-      public long position() {
-        return position;
+      public LogPoint point() {
+        return point;
       }
 
       @Override

@@ -8,6 +8,7 @@ import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.LogPoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -42,7 +43,11 @@ class ReconciliationTest {
         while (follower.reconcile(store.current(), () -> 0, 0)) {
           Change change = write(store, random);
           Listing after = change.latest();
-          backlog.add(IndexedServer.groupOf(after.id()), after.seqNo(), List.of(change), 0);
+          backlog.add(
+              IndexedServer.groupOf(after.id()),
+              new LogPoint(1, after.seqNo()),
+              List.of(change),
+              0);
           follower.apply(backlog.peek(), store.current());
           backlog.done();
         }

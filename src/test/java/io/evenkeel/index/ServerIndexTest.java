@@ -30,6 +30,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class ServerIndexTest {
   private static final Plan ALL = Plan.of(Node.ALL, 10_000);
@@ -103,6 +105,7 @@ class ServerIndexTest {
     }
     writeMany(FOLDED / 2, "driver");
     server.close();
+    Files.delete(checkpoint());
     server.start();
     assertAgreesWithStore();
     assertThat(ids(everything(), "nurse")).hasSize(FOLDED / 2);
@@ -208,6 +211,119 @@ class ServerIndexTest {
     server.close();
 
     assertThat(files()).isNotEmpty().containsExactlyInAnyOrderElementsOf(before);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource(Seeds.SOURCE)
+  void aRestartFromAnyEarlierStateOfTheFolderScansNoGroup(long seed, @TempDir Path earlier)
+      throws IOException {
+    var random = new Random(seed);
+    server.start();
+    writeMany(FOLDED, "nurse");
+    server.fold();
+    for (int round = 0; round < 3; round++) {
+      writeAtRandom(random);
+      server.fold();
+      server.close();
+      copyFiles(folder, earlier);
+      server.start();
+      writeAtRandom(random);
+      server.refresh();
+      server.close();
+      if (random.nextBoolean()) {
+        copyFiles(earlier, folder); // As if the run had been killed before it saved anything.
+      }
+      writeAtRandom(random);
+      server.takeWholeScans();
+
+      server.start();
+
+      assertAgreesWithStore();
+      assertThat(server.takeWholeScans()).isZero();
+    }
+  }
+
+  private void writeAtRandom(Random random) {
+    for (int left = random.nextInt(FOLDED / 2); left > 0; left--) {
+      String id = "id" + random.nextInt(2 * FOLDED);
+      server.write(id, random.nextInt(5) == 0 ? null : source("cook"), random.nextInt(3));
+    }
+  }
+
+  private static void copyFiles(Path from, Path to) throws IOException {
+    IOUtils.rm(to.resolve("1"));
+    try (Stream<Path> all = Files.walk(from.resolve("1"))) {
+      for (Path each : all.toList()) {
+        Files.copy(each, to.resolve(from.relativize(each)));
+      }
+    }
+  }
+
+  @Test
+  void aRunningIndexKeepsItsCheckpointWithinReachOfTheLog() throws IOException {
+    server.start();
+    writeMany(FOLDED, "nurse");
+    server.fold();
+    var file = new CheckpointFile(folder.resolve("1"), "cluster", 0);
+    byte[] large = source("nurse ".repeat(6_000));
+
+    server.write("id0", large, 0);
+
+    IndexedServer.await(
+        () -> {
+          Checkpoint saved = file.read();
+          return saved != null
+              && saved.groups().get(IndexedServer.groupOf("id0")).point().position()
+                  == server.listing("id0").seqNo();
+        });
+    assertThat(
+            Stream.concat(
+                file.read().served().keySet().stream(), file.read().standby().keySet().stream()))
+        .containsExactlyInAnyOrderElementsOf(
+            files().map(each -> each.getFileName().toString()).toList());
+  }
+
+  @Test
+  void onlyAGroupWhoseLogNoLongerReachesTheCheckpointIsScanned() {
+    server.start();
+    writeMany(FOLDED, "nurse");
+    server.fold();
+    server.close();
+    writeMany(100, "driver");
+    server.trimLog(2);
+    server.takeWholeScans();
+
+    server.start();
+
+    assertAgreesWithStore();
+    assertThat(server.takeWholeScans()).isOne();
+  }
+
+  @Test
+  void aCheckpointThatIsDamagedOrAnotherClustersIsNotUsed() throws IOException {
+    server.start();
+    writeMany(FOLDED, "nurse");
+    server.fold();
+    for (int at : new int[] {0, 4, 7, 60, -1}) {
+      server.close();
+      if (at < 0) {
+        server.joinCluster("another");
+      } else {
+        byte[] bytes = Files.readAllBytes(checkpoint());
+        bytes[at] ^= 1;
+        Files.write(checkpoint(), bytes);
+      }
+      server.takeWholeScans();
+
+      server.start();
+
+      assertAgreesWithStore();
+      assertThat(server.takeWholeScans()).isEqualTo(IndexedServer.GROUPS);
+    }
+  }
+
+  private Path checkpoint() {
+    return folder.resolve("1/checkpoint");
   }
 
   @Test
@@ -422,7 +538,7 @@ class ServerIndexTest {
 
   private Stream<Path> files() throws IOException {
     try (Stream<Path> all = Files.walk(folder)) {
-      return all.filter(Files::isRegularFile).toList().stream();
+      return all.filter(file -> file.toString().endsWith(".base")).toList().stream();
     }
   }
 }

@@ -10,6 +10,7 @@ import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
 import io.evenkeel.store.IndexProgress;
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.RecordReader;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -93,7 +94,8 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   }
 
   @Override
-  public void applied(int group, long position, List<Change> changes) {
+  public void applied(int group, LogPoint point, List<Change> changes) {
+    long position = point.position();
     Held held = requireNonNull(groups.get(group));
     if (!held.reset && position > held.applied) {
       assertThat(position).as("the next position of group " + group).isEqualTo(held.applied + 1);

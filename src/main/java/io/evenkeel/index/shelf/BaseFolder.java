@@ -14,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The files of one shelf. There is no list of them, and no record of which slots are dead: after a
- * restart every whole file is opened, and the record store says what in it still holds.
+ * The files of one shelf. After a restart every whole file is opened, and a checkpoint or the
+ * record store says what in it still holds.
  */
 final class BaseFolder {
   private static final Logger LOG = LoggerFactory.getLogger(BaseFolder.class);

@@ -13,7 +13,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -66,6 +68,7 @@ public final class Shelf implements AutoCloseable {
   private double changesPerSecond;
   private int changesSinceRate;
   private long rateAtNanos;
+  private long baseChanges;
 
   /** Whether the next delta is about to need the room of one that is being folded. */
   private volatile boolean pressed;
@@ -90,6 +93,52 @@ public final class Shelf implements AutoCloseable {
     sealed.forEach(held -> all.add(held.live()));
     all.add(open().live());
     return all;
+  }
+
+  /** The segments that have no file. */
+  public Stream<LiveSegment> deltas() {
+    return Stream.concat(sealedDeltas().stream(), Stream.of(open())).map(Held::live);
+  }
+
+  /** Each base's live slots as a bitmap, by the name of its file. */
+  public Map<String, long[]> liveSlots() {
+    Map<String, long[]> bitmaps = new HashMap<>();
+    bases().forEach((name, held) -> bitmaps.put(name, held.bitmap()));
+    return bitmaps;
+  }
+
+  /** Whether it has every base of an earlier result of {@link #liveSlots}. */
+  public boolean hasAll(Map<String, long[]> liveSlots) {
+    return bases().keySet().containsAll(liveSlots.keySet());
+  }
+
+  /** Kills all but those slots, and drops the other bases. No fold may have started. */
+  public void keepOnly(Map<String, long[]> liveSlots) {
+    bases()
+        .forEach(
+            (name, held) -> {
+              long[] bitmap = liveSlots.get(name);
+              if (bitmap == null) {
+                drop(held);
+              } else {
+                held.kill(slot -> (bitmap[slot >>> 6] >>> slot & 1) == 0);
+              }
+            });
+  }
+
+  /** Rises whenever a base comes or goes. */
+  public long baseChanges() {
+    return baseChanges;
+  }
+
+  private Map<String, Held> bases() {
+    Map<String, Held> byName = new HashMap<>();
+    for (Held held : sealed) {
+      if (held.segment() instanceof Base base) {
+        byName.put(base.path().getFileName().toString(), held);
+      }
+    }
+    return byName;
   }
 
   private Held open() {
@@ -225,6 +274,7 @@ public final class Shelf implements AutoCloseable {
 
   private void drop(Held live) {
     sealed.remove(live);
+    baseChanges++;
     if (live.segment() instanceof Base base) {
       BaseFolder.discard(base);
     }

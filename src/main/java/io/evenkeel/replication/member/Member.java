@@ -7,6 +7,7 @@ import io.evenkeel.replication.PeerMessage.Pledge;
 import io.evenkeel.replication.leases.Fence;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.GroupLog;
+import io.evenkeel.store.LogPoint;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -217,9 +218,9 @@ public final class Member implements GroupLog.Observer {
   }
 
   @Override
-  public void applied(long position, List<Change> changes) {
-    host.parts.listener().applied(id, position, changes);
-    releases.applied(position, changes);
+  public void applied(LogPoint point, List<Change> changes) {
+    host.parts.listener().applied(id, point, changes);
+    releases.applied(point.position(), changes);
   }
 
   @Override

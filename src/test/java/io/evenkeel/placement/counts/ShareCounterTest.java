@@ -16,6 +16,7 @@ import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.Owner;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.wire.Hashes;
@@ -213,6 +214,11 @@ class ShareCounterTest {
   }
 
   private record Snapshot(long position, Iterator<Listing> rest) implements RecordReader.Scan {
+    @Override
+    public LogPoint point() {
+      return new LogPoint(1, position);
+    }
+
     @Override
     public @Nullable Listing next() {
       return rest.hasNext() ? rest.next() : null;
