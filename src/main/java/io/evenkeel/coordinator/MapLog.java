@@ -2,10 +2,10 @@ package io.evenkeel.coordinator;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.ServerInfo;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,13 +30,19 @@ final class MapLog {
     } else if (after.laidOut()) {
       LOG.info("Map {}: {} groups are laid out.", after.version(), after.groups().size());
     }
-    if (!Objects.equals(before.index(), after.index())) {
-      LOG.info(
-          "Map {}: {}.",
-          after.version(),
-          after.index() == null
-              ? "the index is deleted"
-              : "the index has mapping version " + after.index().mappingVersion());
+    for (IndexInfo index : before.indexes()) {
+      if (after.index(index.id()) == null) {
+        LOG.info("Map {}: index {} is deleted.", after.version(), index.name());
+      }
+    }
+    for (IndexInfo index : after.indexes()) {
+      if (!index.equals(before.index(index.id()))) {
+        LOG.info(
+            "Map {}: index {} has mapping version {}.",
+            after.version(),
+            index.name(),
+            index.mappingVersion());
+      }
     }
   }
 

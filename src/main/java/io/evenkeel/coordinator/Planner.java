@@ -71,7 +71,7 @@ final class Planner {
                 each ->
                     each.live() && laggards.contains(each.id()) ? each.withState(State.DOWN) : each)
             .toList();
-    return new ClusterMap(map.version(), servers, map.groups(), map.index(), map.pinnedWords());
+    return new ClusterMap(map.version(), servers, map.groups(), map.indexes(), map.pinnedWords());
   }
 
   private IntPredicate downFor(Duration time, long nowNanos) {

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 final class RecordFile {
   static final int FORMAT = 4;
 
-  /** It lacks one kind of command, and is otherwise the same. */
+  /** It lacks some commands. Its one optional index has the same bytes as a list of none or one. */
   private static final int OLDEST_FORMAT = 3;
 
   static final Codec<Stored> CODEC = Codec.of(Stored.class);

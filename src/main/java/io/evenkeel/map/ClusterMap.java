@@ -9,27 +9,49 @@ import org.jspecify.annotations.Nullable;
  *
  * @param servers by id, including those that are gone
  * @param groups by id; empty until the first servers have all registered, and fixed in number then
+ * @param indexes in order of id. Two versions share the list unless an index has changed
  * @param pinnedWords the words that an operator wants tracked
  */
 public record ClusterMap(
     long version,
     List<ServerInfo> servers,
     List<Group> groups,
-    @Nullable IndexInfo index,
+    List<IndexInfo> indexes,
     List<String> pinnedWords) {
 
   /** The map of a cluster in which nothing has happened, and of a node that has heard nothing. */
-  public static final ClusterMap EMPTY = new ClusterMap(0, List.of(), List.of(), null, List.of());
+  public static final ClusterMap EMPTY =
+      new ClusterMap(0, List.of(), List.of(), List.of(), List.of());
 
   public ClusterMap {
     servers = SharedList.copyOf(servers);
     groups = GroupList.copyOf(groups);
+    indexes = List.copyOf(indexes);
     pinnedWords = List.copyOf(pinnedWords);
   }
 
   /** Whether the groups exist yet. */
   public boolean laidOut() {
     return !groups.isEmpty();
+  }
+
+  /** The oldest index. */
+  public @Nullable IndexInfo index() {
+    return indexes.isEmpty() ? null : indexes.getFirst();
+  }
+
+  public @Nullable IndexInfo index(long id) {
+    for (IndexInfo index : indexes) {
+      if (index.id() == id) {
+        return index;
+      }
+    }
+    return null;
+  }
+
+  /** Whether the index of that id is gone, which is not the same as too new for this version. */
+  public boolean hasDeleted(long indexId) {
+    return indexId <= version && index(indexId) == null;
   }
 
   public ServerInfo server(int id) {

@@ -2,6 +2,8 @@ package io.evenkeel.map;
 
 import io.evenkeel.runtime.Address;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A request to change the map. Each is harmless when it arrives late or twice. */
 public sealed interface Command {
@@ -49,12 +51,32 @@ public sealed interface Command {
       implements Command {}
 
   /**
-   * Creates the index if there is none.
+   * Creates an index if there is none at all. Logs of format 3 hold it, and must replay as they
+   * ran.
    *
    * @param requestId random, so that a repeat is told from another client's request
    */
   record CreateIndex(String name, String definition, long createdMillis, long requestId)
       implements Order {}
+
+  /**
+   * Creates, redefines and deletes indexes in one version, if there are still exactly the expected
+   * ones. So whoever sends it can keep names and aliases apart, and an alias can pass from one
+   * definition to another in one step.
+   *
+   * @param requestId random, so that a repeat is told from another client's request
+   * @param expected the mapping version of every index, by its id
+   * @param redefined new definitions, by id
+   */
+  record ChangeIndexes(
+      long requestId,
+      Map<Long, Integer> expected,
+      @Nullable NewIndex created,
+      Map<Long, String> redefined,
+      List<Long> deleted)
+      implements Order {
+    public record NewIndex(String name, String definition, long createdMillis) {}
+  }
 
   /** Replaces the definition, if the mapping version is still {@code mappingVersion}. */
   record UpdateIndex(long indexId, int mappingVersion, String definition) implements Command {}

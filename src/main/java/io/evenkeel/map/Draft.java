@@ -3,7 +3,6 @@ package io.evenkeel.map;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +11,12 @@ final class Draft {
   private final ClusterMap base;
   private final TreeMap<Integer, ServerInfo> servers = new TreeMap<>();
   private final TreeMap<Integer, Group> groups = new TreeMap<>();
-  @Nullable IndexInfo index;
+  List<IndexInfo> indexes;
   List<String> pinnedWords;
 
   Draft(ClusterMap base) {
     this.base = base;
-    index = base.index();
+    indexes = base.indexes();
     pinnedWords = base.pinnedWords();
   }
 
@@ -69,7 +68,7 @@ final class Draft {
 
   /** The changes so far, or null if there are none. */
   @Nullable MapDelta delta() {
-    boolean indexChanged = !Objects.equals(index, base.index());
+    boolean indexChanged = !indexes.equals(base.indexes());
     boolean pinsChanged = !pinnedWords.equals(base.pinnedWords());
     if (servers.isEmpty() && groups.isEmpty() && !indexChanged && !pinsChanged) {
       return null;
@@ -89,8 +88,11 @@ final class Draft {
         List.copyOf(servers.values()),
         changed,
         advanced.toByteArray(),
-        indexChanged,
-        indexChanged ? index : null,
+        indexes.stream().filter(index -> !index.equals(base.index(index.id()))).toList(),
+        base.indexes().stream()
+            .map(IndexInfo::id)
+            .filter(id -> indexes.stream().noneMatch(index -> index.id() == id))
+            .toList(),
         pinsChanged ? pinnedWords : null);
   }
 }

@@ -1,11 +1,28 @@
 package io.evenkeel.map;
 
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
 /**
- * The cluster's index.
+ * One of the cluster's indexes.
  *
- * @param id above that of every index created before it
+ * @param id the version of the map that first had it
  * @param definition its settings and mappings as JSON, which this package does not read
  * @param mappingVersion 1 at creation, and one more with each update
  */
 public record IndexInfo(
-    long id, String name, String definition, int mappingVersion, long createdMillis) {}
+    long id, String name, String definition, int mappingVersion, long createdMillis) {
+  /** Each index's mapping version, by its id. */
+  public static Map<Long, Integer> mappingVersions(List<IndexInfo> indexes) {
+    var versions = new TreeMap<Long, Integer>();
+    indexes.forEach(index -> versions.put(index.id, index.mappingVersion));
+    return versions;
+  }
+
+  IndexInfo definedAs(String next) {
+    return next.equals(definition)
+        ? this
+        : new IndexInfo(id, name, next, mappingVersion + 1, createdMillis);
+  }
+}

@@ -6,67 +6,110 @@ import static io.evenkeel.map.Outcome.Reason.INVALID;
 import static io.evenkeel.map.Outcome.Reason.NOT_FOUND;
 import static io.evenkeel.map.Rejection.unless;
 
+import io.evenkeel.map.Command.ChangeIndexes.NewIndex;
+import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 
-/** The commands that change the index and the pinned words. */
+/** The commands that change the indexes and the pinned words. */
 final class IndexRules {
   /** Every node holds the map, so what users can put in it is bounded. */
   private static final int MAX_DEFINITION_CHARS = 1 << 20;
 
+  private static final int MAX_CHARS_IN_ALL = 8 << 20;
+  private static final int MAX_INDEXES = 64;
   private static final int MAX_PINNED_WORDS = 1_000;
   private static final int MAX_WORD_CHARS = 256;
-  private static final int CREATIONS_REMEMBERED = 256;
+  private static final int REQUESTS_REMEMBERED = 256;
 
   private final Draft draft;
-  private final List<Long> recentCreations;
+  private final List<Long> recentRequests;
 
-  IndexRules(Draft draft, List<Long> recentCreations) {
+  IndexRules(Draft draft, List<Long> recentRequests) {
     this.draft = draft;
-    this.recentCreations = recentCreations;
+    this.recentRequests = recentRequests;
   }
 
   void create(Command.CreateIndex command) {
-    if (recentCreations.contains(command.requestId())) {
+    long request = command.requestId();
+    unless(
+        draft.indexes.isEmpty() || recentRequests.contains(request),
+        EXISTS,
+        "the cluster holds an index");
+    var created = new NewIndex(command.name(), command.definition(), command.createdMillis());
+    change(new Command.ChangeIndexes(request, Map.of(), created, Map.of(), List.of()));
+  }
+
+  void change(Command.ChangeIndexes command) {
+    if (recentRequests.contains(command.requestId())) {
       return;
     }
-    if (draft.index != null) {
-      throw new Rejection(EXISTS, "the cluster holds the index [" + draft.index.name() + "]");
+    unless(
+        IndexInfo.mappingVersions(draft.indexes).equals(command.expected()),
+        CONFLICT,
+        "the indexes have changed");
+    List<IndexInfo> next = redefined(command.redefined());
+    next.removeIf(index -> command.deleted().contains(index.id()));
+    NewIndex created = command.created();
+    if (created != null) {
+      // An order is judged only while the draft is unchanged, so a version has at most one new
+      // index.
+      next.add(
+          new IndexInfo(
+              draft.version(), created.name(), created.definition(), 1, created.createdMillis()));
     }
-    checkSize(command.definition());
-    recentCreations.add(command.requestId());
-    if (recentCreations.size() > CREATIONS_REMEMBERED) {
-      recentCreations.removeFirst();
+    take(next);
+    recentRequests.add(command.requestId());
+    if (recentRequests.size() > REQUESTS_REMEMBERED) {
+      recentRequests.removeFirst();
     }
-    // Nobody can name this id before the version exists, so a batch creates at most one index.
-    draft.index =
-        new IndexInfo(
-            draft.version(), command.name(), command.definition(), 1, command.createdMillis());
   }
 
   void update(Command.UpdateIndex command) {
-    IndexInfo index = draft.index;
-    if (index == null || index.id() != command.indexId()) {
-      throw new Rejection(NOT_FOUND, "the index was deleted");
+    IndexInfo index =
+        draft.indexes.stream()
+            .filter(each -> each.id() == command.indexId())
+            .findAny()
+            .orElseThrow(() -> new Rejection(NOT_FOUND, "the index was deleted"));
+    if (!index.definition().equals(command.definition())) {
+      unless(
+          index.mappingVersion() == command.mappingVersion(), CONFLICT, "the mapping has changed");
+      take(redefined(Map.of(index.id(), command.definition())));
     }
-    if (index.definition().equals(command.definition())) {
-      return;
-    }
-    unless(index.mappingVersion() == command.mappingVersion(), CONFLICT, "the mapping has changed");
-    checkSize(command.definition());
-    draft.index =
-        new IndexInfo(
-            index.id(),
-            index.name(),
-            command.definition(),
-            index.mappingVersion() + 1,
-            index.createdMillis());
   }
 
   void delete(Command.DeleteIndex command) {
-    if (draft.index != null && draft.index.id() == command.indexId()) {
-      draft.index = null;
-    }
+    draft.indexes =
+        draft.indexes.stream().filter(index -> index.id() != command.indexId()).toList();
+  }
+
+  private List<IndexInfo> redefined(Map<Long, String> definitions) {
+    var next = new ArrayList<>(draft.indexes);
+    next.replaceAll(
+        index -> index.definedAs(definitions.getOrDefault(index.id(), index.definition())));
+    return next;
+  }
+
+  private void take(List<IndexInfo> next) {
+    unless(
+        next.size() <= MAX_INDEXES,
+        INVALID,
+        "a cluster may hold at most " + MAX_INDEXES + " indexes");
+    IntSummaryStatistics chars =
+        next.stream().mapToInt(index -> index.definition().length()).summaryStatistics();
+    unless(
+        chars.getMax() <= MAX_DEFINITION_CHARS,
+        INVALID,
+        "settings and mappings may have at most " + MAX_DEFINITION_CHARS + " characters");
+    unless(
+        chars.getSum() <= MAX_CHARS_IN_ALL,
+        INVALID,
+        "all indexes' settings and mappings together may have at most "
+            + MAX_CHARS_IN_ALL
+            + " characters");
+    draft.indexes = next;
   }
 
   void pin(Command.PinWords command) {
@@ -80,12 +123,5 @@ final class IndexRules {
         "at most %d words of %d characters can be pinned"
             .formatted(MAX_PINNED_WORDS, MAX_WORD_CHARS));
     draft.pinnedWords = List.copyOf(words);
-  }
-
-  private static void checkSize(String definition) {
-    unless(
-        definition.length() <= MAX_DEFINITION_CHARS,
-        INVALID,
-        "settings and mappings may have at most " + MAX_DEFINITION_CHARS + " characters");
   }
 }

@@ -2,6 +2,7 @@ package io.evenkeel.map;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param servers those that are new or changed
  * @param groups those that are new or changed, except the advanced ones
  * @param advanced a bit for each group, set if its only change is that its generation rose by one
- * @param indexChanged whether {@code index} replaces the index; null then means deleted
+ * @param indexes those that are new or changed
  * @param pinnedWords the new list, or null if it is unchanged
  */
 public record MapDelta(
@@ -18,8 +19,8 @@ public record MapDelta(
     List<ServerInfo> servers,
     List<Group> groups,
     byte[] advanced,
-    boolean indexChanged,
-    @Nullable IndexInfo index,
+    List<IndexInfo> indexes,
+    List<Long> deletedIndexes,
     @Nullable List<String> pinnedWords) {
 
   /** The map of this version, given the one before. */
@@ -31,7 +32,18 @@ public record MapDelta(
         version,
         SharedList.copyOf(before.servers()).with(servers, ServerInfo::id),
         GroupList.copyOf(before.groups()).with(groups, BitSet.valueOf(advanced)),
-        indexChanged ? index : before.index(),
+        indexesAfter(before.indexes()),
         pinnedWords == null ? before.pinnedWords() : pinnedWords);
+  }
+
+  private List<IndexInfo> indexesAfter(List<IndexInfo> before) {
+    if (indexes.isEmpty() && deletedIndexes.isEmpty()) {
+      return before;
+    }
+    var byId = new TreeMap<Long, IndexInfo>();
+    before.forEach(index -> byId.put(index.id(), index));
+    indexes.forEach(index -> byId.put(index.id(), index));
+    deletedIndexes.forEach(byId::remove);
+    return List.copyOf(byId.values());
   }
 }

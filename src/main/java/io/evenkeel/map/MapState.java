@@ -22,7 +22,7 @@ public final class MapState {
       ClusterMap map,
       List<Integer> draining,
       Map<Integer, Long> membersChangedAt,
-      List<Long> recentCreations) {
+      List<Long> recentRequests) {
     public static final Snapshot EMPTY = of(ClusterMap.EMPTY);
 
     /** The state in which nothing but the map is known. */
@@ -41,7 +41,7 @@ public final class MapState {
   private final int groupSize;
   private final SortedSet<Integer> draining;
   private final SortedMap<Integer, Long> membersChangedAt;
-  private final List<Long> recentCreations;
+  private final List<Long> recentRequests;
   private ClusterMap map;
 
   public MapState(int groupSize) {
@@ -53,7 +53,7 @@ public final class MapState {
     map = snapshot.map();
     draining = new TreeSet<>(snapshot.draining());
     membersChangedAt = new TreeMap<>(snapshot.membersChangedAt());
-    recentCreations = new ArrayList<>(snapshot.recentCreations());
+    recentRequests = new ArrayList<>(snapshot.recentRequests());
   }
 
   public ClusterMap map() {
@@ -62,7 +62,7 @@ public final class MapState {
 
   public Snapshot snapshot() {
     return new Snapshot(
-        map, List.copyOf(draining), new TreeMap<>(membersChangedAt), List.copyOf(recentCreations));
+        map, List.copyOf(draining), new TreeMap<>(membersChangedAt), List.copyOf(recentRequests));
   }
 
   /**
@@ -99,7 +99,7 @@ public final class MapState {
   private @Nullable Rejection attempt(Draft draft, Command command) {
     var servers = new ServerRules(draft, draining, groupSize);
     var groups = new GroupRules(draft, membersChangedAt);
-    var index = new IndexRules(draft, recentCreations);
+    var index = new IndexRules(draft, recentRequests);
     try {
       switch (command) {
         case Command.RegisterServer register -> servers.register(register);
@@ -113,6 +113,7 @@ public final class MapState {
         case Command.DropOwner drop -> groups.dropOwner(drop);
         case Command.SetMembers members -> groups.setMembers(members);
         case Command.CreateIndex create -> index.create(create);
+        case Command.ChangeIndexes change -> index.change(change);
         case Command.UpdateIndex update -> index.update(update);
         case Command.DeleteIndex delete -> index.delete(delete);
         case Command.PinWords pin -> index.pin(pin);
@@ -136,7 +137,7 @@ public final class MapState {
             newest.version() + ADOPTION_GAP,
             newest.servers(),
             newest.groups(),
-            newest.index(),
+            newest.indexes(),
             newest.pinnedWords());
     map.groups().forEach(group -> membersChangedAt.put(group.id(), map.version()));
     map.servers().stream()

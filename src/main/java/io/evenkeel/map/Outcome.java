@@ -22,7 +22,7 @@ public sealed interface Outcome {
     OUTDATED,
     /** It names a server or index that does not exist. */
     NOT_FOUND,
-    /** The cluster already holds an index. */
+    /** An index is in the way of the one to create. */
     EXISTS,
     /** It would break a rule of the map. */
     INVALID

@@ -180,6 +180,6 @@ final class Membership {
   private ClusterMap map() {
     var groups =
         first.groups().stream().map(g -> g.withMembers(rosters.get(g.id()).members)).toList();
-    return new ClusterMap(first.version(), servers, groups, null, List.of());
+    return new ClusterMap(first.version(), servers, groups, List.of(), List.of());
   }
 }

@@ -20,8 +20,8 @@ final class Application {
   private final List<Entry> entries;
   private final List<List<Change>> changes = new ArrayList<>();
   private final List<Disk.Step> steps = new ArrayList<>();
-  private final Map<String, Change> latest = new HashMap<>();
-  private final TreeMap<Integer, Long> shares;
+  private final Map<ListingId, Change> latest = new HashMap<>();
+  private final TreeMap<Long, Map<Integer, Long>> shares = new TreeMap<>();
   private LogPoint applied;
   private Marks marks;
   private long moved;
@@ -34,7 +34,7 @@ final class Application {
     applied = state.applied();
     marks = state.marks();
     moved = state.moved();
-    shares = new TreeMap<>(state.shares());
+    state.shares().forEach((indexId, owners) -> shares.put(indexId, new TreeMap<>(owners)));
   }
 
   List<Disk.Step> batch() {
@@ -49,8 +49,10 @@ final class Application {
   }
 
   private void add(Entry entry) {
-    if (entry.marks().indexId() != marks.indexId()) {
-      discardListings();
+    for (Marks.Counter counter : marks.counters()) {
+      if (!entry.marks().has(counter.indexId())) {
+        discardListings(counter.indexId());
+      }
     }
     applied = entry.point();
     marks = entry.marks();
@@ -70,18 +72,20 @@ final class Application {
     return new GroupState(applied, marks, moved, Collections.unmodifiableMap(shares));
   }
 
-  private void discardListings() {
-    if (!shares.isEmpty()) {
-      steps.add(
-          new Disk.Step.DeleteRange(
-              Disk.Table.RECORDS, Keys.of(group, Keys.LISTING), Keys.of(group, Keys.RECEIPT)));
+  private void discardListings(long indexId) {
+    if (shares.remove(indexId) != null) {
+      for (byte kind : List.of(Keys.LISTING, Keys.TOMBSTONE, Keys.LASTING_TOMBSTONE)) {
+        steps.add(
+            new Disk.Step.DeleteRange(
+                Disk.Table.RECORDS,
+                Keys.of(group, kind, indexId),
+                Keys.of(group, kind, indexId + 1)));
+      }
     }
-    shares.clear();
-    latest.clear();
   }
 
   private Change apply(Edit edit) {
-    byte[] key = Keys.listing(group, marks.indexId(), edit.hash(), edit.id());
+    byte[] key = Keys.listing(group, edit.indexId(), edit.hash(), edit.id());
     Listing before = before(edit, key);
     Listing after = edit.applyTo(before);
     if (before != null) {
@@ -103,7 +107,7 @@ final class Application {
       }
     }
     var change = new Change(before, after);
-    latest.put(edit.id(), change);
+    latest.put(change.latest().fullId(), change);
     return change;
   }
 
@@ -111,7 +115,7 @@ final class Application {
     if (edit instanceof Edit.Write write && write.first()) {
       return null;
     }
-    Change earlier = latest.get(edit.id());
+    Change earlier = latest.get(new ListingId(edit.indexId(), edit.id()));
     Listing before = earlier != null ? earlier.after() : store.read(key, RecordStore.LISTING);
     if (before == null) {
       throw store.condemn("group " + group + " lacks a listing that its log edits");
@@ -120,6 +124,10 @@ final class Application {
   }
 
   private void count(Listing listing, long step) {
-    shares.merge(listing.owner().server(), step, (a, b) -> a + b == 0 ? null : a + b);
+    Map<Integer, Long> owners = shares.computeIfAbsent(listing.indexId(), _ -> new TreeMap<>());
+    owners.merge(listing.owner().server(), step, (a, b) -> a + b == 0 ? null : a + b);
+    if (owners.isEmpty()) {
+      shares.remove(listing.indexId());
+    }
   }
 }

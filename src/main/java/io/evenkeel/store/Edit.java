@@ -4,6 +4,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What an entry does to one id. The leader has decided it, so applying it cannot fail. */
 public sealed interface Edit {
+  long indexId();
+
   long hash();
 
   String id();
@@ -17,6 +19,11 @@ public sealed interface Edit {
    * @param first whether the id is not stored, which spares each member a read
    */
   record Write(Listing listing, boolean first) implements Edit {
+    @Override
+    public long indexId() {
+      return listing.indexId();
+    }
+
     @Override
     public long hash() {
       return listing.hash();
@@ -34,7 +41,7 @@ public sealed interface Edit {
   }
 
   /** A move. */
-  record Reown(long hash, String id, Owner owner) implements Edit {
+  record Reown(long indexId, long hash, String id, Owner owner) implements Edit {
     @Override
     public @Nullable Listing applyTo(@Nullable Listing before) {
       return before == null ? null : before.withOwner(owner);
@@ -42,7 +49,7 @@ public sealed interface Edit {
   }
 
   /** The end of a tombstone. */
-  record Forget(long hash, String id) implements Edit {
+  record Forget(long indexId, long hash, String id) implements Edit {
     @Override
     public @Nullable Listing applyTo(@Nullable Listing before) {
       return null;

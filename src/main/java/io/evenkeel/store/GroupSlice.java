@@ -56,9 +56,11 @@ public final class GroupSlice {
   public Digest digest() {
     try (cursor) {
       hash.putByteArray(RecordStore.STATE.encode(state));
-      read(Keys.of(group, Keys.LISTING, state.marks().indexId()), part.firstHash, part.lastHash);
-      read(Keys.of(group, Keys.TOMBSTONE), 0, state.marks().nextSeqNo());
-      read(Keys.of(group, Keys.LASTING_TOMBSTONE), 0, state.marks().nextSeqNo());
+      for (Marks.Counter index : state.marks().counters()) {
+        read(Keys.of(group, Keys.LISTING, index.indexId()), part.firstHash, part.lastHash);
+        read(Keys.of(group, Keys.TOMBSTONE, index.indexId()), 0, index.nextSeqNo());
+        read(Keys.of(group, Keys.LASTING_TOMBSTONE, index.indexId()), 0, index.nextSeqNo());
+      }
       return new Digest(hash.getAsLong(), weight);
     }
   }

@@ -7,8 +7,23 @@ import java.util.Map;
  *
  * @param applied the last entry that the listings show
  * @param moved how many listings have ever moved, tombstones aside
- * @param shares how many listings and tombstones each owner has; those with none are left out
+ * @param shares by index id, how many listings and tombstones each owner has; those with none are
+ *     left out
  */
-public record GroupState(LogPoint applied, Marks marks, long moved, Map<Integer, Long> shares) {
+public record GroupState(
+    LogPoint applied, Marks marks, long moved, Map<Long, Map<Integer, Long>> shares) {
   static final GroupState EMPTY = new GroupState(LogPoint.ORIGIN, Marks.NONE, 0, Map.of());
+
+  /** Whether the server owns a listing or a tombstone of any index. */
+  public boolean hasShare(int server) {
+    return shares.values().stream().anyMatch(owners -> owners.containsKey(server));
+  }
+
+  /** How many listings and tombstones there are. */
+  public long size() {
+    return shares.values().stream()
+        .flatMap(owners -> owners.values().stream())
+        .mapToLong(count -> count)
+        .sum();
+  }
 }

@@ -47,7 +47,11 @@ final class Keys {
   }
 
   static byte[] tombstone(int group, Listing listing) {
-    return of(group, listing.external() ? LASTING_TOMBSTONE : TOMBSTONE, listing.seqNo());
+    return of(
+        group,
+        listing.external() ? LASTING_TOMBSTONE : TOMBSTONE,
+        listing.indexId(),
+        listing.seqNo());
   }
 
   static byte[] receipt(int group, RequestId request) {

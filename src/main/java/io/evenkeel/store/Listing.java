@@ -26,6 +26,10 @@ public record Listing(
     int mappingVersion,
     Owner owner) {
 
+  public ListingId fullId() {
+    return new ListingId(indexId, id);
+  }
+
   /** Whether this is a tombstone. */
   public boolean deleted() {
     return source == null;

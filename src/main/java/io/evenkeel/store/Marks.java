@@ -1,34 +1,75 @@
 package io.evenkeel.store;
 
+import io.evenkeel.map.ClusterMap;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
  * A group's running totals as of one entry. Each entry carries them whole.
  *
  * @param mapVersion the leader's map, which a member must have before it applies the entry
- * @param indexId the index that the listings belong to, or 0. A change discards them all
+ * @param counters one for each index of that map, in order of id. An entry that lacks an index
+ *     discards its listings
  * @param generation the placement generation of the last batch of moves
  * @param oldestMapVersion the listings no longer tell who owned them before this version
  */
 public record Marks(
-    long mapVersion, long indexId, long nextSeqNo, long generation, long oldestMapVersion) {
-  static final Marks NONE = new Marks(0, 0, 0, 0, 0);
+    long mapVersion, List<Counter> counters, long generation, long oldestMapVersion) {
+  static final Marks NONE = new Marks(0, List.of(), 0, 0);
 
-  /** These marks under a map with that version and index. */
-  public Marks under(long newMapVersion, long newIndexId) {
-    long seqNo = newIndexId == indexId ? nextSeqNo : 0;
-    return new Marks(newMapVersion, newIndexId, seqNo, generation, oldestMapVersion);
+  /** Sequence numbers count from 0 in each index. */
+  public record Counter(long indexId, long nextSeqNo) {}
+
+  /** These marks under that map. */
+  public Marks under(ClusterMap map) {
+    List<Counter> kept =
+        hasIndexesOf(map)
+            ? counters
+            : map.indexes().stream()
+                .map(index -> new Counter(index.id(), nextSeqNo(index.id())))
+                .toList();
+    return new Marks(map.version(), kept, generation, oldestMapVersion);
   }
 
-  public Marks withNextSeqNo(long seqNo) {
-    return new Marks(mapVersion, indexId, seqNo, generation, oldestMapVersion);
+  /** Whether there is a counter for each of the map's indexes, and for no other. */
+  public boolean hasIndexesOf(ClusterMap map) {
+    boolean same = counters.size() == map.indexes().size();
+    for (int i = 0; same && i < counters.size(); i++) {
+      same = counters.get(i).indexId == map.indexes().get(i).id();
+    }
+    return same;
+  }
+
+  public boolean has(long indexId) {
+    return placeOf(indexId) >= 0;
+  }
+
+  public long nextSeqNo(long indexId) {
+    int place = placeOf(indexId);
+    return place < 0 ? 0 : counters.get(place).nextSeqNo;
+  }
+
+  private int placeOf(long indexId) {
+    int place = counters.size() - 1;
+    while (place >= 0 && counters.get(place).indexId != indexId) {
+      place--;
+    }
+    return place;
+  }
+
+  /** The index must be one of these marks'. */
+  public Marks withNextSeqNo(long indexId, long seqNo) {
+    var next = new ArrayList<>(counters);
+    next.set(placeOf(indexId), new Counter(indexId, seqNo));
+    return new Marks(mapVersion, next, generation, oldestMapVersion);
   }
 
   public Marks withGeneration(long newGeneration) {
-    return new Marks(mapVersion, indexId, nextSeqNo, newGeneration, oldestMapVersion);
+    return new Marks(mapVersion, counters, newGeneration, oldestMapVersion);
   }
 
   /** These marks, with searches before that map version ruled out. */
   public Marks notBefore(long version) {
-    return new Marks(
-        mapVersion, indexId, nextSeqNo, generation, Math.max(oldestMapVersion, version));
+    return new Marks(mapVersion, counters, generation, Math.max(oldestMapVersion, version));
   }
 }

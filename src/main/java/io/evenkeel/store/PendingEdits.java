@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * The edits that are logged and not yet applied, by id. One thread changes it, and any may read.
  */
 final class PendingEdits {
-  record Pending(long position, long indexId, Edit edit) {}
+  record Pending(long position, Edit edit) {}
 
   /** A hot id has many pending edits, so adding one must not copy the others. */
   private static final class Chain {
@@ -25,7 +25,7 @@ final class PendingEdits {
     for (Edit edit : entry.edits()) {
       Chain chain = byId.computeIfAbsent(edit.id(), _ -> new Chain());
       synchronized (chain) {
-        chain.edits.add(new Pending(entry.position(), entry.marks().indexId(), edit));
+        chain.edits.add(new Pending(entry.position(), edit));
       }
     }
   }
@@ -72,7 +72,7 @@ final class PendingEdits {
     var edits = new ArrayList<Edit>(2);
     synchronized (chain) {
       for (Pending each : chain.edits.reversed()) {
-        if (each.position <= position && each.indexId == indexId) {
+        if (each.position <= position && each.edit.indexId() == indexId) {
           edits.add(each.edit);
           if (each.edit instanceof Edit.Write) {
             break;

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Groups, listings and logs, laid out on a {@link Disk}. Any thread may read. */
 public final class RecordStore implements RecordReader, AutoCloseable {
   /** Raised with any change to the keys or to the layout of a stored record. */
-  public static final int FORMAT = 1;
+  public static final int FORMAT = 2;
 
   static final Codec<Listing> LISTING = Codec.of(Listing.class);
   static final Codec<Entry> ENTRY = Codec.of(Entry.class);
@@ -34,10 +34,7 @@ public final class RecordStore implements RecordReader, AutoCloseable {
     this.disk = disk;
     byte[] stamp = disk.get(Disk.Table.RECORDS, Keys.STAMP);
     if (stamp == null) {
-      var out = new ByteWriter();
-      out.writeInt(FORMAT);
-      out.writeString(clusterId);
-      disk.writeAndSync(List.of(put(Keys.STAMP, out.toByteArray())), () -> {});
+      disk.writeAndSync(List.of(stamp(FORMAT, clusterId, new byte[0])), () -> {});
     } else {
       check(new ByteReader(stamp), clusterId);
     }
@@ -60,13 +57,29 @@ public final class RecordStore implements RecordReader, AutoCloseable {
 
   private void check(ByteReader stamp, String clusterId) {
     int format = stamp.readInt();
-    if (format != FORMAT) {
-      throw refusal("has format " + format + ", and this release reads only format " + FORMAT);
+    if (format != FORMAT && format != Migration.FROM && format != Migration.UNDER_WAY) {
+      throw refusal(
+          "has format " + format + ", and this release reads only formats 1 and " + FORMAT);
     }
     String owner = stamp.readString();
     if (!owner.equals(clusterId)) {
       throw refusal("belongs to cluster " + owner + ", not to " + clusterId);
     }
+    if (format != FORMAT) {
+      new Migration(this, clusterId)
+          .run(stamp.remaining() == 0 ? Keys.group(0) : stamp.readBytes());
+    }
+  }
+
+  /**
+   * The row that says whose store this is and in which format, and how far a migration has come.
+   */
+  static Disk.Step stamp(int format, String clusterId, byte[] migratedBelow) {
+    var out = new ByteWriter();
+    out.writeInt(format);
+    out.writeString(clusterId);
+    out.writeBytes(migratedBelow);
+    return put(Keys.STAMP, out.toByteArray());
   }
 
   private StoreException refusal(String why) {
@@ -113,12 +126,14 @@ public final class RecordStore implements RecordReader, AutoCloseable {
    *
    * @param lasting whether to list those of externally versioned ids, or the others
    */
-  public NavigableMap<Long, String> tombstones(int group, boolean lasting, long from, int limit) {
+  public NavigableMap<Long, String> tombstones(
+      int group, long indexId, boolean lasting, long from, int limit) {
     int kind = lasting ? Keys.LASTING_TOMBSTONE : Keys.TOMBSTONE;
     var ids = new TreeMap<Long, String>();
-    try (Disk.Cursor cursor = cursor(Keys.of(group, kind, from), Keys.of(group, kind + 1))) {
+    try (Disk.Cursor cursor =
+        cursor(Keys.of(group, kind, indexId, from), Keys.of(group, kind, indexId + 1))) {
       for (Disk.Row row; ids.size() < limit && (row = cursor.next()) != null; ) {
-        ids.put(Keys.number(row.key(), 0), new String(row.value(), UTF_8));
+        ids.put(Keys.number(row.key(), 1), new String(row.value(), UTF_8));
       }
     }
     return ids;

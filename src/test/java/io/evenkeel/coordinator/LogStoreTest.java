@@ -92,7 +92,7 @@ class LogStoreTest {
   void theRecordsChangeOnlyWithTheFormatNumber() {
     assertThat(RecordFile.FORMAT + ":" + Hashes.of(RecordFile.CODEC.describe()))
         .as(RecordFile.CODEC.describe())
-        .isEqualTo("4:5521972116038489105");
+        .isEqualTo("4:5796420217691752843");
   }
 
   private static LogStore filled(Disk disk) {

@@ -27,7 +27,7 @@ class OwnershipTest {
       return ClusterMap.EMPTY;
     }
     ClusterMap map = Layout.example(6 + version % 3, 24, 3, version / 2);
-    return new ClusterMap(version, map.servers(), map.groups(), null, List.of());
+    return new ClusterMap(version, map.servers(), map.groups(), List.of(), List.of());
   }
 
   private static Map<Integer, List<Integer>> expected(ClusterMap map) {

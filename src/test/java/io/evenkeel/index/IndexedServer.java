@@ -36,6 +36,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Server 0's index, with a stand-in for its record store, its log and its map. */
 final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
@@ -64,7 +65,7 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
         IntStream.range(0, GROUPS)
             .mapToObj(id -> new Group(id, 1, 0, SERVERS, inSync, SERVERS, 1, SERVERS, 0))
             .toList();
-    map = new ClusterMap(1, List.of(), groups, indexInfo(1, mappings), List.of());
+    map = new ClusterMap(1, List.of(), groups, List.of(indexInfo(1, mappings)), List.of());
   }
 
   static IndexInfo indexInfo(long id, String mappings) {
@@ -189,7 +190,7 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   void publishNextGeneration(int group) {
     var groups = new ArrayList<>(map.groups());
     groups.set(group, map.group(group).withGeneration(map.group(group).generation() + 1));
-    publish(new ClusterMap(map.version() + 1, List.of(), groups, map.index(), List.of()));
+    publish(new ClusterMap(map.version() + 1, List.of(), groups, map.indexes(), List.of()));
   }
 
   synchronized void replaceIndex(IndexInfo info) {
@@ -198,7 +199,13 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   }
 
   void publishIndex(IndexInfo info) {
-    publish(new ClusterMap(map.version() + 1, List.of(), map.groups(), info, List.of()));
+    publish(
+        new ClusterMap(
+            map.version() + 1,
+            List.of(),
+            map.groups(),
+            Stream.ofNullable(info).toList(),
+            List.of()));
   }
 
   private void publish(ClusterMap newer) {

@@ -60,7 +60,7 @@ class RestsTest {
     ClusterMap example = Layout.example(4, 1, 3, 1);
     var replicas = inSync.stream().map(id -> example.server(id).replica()).toList();
     var group = new Group(0, 1, 1, List.of(SELF, 1, 2), replicas, inSync, 1, inSync, 0);
-    var map = new ClusterMap(1, example.servers(), List.of(group), null, List.of());
+    var map = new ClusterMap(1, example.servers(), List.of(group), List.of(), List.of());
     long start = now;
     long worked = 0;
     while (now - start < Duration.ofSeconds(seconds).toNanos()) {

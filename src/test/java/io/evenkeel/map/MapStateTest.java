@@ -14,6 +14,7 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.wire.Codec;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -118,26 +119,59 @@ class MapStateTest {
     accept(create);
     accept(create);
     reject(new Command.CreateIndex("jobs", "{}", 5, 78), EXISTS);
-    long first = state.map().index().id();
+    long first = state.map().indexes().getFirst().id();
     accept(new Command.DeleteIndex(first));
     accept(create);
-    assertThat(state.map().index()).isNull();
+    assertThat(state.map().indexes()).isEmpty();
 
     accept(new Command.CreateIndex("jobs", "{}", 6, 79));
     accept(new Command.DeleteIndex(first));
-    assertThat(state.map().index().id()).isGreaterThan(first);
+    assertThat(state.map().indexes().getFirst().id()).isGreaterThan(first);
   }
 
   @Test
   void twoMappingUpdatesCannotOverwriteEachOther() {
     accept(new Command.CreateIndex("jobs", "{}", 5, 77));
-    long id = state.map().index().id();
+    long id = state.map().indexes().getFirst().id();
     accept(new Command.UpdateIndex(id, 1, "{a}"));
     accept(new Command.UpdateIndex(id, 1, "{a}"));
     reject(new Command.UpdateIndex(id, 1, "{b}"), CONFLICT);
     reject(new Command.UpdateIndex(id, 2, "x".repeat(2_000_000)), INVALID);
 
-    assertThat(state.map().index().mappingVersion()).isEqualTo(2);
+    assertThat(state.map().indexes().getFirst().mappingVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void indexesChangeTogetherAndOnlyFromTheStateThatWasSeen() {
+    accept(creating("old", Map.of()));
+    long old = state.map().version();
+    reject(creating("new", Map.of()), CONFLICT);
+    accept(creating("new", Map.of(old, 1)));
+    long fresh = state.map().version();
+
+    var change =
+        new Command.ChangeIndexes(
+            3, Map.of(old, 1, fresh, 1), null, Map.of(fresh, "{a}"), List.of(old));
+    accept(change);
+    accept(change);
+
+    assertThat(state.map().version()).isEqualTo(fresh + 1);
+    assertThat(state.map().indexes()).containsExactly(new IndexInfo(fresh, "new", "{a}", 2, 0));
+    assertThat(state.map().hasDeleted(old)).isTrue();
+    assertThat(state.map().hasDeleted(fresh + 2)).as("one that is yet to come").isFalse();
+  }
+
+  @Test
+  void theNumberOfIndexesIsBounded() {
+    for (int i = 0; i < 64; i++) {
+      accept(creating("i" + i, IndexInfo.mappingVersions(state.map().indexes())));
+    }
+    reject(creating("more", IndexInfo.mappingVersions(state.map().indexes())), INVALID);
+  }
+
+  private static Command creating(String name, Map<Long, Integer> expected) {
+    var index = new Command.ChangeIndexes.NewIndex(name, "{}", 0);
+    return new Command.ChangeIndexes(name.hashCode(), expected, index, Map.of(), List.of());
   }
 
   @Test

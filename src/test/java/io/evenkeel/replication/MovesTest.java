@@ -27,7 +27,9 @@ class MovesTest {
   }
 
   private CompletableFuture<Integer> move(String id, int target) {
-    return rig.server(rig.leader()).replication().move(0, List.of(new Move(id, target)));
+    return rig.server(rig.leader())
+        .replication()
+        .move(0, List.of(new Move(rig.indexId(), id, target)));
   }
 
   private void setMembers(List<Integer> members) {
@@ -143,7 +145,10 @@ class MovesTest {
     assertThat(ids.subList(0, 30)).noneMatch(id -> owner(id).server() == leaver);
 
     List<Move> moves =
-        ids.stream().filter(id -> owner(id).server() == leaver).map(id -> new Move(id, 3)).toList();
+        ids.stream()
+            .filter(id -> owner(id).server() == leaver)
+            .map(id -> new Move(rig.indexId(), id, 3))
+            .toList();
     assertThat(rig.await(rig.server(rig.leader()).replication().move(0, moves)))
         .isEqualTo(moves.size());
     while (rig.group().involves(leaver)) {

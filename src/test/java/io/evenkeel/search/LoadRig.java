@@ -83,7 +83,8 @@ final class LoadRig {
     world.encodeMessages(false);
     ClusterMap laidOut = Layout.example(SERVERS, SERVERS * SHARES_EACH / 3, 3, 1);
     var map =
-        new ClusterMap(laidOut.version(), laidOut.servers(), laidOut.groups(), INDEX, List.of());
+        new ClusterMap(
+            laidOut.version(), laidOut.servers(), laidOut.groups(), List.of(INDEX), List.of());
     var maps = new LocalCoordinator(map, world::nowNanos);
     for (ServerInfo server : map.servers()) {
       SimNode node = world.boot(server.address());

@@ -102,7 +102,8 @@ class SearchTest {
   private SearchResult search(Duration frameTime, Predicate<String> deleted) {
     ClusterMap laidOut = Layout.example(12, 48, 3, 1);
     var map =
-        new ClusterMap(laidOut.version(), laidOut.servers(), laidOut.groups(), INDEX, List.of());
+        new ClusterMap(
+            laidOut.version(), laidOut.servers(), laidOut.groups(), List.of(INDEX), List.of());
     var maps = new LocalCoordinator(map, world::nowNanos);
     for (ServerInfo server : map.servers()) {
       SimNode node = world.boot(server.address());

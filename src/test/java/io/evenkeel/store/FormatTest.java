@@ -13,14 +13,26 @@ class FormatTest {
   private static final Listing LISTING =
       new Listing(7, -2, "é", "{}".getBytes(UTF_8), 3, true, 4, 5, 6, new Owner(1, 2, 9));
 
+  static final Entry ENTRY =
+      new Entry(
+          new LogPoint(5, 8),
+          new Marks(1, List.of(new Marks.Counter(7, 5)), 9, 0),
+          List.of(
+              new Edit.Write(LISTING, false),
+              new Edit.Reown(7, 1, "a", Owner.of(2)),
+              new Edit.Forget(7, 2, "b")),
+          new Receipt(
+              new RequestId(1, 2), List.of(new Receipt.Item(Receipt.Fate.UPDATED, 3, 4, 5))));
+
   @Test
   void theLayoutOfStoredRecordsIsPinned() {
-    assertThat(RecordStore.FORMAT).isEqualTo(1);
+    assertThat(RecordStore.FORMAT).isEqualTo(2);
     assertThat(RecordStore.ENTRY.describe())
         .isEqualTo(
             "Entry(point: LogPoint(epoch: Long, position: Long), marks: Marks(mapVersion: "
-                + "Long, indexId: Long, nextSeqNo: Long, generation: Long, oldestMapVersion: "
-                + "Long), edits: List<Edit{Forget(hash: Long, id: String) | Reown(hash: Long, id:"
+                + "Long, counters: List<Counter(indexId: Long, nextSeqNo: Long)>, generation: Long, "
+                + "oldestMapVersion: Long), edits: List<Edit{Forget(indexId: Long, hash: Long, id: "
+                + "String) | Reown(indexId: Long, hash: Long, id:"
                 + " String, owner: Owner(server: Integer, previous: Integer, generation: Long)) |"
                 + " Write(listing: Listing(indexId: Long, hash: Long, id: String, source: "
                 + "byte[]?, version: Long, external: Boolean, seqNo: Long, term: Long, "
@@ -31,25 +43,16 @@ class FormatTest {
     assertThat(RecordStore.STATE.describe())
         .isEqualTo(
             "GroupState(applied: LogPoint(epoch: Long, position: Long), marks: "
-                + "Marks(mapVersion: Long, indexId: Long, nextSeqNo: Long, generation: Long, "
-                + "oldestMapVersion: Long), moved: Long, shares: Map<Integer, Long>)");
+                + "Marks(mapVersion: Long, counters: List<Counter(indexId: Long, nextSeqNo: Long)>, "
+                + "generation: Long, oldestMapVersion: Long), moved: Long, "
+                + "shares: Map<Long, Map<Integer, Long>>)");
   }
 
   @Test
   void theBytesOfAnEntryArePinned() {
-    var receipt =
-        new Receipt(new RequestId(1, 2), List.of(new Receipt.Item(Receipt.Fate.UPDATED, 3, 4, 5)));
-    var edits =
-        List.of(
-            new Edit.Write(LISTING, false),
-            new Edit.Reown(1, "a", Owner.of(2)),
-            new Edit.Forget(2, "b"));
-    var entry =
-        new Entry(new LogPoint(5, 8), new Marks(1, 7, 5, 9, 0), List.copyOf(edits), receipt);
-
-    assertThat(hex(RecordStore.ENTRY.encode(entry)))
+    assertThat(hex(RecordStore.ENTRY.encode(ENTRY)))
         .isEqualTo(
-            "0a10020e0a12000313020e0302c3a901027b7d0601080a0c0204120019dc020161040400304704"
+            "0a1002010e0a12000313020e0302c3a901027b7d0601080a0c0204120019dc0e02016104040030470e04"
                 + "0162010204010106080a");
   }
 
@@ -59,8 +62,10 @@ class FormatTest {
     assertThat(hex(Keys.of(3, Keys.LOG_START))).isEqualTo("0000000301");
     assertThat(hex(Keys.listing(3, 7, -2, "é")))
         .isEqualTo("0000000302" + "0000000000000007" + "fffffffffffffffe" + "c3a9");
-    assertThat(hex(Keys.of(3, Keys.TOMBSTONE, 4))).isEqualTo("0000000303" + "0000000000000004");
-    assertThat(hex(Keys.tombstone(3, LISTING))).isEqualTo("0000000304" + "0000000000000004");
+    assertThat(hex(Keys.of(3, Keys.TOMBSTONE, 7, 4)))
+        .isEqualTo("0000000303" + "0000000000000007" + "0000000000000004");
+    assertThat(hex(Keys.tombstone(3, LISTING)))
+        .isEqualTo("0000000304" + "0000000000000007" + "0000000000000004");
     assertThat(hex(Keys.receipt(3, new RequestId(1, 2))))
         .isEqualTo("0000000305" + "0000000000000001" + "0000000000000002");
     assertThat(hex(Keys.entry(3, 8))).isEqualTo("00000003" + "0000000000000008");

@@ -67,7 +67,9 @@ final class LedGroup {
               : listing -> Placer.byHash(Hashes.of(listing.id()), candidates);
       batch.addAll(planner.evacuate(situation, new Sweep(schema, settled), replacer, now));
     }
-    return batch.stream().map(move -> new Move(move.listing().id(), move.target())).toList();
+    return batch.stream()
+        .map(move -> new Move(indexId, move.listing().id(), move.target()))
+        .toList();
   }
 
   /** Reads and analyses these stored listings, as far as there is room to remember them. */

@@ -158,7 +158,7 @@ public final class Recovery {
   /** Empty disks do not pass for an empty group. Only an operator may give its listings up. */
   private boolean allLost(Group group, List<Integer> awaited) {
     boolean lost =
-        host.map.index() != null
+        !host.map.indexes().isEmpty()
             && !awaited.isEmpty()
             && awaited.stream().allMatch(this::reportsNothing);
     if (lost && warnedEpoch != group.epoch()) {

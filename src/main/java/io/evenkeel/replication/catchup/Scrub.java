@@ -91,7 +91,7 @@ public final class Scrub {
 
   /** A leader starts at a random place, so that frequent restarts leave no part unread. */
   private GroupSlice.Part nextPart(Member member) {
-    long listings = member.log().state().shares().values().stream().mapToLong(n -> n).sum();
+    long listings = member.log().state().size();
     // With a power of two, the cuts stay where they are as the group grows.
     int parts = (int) Long.highestOneBit(Math.max(1, 2 * listings / LISTINGS_IN_A_SLICE));
     double from = reached.computeIfAbsent(member.id, _ -> host.loop.random().nextDouble());

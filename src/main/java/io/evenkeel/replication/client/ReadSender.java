@@ -9,7 +9,6 @@ import io.evenkeel.replication.ClientMessage.Wanted;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.client.PendingRead.Lookup;
-import io.evenkeel.replication.reads.Reads;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Lateness;
 import io.evenkeel.runtime.Loop;
@@ -284,7 +283,7 @@ final class ReadSender {
     ClusterMap map = maps.current();
     long realNanos = loop.nowNanos();
     for (PendingRead read : List.copyOf(reads)) {
-      if (Reads.isReplaced(map, read.indexId)) {
+      if (map.hasDeleted(read.indexId)) {
         read.finish();
       } else if (realNanos - read.deadlineNanos >= 0) {
         read.expire();

@@ -125,14 +125,13 @@ public final class Admissions {
   }
 
   private boolean hasMapping(Part part) {
-    IndexInfo index = host.map.index();
+    IndexInfo index = host.map.index(part.indexId());
     return index != null
-        && index.id() == part.indexId()
         && part.ops().stream().allMatch(op -> op.mappingVersion() <= index.mappingVersion());
   }
 
   private boolean hasLaterMapping(Part part) {
-    IndexInfo index = host.map.index();
+    IndexInfo index = host.map.index(part.indexId());
     return index != null
         && part.ops().stream()
             .anyMatch(

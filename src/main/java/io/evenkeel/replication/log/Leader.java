@@ -154,7 +154,7 @@ public final class Leader implements Leading {
 
   @Override
   public Marks marks() {
-    return log.lastMarks().under(host.map.version(), host.indexId());
+    return log.lastMarks().under(host.map);
   }
 
   @Override

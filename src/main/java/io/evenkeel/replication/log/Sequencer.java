@@ -72,7 +72,7 @@ final class Sequencer {
     long hash = Hashes.of(op.id());
     Listing before = written.get(op.id());
     if (before == null) {
-      before = member.log().listingAt(Long.MAX_VALUE, marks.indexId(), hash, op.id());
+      before = member.log().listingAt(Long.MAX_VALUE, op.indexId(), hash, op.id());
     }
     if (!Versions.allow(op, before)) {
       return Versions.conflict(before);
@@ -85,17 +85,17 @@ final class Sequencer {
     }
     var after =
         new Listing(
-            marks.indexId(),
+            op.indexId(),
             hash,
             op.id(),
             op.source(),
             Versions.next(op, before),
             op.condition() instanceof Condition.External || (before != null && before.external()),
-            marks.nextSeqNo(),
+            marks.nextSeqNo(op.indexId()),
             member.group().epoch(),
             op.mappingVersion(),
             owner);
-    marks = marks.withNextSeqNo(after.seqNo() + 1);
+    marks = marks.withNextSeqNo(op.indexId(), after.seqNo() + 1);
     written.put(op.id(), after);
     edits.add(new Edit.Write(after, before == null));
     return new Receipt.Item(
@@ -113,7 +113,7 @@ final class Sequencer {
             new Placer.Write(
                 member.id,
                 position,
-                marks.nextSeqNo(),
+                marks.nextSeqNo(op.indexId()),
                 member.group().generation(),
                 candidates,
                 hash,

@@ -1,7 +1,6 @@
 package io.evenkeel.replication.member;
 
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Replica;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.replication.ReplicationParts;
@@ -74,11 +73,6 @@ public final class Host {
   public boolean ended(Replica replica) {
     ServerInfo info = map.server(replica.server());
     return info.bootId() != replica.bootId() || info.state() == ServerInfo.State.GONE;
-  }
-
-  public long indexId() {
-    IndexInfo info = map.index();
-    return info == null ? 0 : info.id();
   }
 
   public String name(int server) {

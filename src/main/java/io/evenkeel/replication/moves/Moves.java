@@ -10,8 +10,8 @@ import io.evenkeel.replication.member.Member;
 import io.evenkeel.replication.member.Proposer;
 import io.evenkeel.replication.member.Settling;
 import io.evenkeel.store.Edit;
-import io.evenkeel.store.GroupState;
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.ListingId;
 import io.evenkeel.store.Marks;
 import io.evenkeel.store.Owner;
 import io.evenkeel.wire.Hashes;
@@ -68,9 +68,10 @@ public final class Moves {
 
   /** The marks for an entry that gives the server a listing, which older maps may not look for. */
   public Marks giving(Marks marks, int server) {
-    GroupState state = member.log().state();
+    // A share of an index that is about to be discarded does not count.
     boolean hasShare =
-        state.marks().indexId() == marks.indexId() && state.shares().containsKey(server);
+        member.log().state().shares().entrySet().stream()
+            .anyMatch(index -> marks.has(index.getKey()) && index.getValue().containsKey(server));
     return hasShare ? marks : marks.notBefore(member.settling.ownerSince(server));
   }
 
@@ -86,16 +87,17 @@ public final class Moves {
     Marks marks = leader.marks().withGeneration(generation);
     Settling.Seen settled = member.settling.generation();
     int[] candidates = candidates();
-    var edits = new LinkedHashMap<String, Edit>();
+    var edits = new LinkedHashMap<ListingId, Edit>();
     for (Move move : moves) {
       long hash = Hashes.of(move.id());
-      Listing listing = member.log().listingAt(Long.MAX_VALUE, marks.indexId(), hash, move.id());
+      Listing listing = member.log().listingAt(Long.MAX_VALUE, move.indexId(), hash, move.id());
       if (listing != null
+          && marks.has(move.indexId())
           && listing.owner().server() != move.target()
           && listing.owner().generation() <= settled.value()
           && Arrays.binarySearch(candidates, move.target()) >= 0) {
         Owner owner = listing.owner().movedTo(move.target(), generation);
-        edits.put(move.id(), new Edit.Reown(hash, move.id(), owner));
+        edits.put(listing.fullId(), new Edit.Reown(move.indexId(), hash, move.id(), owner));
         marks = giving(marks, move.target());
         if (listing.owner().generation() > 0) {
           // The owner before its last move is forgotten now.

@@ -17,6 +17,7 @@ import io.evenkeel.store.Listing;
 import io.evenkeel.store.Marks;
 import io.evenkeel.wire.Hashes;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -40,14 +41,8 @@ public final class Upkeep {
   private long ranNanos;
   private boolean reading;
 
-  // Sequence numbers count from 0 in each index, and these are within the one named here.
-  private long indexId;
-  private long forgottenBelow;
-  private long oldBelow;
-  private long markedSeqNo;
-  private long markedNanos;
-  private long evacuatedBelow;
-  private boolean evacuatingLasting;
+  /** By index id, in the order in which they take turns to read. */
+  private final LinkedHashMap<Long, Tombstones> byIndex = new LinkedHashMap<>();
 
   /** For each leaving owner, the last entry that may have given it a listing. */
   private final Map<Integer, Long> leavingAt = new HashMap<>();
@@ -60,82 +55,22 @@ public final class Upkeep {
     log = member.log();
     proposer = new Proposer(host);
     ranNanos = host.now();
-    markedNanos = ranNanos;
   }
 
   public void tick() {
-    if (log.lastMarks().indexId() != host.indexId()) {
+    if (!log.lastMarks().hasIndexesOf(host.map)) {
       leader.append(leader.marks(), List.of(), null);
     }
     Marks applied = log.state().marks();
-    if (host.now() - ranNanos < PERIOD || applied.indexId() != host.indexId()) {
+    if (host.now() - ranNanos < PERIOD || !applied.hasIndexesOf(host.map)) {
       return;
     }
     ranNanos = host.now();
-    if (indexId != applied.indexId()) {
-      indexId = applied.indexId();
-      forgottenBelow = 0;
-      oldBelow = 0;
-      markedSeqNo = 0;
+    byIndex.keySet().removeIf(indexId -> !applied.has(indexId));
+    for (Marks.Counter counter : applied.counters()) {
+      byIndex.computeIfAbsent(counter.indexId(), Tombstones::new).forgetOld(counter.nextSeqNo());
     }
-    if (host.now() - markedNanos >= Timing.TOMBSTONE_LIFE) {
-      oldBelow = markedSeqNo;
-      markedSeqNo = applied.nextSeqNo();
-      markedNanos = host.now();
-    }
-    forgetTombstones();
     releaseOwners();
-  }
-
-  private void forgetTombstones() {
-    if (forgottenBelow >= oldBelow) {
-      return;
-    }
-    withTombstones(false, forgottenBelow, some -> forget(some.headMap(oldBelow, false)));
-  }
-
-  /** Reads the next few off the loop, unless a read is under way. */
-  private void withTombstones(
-      boolean lasting, long from, Consumer<NavigableMap<Long, String>> then) {
-    if (reading) {
-      return;
-    }
-    reading = true;
-    long readIndexId = indexId;
-    host.offLoop(
-        () -> {
-          var some = host.store.tombstones(member.id, lasting, from, TOMBSTONES_AT_ONCE);
-          ReadAhead.of(host.store, member.id, readIndexId, List.copyOf(some.values()));
-          return some;
-        },
-        some -> {
-          reading = false;
-          if (!leader.deposed() && readIndexId == host.indexId()) {
-            then.accept(some);
-          }
-        });
-  }
-
-  private void forget(NavigableMap<Long, String> old) {
-    forgottenBelow = old.isEmpty() ? oldBelow : old.lastKey() + 1;
-    List<Edit> edits =
-        unchanged(old).<Edit>map(each -> new Edit.Forget(each.hash(), each.id())).toList();
-    if (!edits.isEmpty()) {
-      leader.append(leader.marks(), edits, null);
-    }
-  }
-
-  /** Those of the stored tombstones that nothing later in the log has replaced. */
-  private Stream<Listing> unchanged(Map<Long, String> tombstones) {
-    return tombstones.entrySet().stream()
-        .mapMulti(
-            (each, sink) -> {
-              String id = each.getValue();
-              Listing listing = log.listingAt(Long.MAX_VALUE, indexId, Hashes.of(id), id);
-              if (listing != null && listing.seqNo() == each.getKey()) {
-                sink.accept(listing);
-              }
-            });
   }
 
   private void releaseOwners() {
@@ -147,33 +82,118 @@ public final class Upkeep {
       return;
     }
     for (int owner : leaving) {
-      if (!log.state().shares().containsKey(owner)
-          && log.applied() >= requireNonNull(leavingAt.get(owner))) {
+      if (!log.state().hasShare(owner) && log.applied() >= requireNonNull(leavingAt.get(owner))) {
         proposer.submit(
             new Command.DropOwner(
                 group.id(), group.epoch(), group.generation(), owner, host.map.version()));
         return;
       }
     }
-    withTombstones(evacuatingLasting, evacuatedBelow, this::evacuate);
+    // The indexes in which a leaving owner still has something take turns.
+    byIndex.values().stream()
+        .filter(
+            each ->
+                leaving.stream()
+                    .anyMatch(
+                        log.state().shares().getOrDefault(each.indexId, Map.of())::containsKey))
+        .findFirst()
+        .ifPresent(
+            each -> {
+              byIndex.putLast(each.indexId, each);
+              each.evacuateSome();
+            });
   }
 
-  /** Moves those of a few tombstones whose owner is leaving. After the last, it starts again. */
-  private void evacuate(NavigableMap<Long, String> some) {
-    List<Integer> leaving = member.group().leavingOwners();
-    int[] candidates = moves.candidates();
-    if (some.size() < TOMBSTONES_AT_ONCE) {
-      evacuatingLasting = !evacuatingLasting;
-      evacuatedBelow = 0;
-    } else {
-      evacuatedBelow = some.lastKey() + 1;
+  /** How far the work on one index's tombstones has come, by their sequence numbers. */
+  private final class Tombstones {
+    final long indexId;
+    private long forgottenBelow;
+    private long oldBelow;
+    private long markedSeqNo;
+    private long markedNanos = host.now();
+    private long evacuatedBelow;
+    private boolean evacuatingLasting;
+
+    Tombstones(long indexId) {
+      this.indexId = indexId;
     }
-    if (candidates.length > 0) {
-      moves.move(
-          unchanged(some)
-              .filter(each -> leaving.contains(each.owner().server()))
-              .map(each -> new Move(each.id(), Placer.byHash(each.hash(), candidates)))
-              .toList());
+
+    void forgetOld(long nextSeqNo) {
+      if (host.now() - markedNanos >= Timing.TOMBSTONE_LIFE) {
+        oldBelow = markedSeqNo;
+        markedSeqNo = nextSeqNo;
+        markedNanos = host.now();
+      }
+      if (forgottenBelow < oldBelow) {
+        read(false, forgottenBelow, some -> forget(some.headMap(oldBelow, false)));
+      }
+    }
+
+    void evacuateSome() {
+      read(evacuatingLasting, evacuatedBelow, this::evacuate);
+    }
+
+    /** Reads the next few off the loop, unless a read is under way. */
+    private void read(boolean lasting, long from, Consumer<NavigableMap<Long, String>> then) {
+      if (reading) {
+        return;
+      }
+      reading = true;
+      host.offLoop(
+          () -> {
+            var some = host.store.tombstones(member.id, indexId, lasting, from, TOMBSTONES_AT_ONCE);
+            ReadAhead.of(host.store, member.id, indexId, List.copyOf(some.values()));
+            return some;
+          },
+          some -> {
+            reading = false;
+            if (!leader.deposed() && host.map.index(indexId) != null) {
+              then.accept(some);
+            }
+          });
+    }
+
+    private void forget(NavigableMap<Long, String> old) {
+      forgottenBelow = old.isEmpty() ? oldBelow : old.lastKey() + 1;
+      List<Edit> edits =
+          unchanged(old)
+              .<Edit>map(each -> new Edit.Forget(indexId, each.hash(), each.id()))
+              .toList();
+      if (!edits.isEmpty()) {
+        leader.append(leader.marks(), edits, null);
+      }
+    }
+
+    /** Those of the stored tombstones that nothing later in the log has replaced. */
+    private Stream<Listing> unchanged(Map<Long, String> tombstones) {
+      return tombstones.entrySet().stream()
+          .mapMulti(
+              (each, sink) -> {
+                String id = each.getValue();
+                Listing listing = log.listingAt(Long.MAX_VALUE, indexId, Hashes.of(id), id);
+                if (listing != null && listing.seqNo() == each.getKey()) {
+                  sink.accept(listing);
+                }
+              });
+    }
+
+    /** Moves those of a few tombstones whose owner is leaving. After the last, it starts again. */
+    private void evacuate(NavigableMap<Long, String> some) {
+      List<Integer> leaving = member.group().leavingOwners();
+      int[] candidates = moves.candidates();
+      if (some.size() < TOMBSTONES_AT_ONCE) {
+        evacuatingLasting = !evacuatingLasting;
+        evacuatedBelow = 0;
+      } else {
+        evacuatedBelow = some.lastKey() + 1;
+      }
+      if (candidates.length > 0) {
+        moves.move(
+            unchanged(some)
+                .filter(each -> leaving.contains(each.owner().server()))
+                .map(each -> new Move(indexId, each.id(), Placer.byHash(each.hash(), candidates)))
+                .toList());
+      }
     }
   }
 }

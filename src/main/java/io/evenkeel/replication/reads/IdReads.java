@@ -59,7 +59,7 @@ final class IdReads {
 
   void start() {
     ClusterMap map = host.map;
-    boolean readable = map.laidOut() && !Reads.isReplaced(map, request.indexId());
+    boolean readable = map.laidOut() && !map.hasDeleted(request.indexId());
     boolean complete = true;
     for (int i = 0; i < findings.length; i++) {
       findings[i] = readable ? recall(map, request.ids().get(i)) : Finding.UNCONFIRMED;
@@ -91,7 +91,7 @@ final class IdReads {
     long committed = log.committed();
     boolean current =
         wanted.epoch() == before.epoch()
-            && log.state().marks().indexId() == request.indexId()
+            && log.state().marks().has(request.indexId())
             && log.uneditedAfter(wanted.position(), hash)
             && reads.confirmed(group, before);
     return current ? new Finding(null, before.epoch(), committed) : null;

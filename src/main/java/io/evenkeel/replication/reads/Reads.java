@@ -2,8 +2,6 @@ package io.evenkeel.replication.reads;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.IndexInfo;
 import io.evenkeel.replication.ClientMessage;
 import io.evenkeel.replication.ClientMessage.ReadIds;
 import io.evenkeel.replication.ClientMessage.ScanGroup;
@@ -75,7 +73,7 @@ public final class Reads implements ShareGuard {
   /** Gives a page that has every write shown before the call. Call it on the loop. */
   public CompletableFuture<ScanPage> scan(ScanGroup request) {
     Standing before = standing(request.group());
-    if (before == null || !before.leased(host.now()) || isReplaced(host.map, request.indexId())) {
+    if (before == null || !before.leased(host.now()) || host.map.hasDeleted(request.indexId())) {
       throw WriteErrors.unreadable(request.group());
     }
     GroupLog log = before.log();
@@ -119,12 +117,6 @@ public final class Reads implements ShareGuard {
               && confirmed(request.group(), before);
       return current ? Optional.of(page(scan, request)) : Optional.empty();
     }
-  }
-
-  /** Whether a later index has taken that one's place. Its listings must not pass for absent. */
-  public static boolean isReplaced(ClusterMap map, long indexId) {
-    IndexInfo index = map.index();
-    return index != null && index.id() > indexId;
   }
 
   /** A page ends between two hashes, so that the next can start at one. */

@@ -129,9 +129,12 @@ public final class Replication implements ShareGuard, Mover {
 
   @Override
   public CompletableFuture<Integer> move(int group, List<Move> moves) {
-    List<String> ids = moves.stream().map(Move::id).toList();
+
     return CompletableFuture.runAsync(
-            () -> ReadAhead.of(host.store, group, host.indexId(), ids), parts.readers())
+            () ->
+                moves.forEach(
+                    move -> ReadAhead.of(host.store, group, move.indexId(), List.of(move.id()))),
+            parts.readers())
         .thenComposeAsync(_ -> moveNow(group, moves), parts.loop())
         .exceptionally(_ -> 0);
   }

@@ -76,7 +76,7 @@ class WriterTest {
 
   private List<Integer> apply(List<Action> actions) {
     var index = new IndexInfo(1, "jobs", Schema.define(new byte[0]), 1, 0);
-    var map = new ClusterMap(1, List.of(), List.of(), index, List.of());
+    var map = new ClusterMap(1, List.of(), List.of(), List.of(index), List.of());
     var coordination = new Coordination(null, fake(MapSource.class, (_, _, _) -> map), null, null);
     DocumentClient documents =
         fake(

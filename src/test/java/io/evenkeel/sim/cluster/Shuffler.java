@@ -41,7 +41,10 @@ final class Shuffler {
         boolean leaving = !group.members().contains(listing.owner().server());
         if (!listing.deleted() && (leaving || cluster.random().nextDouble() < chance)) {
           moves.add(
-              new Move(listing.id(), candidates[cluster.random().nextInt(candidates.length)]));
+              new Move(
+                  listing.indexId(),
+                  listing.id(),
+                  candidates[cluster.random().nextInt(candidates.length)]));
         }
       }
     }

@@ -1,0 +1,143 @@
+package io.evenkeel.store;
+
+import io.evenkeel.wire.Codec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Rewrites a store of format 1, which held one index at a time. Its marks, moves and tombstones
+ * gain the id of that index, and the listings stay as they are. Each batch notes in the stamp how
+ * far the work has come, so after a crash it goes on from there.
+ */
+final class Migration {
+  static final int FROM = 1;
+
+  /** The format in the stamp of a store that is half rewritten, which no earlier release opens. */
+  static final int UNDER_WAY = -2;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Migration.class);
+  private static final int BATCH_BYTES = 4 << 20;
+
+  record OldMarks(
+      long mapVersion, long indexId, long nextSeqNo, long generation, long oldestMapVersion) {
+    Marks migrated() {
+      return new Marks(
+          mapVersion,
+          indexId == 0 ? List.of() : List.of(new Marks.Counter(indexId, nextSeqNo)),
+          generation,
+          oldestMapVersion);
+    }
+  }
+
+  /** The variants' names are stored, as hashes. */
+  sealed interface OldEdit {
+    record Write(Listing listing, boolean first) implements OldEdit {}
+
+    record Reown(long hash, String id, Owner owner) implements OldEdit {}
+
+    record Forget(long hash, String id) implements OldEdit {}
+  }
+
+  record OldEntry(LogPoint point, OldMarks marks, List<OldEdit> edits, @Nullable Receipt receipt) {
+    Entry migrated() {
+      return new Entry(
+          point, marks.migrated(), edits.stream().map(this::migrated).toList(), receipt);
+    }
+
+    private Edit migrated(OldEdit edit) {
+      return switch (edit) {
+        case OldEdit.Write(Listing listing, boolean first) -> new Edit.Write(listing, first);
+        case OldEdit.Reown(long hash, String id, Owner owner) ->
+            new Edit.Reown(marks.indexId, hash, id, owner);
+        case OldEdit.Forget(long hash, String id) -> new Edit.Forget(marks.indexId, hash, id);
+      };
+    }
+  }
+
+  record OldState(LogPoint applied, OldMarks marks, long moved, Map<Integer, Long> shares) {
+    GroupState migrated() {
+      return new GroupState(
+          applied,
+          marks.migrated(),
+          moved,
+          shares.isEmpty() ? Map.of() : Map.of(marks.indexId, shares));
+    }
+  }
+
+  private final RecordStore store;
+  private final String clusterId;
+  private final List<Disk.Step> batch = new ArrayList<>();
+
+  Migration(RecordStore store, String clusterId) {
+    this.store = store;
+    this.clusterId = clusterId;
+  }
+
+  /**
+   * Blocks until the store is durably in the present format.
+   *
+   * @param from the key in the log at which to start. The groups before its group are done
+   */
+  void run(byte[] from) {
+    LOG.info("Rewriting the record store from format {} to {}", FROM, RecordStore.FORMAT);
+    int first = Keys.groupOf(from);
+    for (int group : store.groups()) {
+      if (group >= first) {
+        rewriteLog(group == first ? from : Keys.group(group), Keys.group(group + 1));
+        rewriteRecords(group);
+        write(UNDER_WAY, Keys.group(group + 1));
+      }
+    }
+    write(RecordStore.FORMAT, new byte[0]);
+  }
+
+  private void rewriteLog(byte[] from, byte[] to) {
+    Codec<OldEntry> old = Codec.of(OldEntry.class);
+    long bytes = 0;
+    try (Disk.Cursor cursor = store.disk().cursor(Disk.Table.LOG, from, to)) {
+      for (Disk.Row row; (row = cursor.next()) != null; bytes += row.value().length) {
+        if (bytes >= BATCH_BYTES) {
+          write(UNDER_WAY, row.key());
+          bytes = 0;
+        }
+        Entry entry = store.decode(old, row.value()).migrated();
+        batch.add(new Disk.Step.Put(Disk.Table.LOG, row.key(), RecordStore.ENTRY.encode(entry)));
+      }
+    }
+  }
+
+  /** A group with no state is a half-made copy, which is discarded when it is opened. */
+  private void rewriteRecords(int group) {
+    OldState state = store.read(Keys.of(group, Keys.STATE), Codec.of(OldState.class));
+    if (state == null) {
+      return;
+    }
+    batch.add(
+        RecordStore.put(Keys.of(group, Keys.STATE), RecordStore.STATE.encode(state.migrated())));
+    try (Disk.Cursor cursor =
+        store.cursor(Keys.of(group, Keys.TOMBSTONE), Keys.of(group, Keys.RECEIPT))) {
+      for (Disk.Row row; (row = cursor.next()) != null; ) {
+        byte[] key =
+            Keys.of(group, Keys.kindOf(row.key()), state.marks.indexId, Keys.number(row.key(), 0));
+        batch.add(RecordStore.delete(row.key()));
+        batch.add(RecordStore.put(key, row.value()));
+      }
+    }
+  }
+
+  private void write(int format, byte[] migratedBelow) {
+    batch.add(RecordStore.stamp(format, clusterId, migratedBelow));
+    var durable = new CompletableFuture<Void>();
+    store.disk().writeAndSync(List.copyOf(batch), () -> durable.complete(null));
+    batch.clear();
+    if (CompletableFuture.anyOf(durable, store.failure()).join()
+        instanceof StoreException failure) {
+      throw failure;
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package io.evenkeel.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenkeel.wire.ByteWriter;
+import io.evenkeel.wire.Codec;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MigrationTest {
+  /** {@link FormatTest#ENTRY} as format 1 stored it. */
+  private static final byte[] OLD_ENTRY =
+      HexFormat.of()
+          .parseHex(
+              "0a10020e0a12000313020e0302c3a901027b7d0601080a0c0204120019dc020161040400304704"
+                  + "0162010204010106080a");
+
+  private static final List<Integer> GROUPS = List.of(0, 3);
+
+  /** Enough for more than one batch in each group. */
+  private static final int LARGE_ENTRIES = 6;
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void aStoreOfFormatOneOpensWholeWhereverItsMigrationWasCutShort(int batchesBeforeCrash) {
+    try (Disk disk = RocksDisk.open(folder)) {
+      var written = new CompletableFuture<Void>();
+      disk.writeAndSync(oldStore(), () -> written.complete(null));
+      written.join();
+      assertThatThrownBy(() -> new RecordStore(crashing(disk, batchesBeforeCrash), "c"))
+          .hasMessage("crash");
+    }
+
+    try (var store = RecordStore.open(folder, "c")) {
+      for (int group : GROUPS) {
+        assertThat(store.read(Keys.of(group, Keys.STATE), RecordStore.STATE))
+            .isEqualTo(
+                new GroupState(
+                    LogPoint.ORIGIN, FormatTest.ENTRY.marks(), 4, Map.of(7L, Map.of(1, 2L))));
+        assertThat(store.tombstones(group, 7, false, 0, 9)).isEqualTo(Map.of(7L, "brief"));
+        assertThat(store.tombstones(group, 7, true, 0, 9)).isEqualTo(Map.of(3L, "lasting"));
+        assertThat(store.disk().get(Disk.Table.LOG, Keys.entry(group, 0)))
+            .isEqualTo(RecordStore.ENTRY.encode(FormatTest.ENTRY));
+        for (int position = 1; position <= LARGE_ENTRIES; position++) {
+          byte[] entry = store.disk().get(Disk.Table.LOG, Keys.entry(group, position));
+          assertThat(RecordStore.ENTRY.decode(entry).edits().getFirst().indexId()).isEqualTo(7);
+        }
+      }
+    }
+  }
+
+  private static List<Disk.Step> oldStore() {
+    var stamp = new ByteWriter();
+    stamp.writeInt(1);
+    stamp.writeString("c");
+    var steps = new ArrayList<>(List.of(RecordStore.put(Keys.STAMP, stamp.toByteArray())));
+    var marks = new Migration.OldMarks(1, 7, 5, 9, 0);
+    var state = new Migration.OldState(LogPoint.ORIGIN, marks, 4, Map.of(1, 2L));
+    var large =
+        new Migration.OldEntry(
+            LogPoint.ORIGIN,
+            marks,
+            List.of(new Migration.OldEdit.Forget(2, "x".repeat(1 << 20))),
+            null);
+    for (int group : GROUPS) {
+      steps.add(
+          RecordStore.put(
+              Keys.of(group, Keys.STATE), Codec.of(Migration.OldState.class).encode(state)));
+      steps.add(RecordStore.put(Keys.of(group, Keys.TOMBSTONE, 7), "brief".getBytes(UTF_8)));
+      steps.add(
+          RecordStore.put(Keys.of(group, Keys.LASTING_TOMBSTONE, 3), "lasting".getBytes(UTF_8)));
+      for (int position = 0; position <= LARGE_ENTRIES; position++) {
+        byte[] entry = position == 0 ? OLD_ENTRY : Codec.of(Migration.OldEntry.class).encode(large);
+        steps.add(new Disk.Step.Put(Disk.Table.LOG, Keys.entry(group, position), entry));
+      }
+    }
+    return steps;
+  }
+
+  private static Disk crashing(Disk disk, int batches) {
+    var left = new AtomicInteger(batches);
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("writeAndSync") && left.getAndDecrement() == 0) {
+            throw new IllegalStateException("crash");
+          }
+          return method.invoke(disk, arguments);
+        };
+    return (Disk)
+        Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, handler);
+  }
+}
