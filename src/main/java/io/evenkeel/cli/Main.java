@@ -48,6 +48,7 @@ public final class Main {
           CoordinatorCommand.class,
           ServerCommand.class,
           RouterCommand.class,
+          RelayCommand.class,
           BenchCommand.class,
           VerifyCommand.class,
           SimulateCommand.class);

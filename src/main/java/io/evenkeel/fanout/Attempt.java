@@ -107,7 +107,7 @@ final class Attempt {
     List<Unit> displaced = new ArrayList<>();
     for (Unit unit : units) {
       int first = unit.firstChoice();
-      if (mayAsk(first, unit) && unit.expects(first, map) && !isLate(first, map)) {
+      if (mayAsk(first, unit) && unit.expects(first, map) && !isLate(first)) {
         byServer.computeIfAbsent(first, _ -> new ArrayList<>()).add(unit);
       } else {
         displaced.add(unit);
@@ -154,7 +154,7 @@ final class Attempt {
     int most = gather.isOutdated() ? unit.regulars() : candidates.size();
     for (int place = 0; place < Math.min(most, candidates.size()); place++) {
       int server = candidates.get(place);
-      Address address = map.server(server).address();
+      Address address = peers.address(server);
       int rank =
           (place < unit.regulars() ? 0 : 8)
               + (peers.lateness.isLate(address) ? 4 : 0)
@@ -163,6 +163,7 @@ final class Attempt {
       boolean better =
           rank < bestRank
               || (rank == bestRank
+                  && unit instanceof Unit.Single
                   && gathersPasses(unit, asked, map.server(server), map.server(best)));
       if (better && mayAsk(server, unit) && !peers.lateness.isLost(address)) {
         best = server;
@@ -180,8 +181,8 @@ final class Attempt {
         && server.zone().compareTo(rival.zone()) < 0;
   }
 
-  private boolean isLate(int server, ClusterMap map) {
-    return peers.lateness.isLate(map.server(server).address());
+  private boolean isLate(int server) {
+    return peers.lateness.isLate(peers.address(server));
   }
 
   private boolean mayAsk(int server, Unit unit) {

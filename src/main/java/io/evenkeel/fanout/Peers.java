@@ -58,11 +58,14 @@ final class Peers {
   }
 
   Address address(int server) {
-    return map().server(server).address();
+    return RelayProcesses.includes(server)
+        ? RelayProcesses.address(server)
+        : map().server(server).address();
   }
 
   List<PeerFigures> figures() {
     return byServer.entrySet().stream()
+        .filter(each -> !RelayProcesses.includes(each.getKey()))
         .map(each -> figures(each.getKey(), each.getValue()))
         .toList();
   }
