@@ -50,6 +50,7 @@ final class Backlog {
     long generation = 0;
     for (Change change : changes) {
       size += BYTES_PER_CHANGE + sourceBytes(change.before()) + sourceBytes(change.after());
+      size += change.analysis().length;
       generation = Math.max(generation, change.latest().owner().generation());
     }
     Heard heard = heard(group);

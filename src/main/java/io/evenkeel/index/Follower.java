@@ -124,7 +124,7 @@ final class Follower implements AutoCloseable {
       index.remove(before);
     }
     if (after != null && !after.deleted()) {
-      index.add(group, after, schema);
+      index.add(group, after, schema, change.analysis());
     }
   }
 

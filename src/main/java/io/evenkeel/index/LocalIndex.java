@@ -8,6 +8,7 @@ import io.evenkeel.index.shelf.FoldPolicy;
 import io.evenkeel.index.shelf.Shelf;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.LogPoint;
 import java.io.IOException;
@@ -81,7 +82,14 @@ final class LocalIndex implements AutoCloseable {
 
   /** Indexes a listing that is not a tombstone, and whose id has no live slot. */
   void add(int group, Listing listing, Schema schema) throws IOException {
-    var values = schema.analyse(Objects.requireNonNull(listing.source()), listing.mappingVersion());
+    add(group, listing, schema, Change.UNANALYSED);
+  }
+
+  /** The same, with its {@link Change#analysis}. */
+  void add(int group, Listing listing, Schema schema, byte[] analysis) throws IOException {
+    var values =
+        schema.analyse(
+            Objects.requireNonNull(listing.source()), listing.mappingVersion(), analysis);
     boolean own = listing.owner().server() == self;
     (own ? served : standby).add(group, listing, values, clock.nowNanos());
     servedChanges += own ? 1 : 0;

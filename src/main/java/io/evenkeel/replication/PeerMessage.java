@@ -4,9 +4,9 @@ import io.evenkeel.map.Replica;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.Request;
 import io.evenkeel.store.Disk;
-import io.evenkeel.store.Entry;
 import io.evenkeel.store.GroupSlice;
 import io.evenkeel.store.GroupState;
+import io.evenkeel.store.LiveEntry;
 import io.evenkeel.store.LogPoint;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +89,7 @@ public sealed interface PeerMessage extends Message {
       long mapVersion,
       long round,
       LogPoint previous,
-      List<Entry> entries,
+      List<LiveEntry> entries,
       long committed,
       @Nullable Pledge pledge,
       boolean wantsSearchable)

@@ -1,5 +1,6 @@
 package io.evenkeel.replication;
 
+import io.evenkeel.store.Change;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param mappingVersion the mapping that the source was checked against
  * @param source null exactly for a delete
  * @param words the hashes of the source's placement words
+ * @param analysis what the check found in the source, which spares every member analysing it
  * @param needsNewestMapping whether a leader that knows a later mapping must refuse it
  */
 public record WriteOp(
@@ -17,6 +19,7 @@ public record WriteOp(
     String id,
     byte @Nullable [] source,
     long[] words,
+    byte[] analysis,
     Condition condition,
     boolean needsNewestMapping) {
 
@@ -36,10 +39,11 @@ public record WriteOp(
   }
 
   public WriteOp needingNewestMapping() {
-    return new WriteOp(kind, indexId, mappingVersion, id, source, words, condition, true);
+    return new WriteOp(kind, indexId, mappingVersion, id, source, words, analysis, condition, true);
   }
 
   public static WriteOp delete(long indexId, String id, Condition condition) {
-    return new WriteOp(Kind.DELETE, indexId, 0, id, null, new long[0], condition, false);
+    return new WriteOp(
+        Kind.DELETE, indexId, 0, id, null, new long[0], Change.UNANALYSED, condition, false);
   }
 }

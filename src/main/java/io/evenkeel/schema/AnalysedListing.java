@@ -1,65 +1,35 @@
 package io.evenkeel.schema;
 
-import com.carrotsearch.hppc.LongArrayList;
-import io.evenkeel.schema.value.GeoPoint;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.Map;
-import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.geo.GeoEncodingUtils;
-import org.apache.lucene.util.BytesRef;
+import io.evenkeel.wire.Codec;
+import java.util.List;
 
 /**
- * A listing's values as the search index holds them: see {@link LuceneLayout}. It is filled by one
- * thread, and is not changed afterwards.
+ * A listing's values as the search index holds them: see {@link LuceneLayout}. The router makes it
+ * while it checks the listing, and it travels {@linkplain #pack packed} beside the write, so no
+ * member analyses the listing again. It is never stored.
+ *
+ * @param tokens the text and keyword fields that have a value
  */
-public final class AnalysedListing implements ValueSink {
+public record AnalysedListing(List<FieldTokens> tokens, List<Numbers> numbers) {
+  private static final Codec<AnalysedListing> CODEC = Codec.of(AnalysedListing.class);
+
   /** One field's stored numbers or encoded points, in the order given. */
-  public record Numbers(String field, boolean points, LongArrayList values) {}
+  public record Numbers(String field, boolean points, long[] values) {}
 
-  private final Map<String, FieldTokens> tokens = new HashMap<>();
-  private final Map<String, Numbers> numbers = new HashMap<>();
-
-  AnalysedListing() {}
-
-  /** The text and keyword fields that have a value. */
-  public Collection<FieldTokens> tokens() {
-    return tokens.values();
+  /**
+   * Gives no bytes if they would be several times the source's, as with n-grams. Each member then
+   * analyses the source, and no message or queue holds much more than clients have sent.
+   */
+  byte[] pack(int sourceBytes) {
+    byte[] packed = CODEC.encode(this);
+    return packed.length > 3L * sourceBytes + 512 ? new byte[0] : packed;
   }
 
-  public Collection<Numbers> numbers() {
-    return numbers.values();
+  static AnalysedListing unpack(byte[] packed) {
+    return CODEC.decode(packed);
   }
 
-  @Override
-  public void text(String field, Analyzer analyzer, String text) {
-    FieldTokens into = tokens.computeIfAbsent(field, _ -> new FieldTokens(field, true, text));
-    into.endValue(Tokens.forEachPositioned(analyzer, text, into::add));
-  }
-
-  @Override
-  public void term(String field, FieldType.Exact type, String term) {
-    tokens
-        .computeIfAbsent(field, _ -> new FieldTokens(field, false, term))
-        .add(new BytesRef(term), 1);
-  }
-
-  @Override
-  public void number(String field, long stored) {
-    add(field, false, stored);
-  }
-
-  @Override
-  public void point(String field, GeoPoint point) {
-    long latitude = GeoEncodingUtils.encodeLatitude(point.latitude());
-    int longitude = GeoEncodingUtils.encodeLongitude(point.longitude());
-    add(field, true, latitude << 32 | Integer.toUnsignedLong(longitude));
-  }
-
-  private void add(String field, boolean points, long value) {
-    numbers
-        .computeIfAbsent(field, _ -> new Numbers(field, points, new LongArrayList(1)))
-        .values
-        .add(value);
+  public PlacementWords words() {
+    return new PlacementWords(tokens);
   }
 }

@@ -1,91 +1,55 @@
 package io.evenkeel.schema;
 
-import io.evenkeel.wire.Hashes;
-import org.apache.lucene.util.ArrayUtil;
+import io.evenkeel.wire.ByteReader;
 import org.apache.lucene.util.BytesRef;
 
-/** The terms that one listing has in one text or keyword field, in order. */
-public final class FieldTokens {
-  private static final int USUAL_WORD_BYTES = 5;
+/**
+ * The terms that one listing has in one text or keyword field. Its arrays must not be changed.
+ *
+ * @param terms how many are distinct
+ * @param spellings those, in order of first appearance: see {@link DistinctTerms}
+ * @param size how many tokens there are. A keyword counts once
+ * @param order for text, an unsigned number for each token: its term's index plus one. A token that
+ *     does not come one position after the last has {@link #GAP} and its increment before that
+ */
+public record FieldTokens(
+    String field, Kind kind, int terms, byte[] spellings, int size, byte[] order) {
+  static final int GAP = 0;
 
-  private final String field;
-  private final boolean text;
-  private byte[] bytes;
-  private int[] ends;
-  private int[] increments;
-  private long[] hashes;
-  private int size;
-  private int skipped;
-
-  FieldTokens(String field, boolean text, String firstValue) {
-    this.field = field;
-    this.text = text;
-    int expected = text ? firstValue.length() / USUAL_WORD_BYTES + 1 : 1;
-    bytes = new byte[firstValue.length() + Long.BYTES];
-    ends = new int[expected];
-    increments = new int[expected];
-    hashes = new long[expected];
+  /** What a field's terms are. */
+  public enum Kind {
+    /** They have positions and frequencies. */
+    TEXT,
+    KEYWORD,
+    /** They are searched as keywords are, but are no placement words. */
+    OTHER_EXACT
   }
 
-  /** A field of one keyword. */
-  public static FieldTokens keyword(String field, String value) {
-    var tokens = new FieldTokens(field, false, value);
+  /** A field of one term. */
+  public static FieldTokens exact(String field, String value) {
+    var tokens = new TokenCollector(field, Kind.OTHER_EXACT, value);
     tokens.add(new BytesRef(value), 1);
-    return tokens;
+    return tokens.finish();
   }
 
-  void add(BytesRef term, int increment) {
-    int start = start(size);
-    if (size == ends.length) {
-      ends = ArrayUtil.grow(ends);
-      increments = ArrayUtil.growExact(increments, ends.length);
-      hashes = ArrayUtil.growExact(hashes, ends.length);
-    }
-    bytes = ArrayUtil.grow(bytes, start + term.length);
-    System.arraycopy(term.bytes, term.offset, bytes, start, term.length);
-    ends[size] = start + term.length;
-    increments[size] = increment + skipped;
-    hashes[size++] = Hashes.of(term.bytes, term.offset, term.length);
-    skipped = 0;
-  }
-
-  void endValue(int trailingPositions) {
-    skipped += trailingPositions + LuceneLayout.GAP_BETWEEN_VALUES;
-  }
-
-  public String field() {
-    return field;
-  }
-
-  /** Whether the terms have positions and frequencies. If not, they are keywords. */
   public boolean isText() {
-    return text;
+    return kind == Kind.TEXT;
   }
 
-  public int size() {
-    return size;
-  }
-
-  /** Every term's UTF-8 bytes, end to end. The array must not be changed. */
-  public byte[] bytes() {
-    return bytes;
-  }
-
-  public int start(int token) {
-    return token == 0 ? 0 : ends[token - 1];
-  }
-
-  public int end(int token) {
-    return ends[token];
-  }
-
-  /** {@code Hashes.of} the token's term. */
-  public long hash(int token) {
-    return hashes[token];
-  }
-
-  /** How many positions the token comes after the one before it. */
-  public int increment(int token) {
-    return increments[token];
+  /**
+   * Writes a text's tokens in order, and returns where they end. A token that does not come one
+   * position after the last is preceded by -1 less its increment.
+   *
+   * @param numbers what to write for each distinct term
+   * @param out with room for two entries a token
+   */
+  public int writeTokens(int[] numbers, int[] out, int from) {
+    var in = new ByteReader(order);
+    int end = from;
+    while (in.remaining() > 0) {
+      int code = (int) in.readUnsigned();
+      out[end++] = code == GAP ? -1 - (int) in.readUnsigned() : numbers[code - 1];
+    }
+    return end;
   }
 }

@@ -30,9 +30,14 @@ public final class Schema {
    * A listing that passed its check.
    *
    * @param words the hashes of its placement words
+   * @param analysis its {@link AnalysedListing}, packed
    * @param newFields mappings that the index must gain before the listing is written
    */
-  public record Checked(long[] words, @Nullable JsonNode newFields) {}
+  public record Checked(long[] words, byte[] analysis, @Nullable JsonNode newFields) {
+    private Checked(byte[] source, AnalysedListing analysed, @Nullable JsonNode newFields) {
+      this(analysed.words().hashes(), analysed.pack(source.length), newFields);
+    }
+  }
 
   private final String text;
   private final ObjectNode definition;
@@ -154,32 +159,32 @@ public final class Schema {
 
   /** Checks a listing, and throws a 400 that names the cause if it cannot be indexed. */
   public Checked check(byte[] source) {
-    var words = WordCollector.ofHashes();
+    var values = new ValueCollector();
     var unknown =
         new DynamicFields(definition.path("mappings").path("date_detection").asBoolean(true));
-    new ListingReader(this, Integer.MAX_VALUE, words, unknown).read(root, parseSource(source));
+    new ListingReader(this, Integer.MAX_VALUE, values, unknown).read(root, parseSource(source));
     JsonNode newFields = unknown.inferred();
     if (newFields == null) {
-      return new Checked(words.hashes(), null);
+      return new Checked(source, values.finish(), null);
     }
     // Checked under its new fields too, so that a bad listing never changes the mapping.
     Schema grown = new Schema(merged(newFields, 0));
-    return new Checked(grown.wordHashes(source, Integer.MAX_VALUE), newFields);
+    return new Checked(source, grown.analyse(source, Integer.MAX_VALUE), newFields);
   }
 
   /** What the search index holds of a listing that was checked at {@code mappingVersion}. */
   public AnalysedListing analyse(byte[] source, int mappingVersion) {
-    return read(source, mappingVersion, new AnalysedListing());
+    return read(source, mappingVersion, new ValueCollector()).finish();
+  }
+
+  /** The same, from the {@linkplain Checked#analysis check's analysis} unless that is empty. */
+  public AnalysedListing analyse(byte[] source, int mappingVersion, byte[] analysis) {
+    return analysis.length > 0 ? AnalysedListing.unpack(analysis) : analyse(source, mappingVersion);
   }
 
   /** The hashes of the distinct placement words of a checked listing. */
   public long[] wordHashes(byte[] source, int mappingVersion) {
-    return read(source, mappingVersion, WordCollector.ofHashes()).hashes();
-  }
-
-  /** The same with their spellings. */
-  public PlacementWords words(byte[] source, int mappingVersion) {
-    return read(source, mappingVersion, WordCollector.ofWords()).words();
+    return analyse(source, mappingVersion).words().hashes();
   }
 
   /** The strings that a listing gives to each text and keyword field, copies included. */

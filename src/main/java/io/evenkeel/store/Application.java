@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Application {
   private final RecordStore store;
   private final int group;
-  private final List<Entry> entries;
+  private final List<LiveEntry> entries;
   private final List<List<Change>> changes = new ArrayList<>();
   private final List<Disk.Step> steps = new ArrayList<>();
   private final Map<ListingId, Change> latest = new HashMap<>();
@@ -27,7 +27,7 @@ final class Application {
   private long moved;
 
   /** The store must show exactly that state. */
-  Application(RecordStore store, int group, GroupState state, List<Entry> entries) {
+  Application(RecordStore store, int group, GroupState state, List<LiveEntry> entries) {
     this.store = store;
     this.entries = entries;
     this.group = group;
@@ -48,7 +48,8 @@ final class Application {
     return changes;
   }
 
-  private void add(Entry entry) {
+  private void add(LiveEntry live) {
+    Entry entry = live.entry();
     for (Marks.Counter counter : marks.counters()) {
       if (!entry.marks().has(counter.indexId())) {
         discardListings(counter.indexId());
@@ -63,7 +64,7 @@ final class Application {
     }
     var made = new ArrayList<Change>(entry.edits().size());
     for (Edit edit : entry.edits()) {
-      made.add(apply(edit));
+      made.add(apply(edit, live.analysis(made.size())));
     }
     changes.add(made);
   }
@@ -84,7 +85,7 @@ final class Application {
     }
   }
 
-  private Change apply(Edit edit) {
+  private Change apply(Edit edit, byte[] analysis) {
     byte[] key = Keys.listing(group, edit.indexId(), edit.hash(), edit.id());
     Listing before = before(edit, key);
     Listing after = edit.applyTo(before);
@@ -106,7 +107,7 @@ final class Application {
         moved++;
       }
     }
-    var change = new Change(before, after);
+    var change = new Change(before, after, analysis);
     latest.put(change.latest().fullId(), change);
     return change;
   }

@@ -8,8 +8,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param before null if the id was not stored
  * @param after null when a tombstone is forgotten
+ * @param analysis the router's analysis of {@code after}, or {@link #UNANALYSED}. It is never
+ *     stored, so a move lacks it, and so does a write that was read back from a log
  */
-public record Change(@Nullable Listing before, @Nullable Listing after) {
+public record Change(@Nullable Listing before, @Nullable Listing after, byte[] analysis) {
+  @SuppressWarnings("MutablePublicArray") // It is empty.
+  public static final byte[] UNANALYSED = {};
+
+  public Change(@Nullable Listing before, @Nullable Listing after) {
+    this(before, after, UNANALYSED);
+  }
+
   /** Whichever side exists, the later if both do: the place to read the id and its hash from. */
   public Listing latest() {
     return after != null ? after : Objects.requireNonNull(before);

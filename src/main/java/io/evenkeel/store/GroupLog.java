@@ -35,7 +35,7 @@ public final class GroupLog {
   private final PendingEdits pending = new PendingEdits();
   private final Receipts receipts;
   private final RecentEdits recent;
-  private final List<Entry> tail = new ArrayList<>();
+  private final List<LiveEntry> tail = new ArrayList<>();
   private volatile GroupState state;
   private volatile long committed;
   private LogPoint start;
@@ -96,7 +96,7 @@ public final class GroupLog {
         if (entry.position() != last().position() + 1) {
           throw lacks(last().position() + 1);
         }
-        hold(entry);
+        hold(LiveEntry.unanalysed(entry));
       }
     }
     durable = last().position();
@@ -126,16 +126,17 @@ public final class GroupLog {
   }
 
   public LogPoint last() {
-    return tail.isEmpty() ? state.applied() : tail.getLast().point();
+    return tail.isEmpty() ? state.applied() : tail.getLast().entry().point();
   }
 
   public Marks lastMarks() {
-    return tail.isEmpty() ? state.marks() : tail.getLast().marks();
+    return tail.isEmpty() ? state.marks() : tail.getLast().entry().marks();
   }
 
   /** The last position that is applied, or that has edits waiting to be. */
   public long lastEdited() {
     return tail.reversed().stream()
+        .map(LiveEntry::entry)
         .filter(entry -> !entry.edits().isEmpty())
         .mapToLong(Entry::position)
         .findFirst()
@@ -151,11 +152,11 @@ public final class GroupLog {
     if (position == applied()) {
       return state.applied();
     }
-    return position == start.position() ? start : entry(position).point();
+    return position == start.position() ? start : entry(position).entry().point();
   }
 
   /** The entry at a position after the start, up to the last. */
-  public Entry entry(long position) {
+  public LiveEntry entry(long position) {
     if (position > applied()) {
       return tail.get((int) (position - applied() - 1));
     }
@@ -163,7 +164,7 @@ public final class GroupLog {
     if (bytes == null) {
       throw lacks(position);
     }
-    return store.decode(RecordStore.ENTRY, bytes);
+    return LiveEntry.unanalysed(store.decode(RecordStore.ENTRY, bytes));
   }
 
   private StoreException lacks(long position) {
@@ -200,7 +201,8 @@ public final class GroupLog {
   }
 
   /** Adds an entry after the committed ones, in place of any at its position or later. */
-  public void append(Entry entry) {
+  public void append(LiveEntry live) {
+    Entry entry = live.entry();
     long position = entry.position();
     if (position <= committed || position > last().position() + 1) {
       throw new IllegalStateException(
@@ -210,7 +212,7 @@ public final class GroupLog {
     if (replaces) {
       truncateFrom(position);
     }
-    hold(entry);
+    hold(live);
     int truncationsThen = truncations;
     store
         .disk()
@@ -252,13 +254,14 @@ public final class GroupLog {
     if (applying || closed || committed == applied()) {
       return;
     }
-    var entries = new ArrayList<Entry>();
+    var entries = new ArrayList<LiveEntry>();
     long bytes = 0;
-    for (Entry entry : tail.subList(0, (int) (committed - applied()))) {
+    for (LiveEntry live : tail.subList(0, (int) (committed - applied()))) {
+      Entry entry = live.entry();
       if (entry.marks().mapVersion() > mapVersion || bytes > APPLIED_AT_ONCE_BYTES) {
         break;
       }
-      entries.add(entry);
+      entries.add(live);
       bytes += entry.bytes();
       if (stop != null && stop.position == entry.position()) {
         break;
@@ -269,7 +272,7 @@ public final class GroupLog {
       bytesAfterNextStart += bytes;
       var application = new Application(store, group, state, entries);
       // Knowing that an epoch has committed spares a recovery the wait for old leases.
-      boolean sync = entries.getLast().point().epoch() != state.applied().epoch();
+      boolean sync = entries.getLast().entry().point().epoch() != state.applied().epoch();
       store
           .disk()
           .submit(
@@ -280,8 +283,8 @@ public final class GroupLog {
   }
 
   private void finish(GroupState newState, List<List<Change>> changes) {
-    List<Entry> done = tail.subList(0, changes.size());
-    List<LogPoint> points = done.stream().map(Entry::point).toList();
+    List<LiveEntry> done = tail.subList(0, changes.size());
+    List<LogPoint> points = done.stream().map(live -> live.entry().point()).toList();
     done.forEach(entry -> release(entry, true));
     done.clear();
     state = newState;
@@ -334,16 +337,18 @@ public final class GroupLog {
     closed = true;
   }
 
-  private void hold(Entry entry) {
-    tail.add(entry);
-    tailBytes += entry.bytes();
+  private void hold(LiveEntry live) {
+    Entry entry = live.entry();
+    tail.add(live);
+    tailBytes += live.bytes();
     recent.add(entry);
     pending.add(entry);
     receipts.logged(entry);
   }
 
-  private void release(Entry entry, boolean applied) {
-    tailBytes -= entry.bytes();
+  private void release(LiveEntry live, boolean applied) {
+    Entry entry = live.entry();
+    tailBytes -= live.bytes();
     pending.remove(entry, applied);
     receipts.unlogged(entry, applied);
   }

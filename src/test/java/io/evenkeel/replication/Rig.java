@@ -165,7 +165,15 @@ final class Rig {
 
   WriteOp op(String id, String text, Condition condition) {
     return new WriteOp(
-        WriteOp.Kind.INDEX, indexId(), 1, id, text.getBytes(UTF_8), new long[0], condition, false);
+        WriteOp.Kind.INDEX,
+        indexId(),
+        1,
+        id,
+        text.getBytes(UTF_8),
+        new long[0],
+        new byte[0],
+        condition,
+        false);
   }
 
   WriteOp op(String id, String text) {

@@ -25,7 +25,15 @@ class VersionsTest {
     byte[] source = "created".getBytes(UTF_8);
     return rig.write(
         new WriteOp(
-            WriteOp.Kind.CREATE, rig.indexId(), 1, id, source, new long[0], Condition.NONE, false));
+            WriteOp.Kind.CREATE,
+            rig.indexId(),
+            1,
+            id,
+            source,
+            new long[0],
+            new byte[0],
+            Condition.NONE,
+            false));
   }
 
   private static void assertConflict(WriteResult result, String reason) {

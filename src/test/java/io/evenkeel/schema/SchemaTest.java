@@ -2,6 +2,7 @@ package io.evenkeel.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -188,7 +189,7 @@ class SchemaTest {
     byte[] listing =
         bytes("{'title':'Night nurse','body':'nurse, NURSE, café','city':'Austin','remote':true}");
     List<String> words = new ArrayList<>();
-    PlacementWords found = JOBS.words(listing, 0);
+    PlacementWords found = JOBS.analyse(listing, 0).words();
     for (int i = 0; i < found.hashes().length; i++) {
       words.add(new String(found.spelling(i), UTF_8));
     }
@@ -197,6 +198,36 @@ class SchemaTest {
     assertThat(JOBS.check(listing).words())
         .isEqualTo(found.hashes())
         .isEqualTo(words.stream().mapToLong(Hashes::of).toArray());
+  }
+
+  @Test
+  void theChecksAnalysisIsWhatAMemberWouldFindInTheSource() {
+    byte[] listing =
+        bytes(
+            "{'title':['a b a','c'],'body':'%s','city':['X','Y','X'],'remote':true}"
+                .formatted("é".repeat(200)));
+    byte[] analysis = JOBS.check(listing).analysis();
+
+    assertThat(JOBS.analyse(bytes("not read"), 0, analysis))
+        .usingRecursiveComparison()
+        .isEqualTo(JOBS.analyse(listing, 0));
+  }
+
+  @Test
+  void anAnalysisFarLargerThanItsSourceIsNotSent() {
+    Schema schema =
+        define(
+            """
+            {'settings':{'analysis':{'analyzer':{'grams':{'tokenizer':'grams'}},
+              'tokenizer':{'grams':{'type':'ngram','min_gram':7,'max_gram':8}}}},
+             'mappings':{'properties':{'t':{'type':'text','analyzer':'grams'}}}}\
+            """);
+    String text = IntStream.range(0, 500).mapToObj(Integer::toString).collect(joining());
+    byte[] listing = bytes("{'t':'" + text + "'}");
+    byte[] analysis = schema.check(listing).analysis();
+
+    assertThat(analysis).isEmpty();
+    assertThat(schema.analyse(listing, 0, analysis).tokens().getFirst().size()).isGreaterThan(2000);
   }
 
   @Test

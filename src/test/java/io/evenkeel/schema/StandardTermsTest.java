@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.document.Field;
@@ -66,9 +67,14 @@ class StandardTermsTest {
         plain.addDocument(fields);
         byte[] source = StrictJson.MAPPER.writeValueAsBytes(Map.of("t", values));
         FieldTokens fast = schema.analyse(source, 0).tokens().iterator().next();
-        for (int i = 0, position = -1; i < fast.size(); i++) {
-          position += fast.increment(i);
-          var term = new BytesRef(fast.bytes(), fast.start(i), fast.end(i) - fast.start(i));
+        var terms = new DistinctTerms();
+        terms.read(fast);
+        int[] tokens = new int[2 * fast.size()];
+        int end = fast.writeTokens(IntStream.range(0, fast.terms()).toArray(), tokens, 0);
+        for (int i = 0, position = -1; i < end; i++) {
+          position += tokens[i] < 0 ? -1 - tokens[i++] : 1;
+          int start = terms.start(tokens[i]);
+          var term = new BytesRef(fast.spellings(), start, terms.end(tokens[i]) - start);
           contents.add(term + " in " + listing + " at " + position);
         }
       }

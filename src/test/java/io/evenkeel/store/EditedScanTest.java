@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 class EditedScanTest {
   private static final int GROUP = 3;
   private static final long INDEX = 7;
-  private static final Marks MARKS = new Marks(1, INDEX, 9, 4, 0);
+  private static final Marks MARKS = new Marks(1, List.of(new Marks.Counter(INDEX, 9)), 4, 0);
 
   @TempDir Path folder;
   private RecordStore store;
@@ -30,7 +30,12 @@ class EditedScanTest {
     }
     var steps =
         new ArrayList<>(
-            new Application(store, GROUP, GroupState.EMPTY, entries.subList(0, 5)).batch());
+            new Application(
+                    store,
+                    GROUP,
+                    GroupState.EMPTY,
+                    entries.stream().limit(5).map(LiveEntry::unanalysed).toList())
+                .batch());
     steps.add(RecordStore.put(Keys.of(GROUP, Keys.LOG_START), RecordStore.POINT.encode(at(2))));
     for (Entry entry : entries.subList(2, 6)) {
       byte[] key = Keys.entry(GROUP, entry.position());

@@ -46,7 +46,7 @@ public final class Delta {
     rows[ROW * slot + SEQ_NO] = listing.seqNo();
     rows[ROW * slot + STAMP] = Identity.stamp(listing);
     rows[ROW * slot + ROLE] = placeOf(new Role(group, listing.owner()));
-    add(slot, FieldTokens.keyword(LuceneLayout.ID, listing.id()));
+    add(slot, FieldTokens.exact(LuceneLayout.ID, listing.id()));
     for (FieldTokens tokens : values.tokens()) {
       add(slot, tokens);
     }

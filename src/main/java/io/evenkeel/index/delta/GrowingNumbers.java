@@ -1,6 +1,5 @@
 package io.evenkeel.index.delta;
 
-import com.carrotsearch.hppc.LongArrayList;
 import io.evenkeel.index.segment.Balls;
 import io.evenkeel.index.segment.NumberField;
 import java.util.Arrays;
@@ -19,15 +18,15 @@ final class GrowingNumbers {
   }
 
   /** Takes the values of a slot that is above all earlier ones, and returns the bytes they take. */
-  long add(int slot, LongArrayList given) {
+  long add(int slot, long[] given) {
     int start = starts[slots];
-    int end = start + given.size();
+    int end = start + given.length;
     starts = ArrayUtil.grow(starts, slot + 2);
     Arrays.fill(starts, slots + 1, slot + 1, start);
     starts[slot + 1] = end;
     slots = slot + 1;
     values = ArrayUtil.grow(values, end);
-    System.arraycopy(given.buffer, 0, values, start, given.size());
+    System.arraycopy(given, 0, values, start, given.length);
     Arrays.sort(values, start, end);
     if (points) {
       coordinates = ArrayUtil.grow(coordinates, 3 * end);
@@ -35,7 +34,7 @@ final class GrowingNumbers {
         Balls.locate(values[index], coordinates, 3 * index);
       }
     }
-    return given.size() * (points ? 20L : 8L);
+    return given.length * (points ? 20L : 8L);
   }
 
   NumberField view() {

@@ -2,6 +2,7 @@ package io.evenkeel.index.delta;
 
 import io.evenkeel.index.segment.KeywordNotes;
 import io.evenkeel.index.segment.TermField;
+import io.evenkeel.schema.DistinctTerms;
 import io.evenkeel.schema.FieldTokens;
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
@@ -15,7 +16,7 @@ final class GrowingTerms {
   static final int PRESENT = 0;
 
   private static final int BYTES_PER_TERM = 64;
-  private static final int TOKENS_AT_ONCE = 512;
+  private static final int TERMS_AT_ONCE = 512;
 
   private final boolean text;
   private final Dictionary dictionary = new Dictionary();
@@ -23,6 +24,11 @@ final class GrowingTerms {
   private final KeywordNotes notes = new KeywordNotes();
 
   private final Links links = new Links();
+  private final DistinctTerms given = new DistinctTerms();
+
+  /** The number of each of the given terms. */
+  private int[] numbers = {};
+
   private int presentTail;
   private int[] tokens = {};
   private int[] starts = {0};
@@ -36,63 +42,73 @@ final class GrowingTerms {
   }
 
   /** Takes the terms of a slot that is above all earlier ones, and returns the bytes they take. */
-  long add(int slot, FieldTokens given) {
+  long add(int slot, FieldTokens field) {
     long bytesBefore = bytes();
-    int start = starts[slots];
-    int end = start;
-    tokens = room(tokens, start + 2 * given.size() + 1);
-    int terms = 0;
-    int length = 0;
-    for (int i = 0; i < given.size(); i++) {
-      if (i % TOKENS_AT_ONCE == 0) {
-        prepare(given, i, Math.min(given.size(), i + TOKENS_AT_ONCE), end);
-      }
-      int cell = dictionary.cellOf(given.bytes(), given.start(i), given.end(i), given.hash(i));
-      int number = dictionary.numberIn(cell);
-      if (number == TermField.NO_TERM) {
-        number = dictionary.add(cell, given.bytes(), given.start(i), given.end(i), given.hash(i));
-      }
-      int tail = dictionary.noteIn(cell);
-      if (!text && links.endsWith(tail, slot)) {
-        continue; // A keyword counts once.
-      }
-      dictionary.setNote(cell, links.add(number + 1, tail, slot));
-      terms++;
-      if (given.increment(i) != 1) {
-        tokens[end++] = TermField.gap(given.increment(i));
-      }
-      tokens[end++] = number;
-      length += Math.min(1, given.increment(i));
+    given.read(field);
+    numbers = ArrayUtil.growNoCopy(numbers, field.terms() + 1);
+    for (int from = 0; from < field.terms(); from += TERMS_AT_ONCE) {
+      int to = Math.min(field.terms(), from + TERMS_AT_ONCE);
+      prepare(from, to);
+      link(slot, field.spellings(), from, to);
     }
+    int start = starts[slots];
+    tokens = room(tokens, start + 2 * field.size() + 1);
+    int end = start + field.size();
+    if (text) {
+      end = field.writeTokens(numbers, tokens, start);
+    } else {
+      System.arraycopy(numbers, 0, tokens, start, field.size());
+    }
+    int length = field.size() - (end - start > field.size() ? stacked(start, end) : 0);
     if (end == start) {
       tokens[end++] = TermField.gap(1);
     }
     links.reserve(PRESENT + 1, 1);
     presentTail = links.add(PRESENT, presentTail, slot);
     finish(slot, end, text ? SmallFloat.intToByte4(length) : 1);
-    totals = new TermField.Totals(totals.listings() + Math.min(1, terms), totals.tokens() + terms);
+    totals =
+        new TermField.Totals(
+            totals.listings() + Math.min(1, field.size()), totals.tokens() + field.size());
     return bytes() - bytesBefore;
   }
 
-  /**
-   * Makes room for some tokens' terms, and brings them into the cache. For that it uses the place
-   * where their numbers will go, from {@code start} on.
-   */
-  private void prepare(FieldTokens given, int from, int to, int start) {
+  /** Makes room for some of the given terms, and brings them into the cache. */
+  private void prepare(int from, int to) {
     dictionary.reserve(to - from);
     links.reserve(dictionary.size() + to - from + 2, to - from);
-    int end = start + to - from;
     int sum = 0;
-    for (int at = start; at < end; at++) {
-      tokens[at] = dictionary.likelyNumber(given.hash(from + at - start));
+    for (int i = from; i < to; i++) {
+      numbers[i] = dictionary.likelyNumber(given.hash(i));
     }
-    for (int at = start; at < end; at++) {
-      sum += dictionary.start(tokens[at]);
+    for (int i = from; i < to; i++) {
+      sum += dictionary.start(numbers[i]);
     }
-    for (int at = start; at < end; at++) {
-      sum += dictionary.touch(tokens[at]);
+    for (int i = from; i < to; i++) {
+      sum += dictionary.touch(numbers[i]);
     }
-    tokens[end] = sum; // This keeps the compiler from dropping the reads.
+    numbers[to] = sum; // This keeps the compiler from dropping the reads.
+  }
+
+  /** Numbers some of the given terms, and puts the slot in their chains. */
+  private void link(int slot, byte[] spellings, int from, int to) {
+    for (int i = from; i < to; i++) {
+      int cell = dictionary.cellOf(spellings, given.start(i), given.end(i), given.hash(i));
+      int number = dictionary.numberIn(cell);
+      if (number == TermField.NO_TERM) {
+        number = dictionary.add(cell, spellings, given.start(i), given.end(i), given.hash(i));
+      }
+      dictionary.setNote(cell, links.add(number + 1, dictionary.noteIn(cell), slot));
+      numbers[i] = number;
+    }
+  }
+
+  /** How many tokens share a position with the one before, and so add nothing to the length. */
+  private int stacked(int start, int end) {
+    int count = 0;
+    for (int at = start; at < end; at++) {
+      count += tokens[at] == TermField.gap(0) ? 1 : 0;
+    }
+    return count;
   }
 
   boolean has(BytesRef term, long hash) {

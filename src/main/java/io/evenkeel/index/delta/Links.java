@@ -76,12 +76,6 @@ final class Links {
     return link << 6 | word;
   }
 
-  /** Whether the chain with that tail has the slot, which is the newest. */
-  boolean endsWith(int tail, int slot) {
-    return (tail & (Slots.WORDS - 1)) == Slots.wordOf(slot)
-        && (slots[tail >>> 6] >>> slot & 1) != 0;
-  }
-
   int first(int chain) {
     return firsts[chain] < count ? firsts[chain] : NONE;
   }

@@ -26,7 +26,6 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.apache.datasketches.frequencies.FrequentLongsSketch;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -158,7 +157,9 @@ public final class ShareCounter {
       for (Change change : committed) {
         if (change.latest().indexId() == indexId()) {
           Listing after = servedOrNull(change.after(), share.generation);
-          long[] gained = count(group, servedOrNull(change.before(), share.generation), after);
+          long[] gained =
+              count(
+                  group, servedOrNull(change.before(), share.generation), after, change.analysis());
           if (after != null && !change.isMove()) {
             sketch(gained);
           }
@@ -228,7 +229,11 @@ public final class ShareCounter {
     long published = group < map.groups().size() ? map.group(group).generation() : 0;
     if (published > share.generation && !toRecount.contains(group)) {
       for (Listing listing : share.moving.values()) {
-        count(group, servedOrNull(listing, share.generation), servedOrNull(listing, published));
+        count(
+            group,
+            servedOrNull(listing, share.generation),
+            servedOrNull(listing, published),
+            Change.UNANALYSED);
       }
       share.generation = published;
       share.moving.values().removeIf(listing -> listing.owner().generation() <= published);
@@ -251,7 +256,8 @@ public final class ShareCounter {
   }
 
   /** Replaces one served listing by another. Either may be absent. Returns the words gained. */
-  private long[] count(int group, @Nullable Listing before, @Nullable Listing after) {
+  private long[] count(
+      int group, @Nullable Listing before, @Nullable Listing after, byte[] analysis) {
     if ((before != null && after != null)
         ? before.seqNo() == after.seqNo()
         : Objects.equals(before, after)) {
@@ -259,12 +265,18 @@ public final class ShareCounter {
     }
     changes++;
     // An edit keeps most of its words, and their counts are left alone.
-    var lost = LongHashSet.from(wordsOf(before).hashes());
-    PlacementWords words = wordsOf(after);
+    var lost = LongHashSet.from(wordsOf(before, Change.UNANALYSED).hashes());
+    PlacementWords words = wordsOf(after, analysis);
     long[] hashes = words.hashes();
-    int[] gainedAt =
-        IntStream.range(0, hashes.length).filter(i -> !lost.remove(hashes[i])).toArray();
-    long[] gained = Arrays.stream(gainedAt).mapToLong(i -> hashes[i]).toArray();
+    int[] gainedAt = new int[hashes.length];
+    long[] found = new long[hashes.length];
+    int size = 0;
+    for (int i = 0; i < hashes.length; i++) {
+      gainedAt[size] = i;
+      found[size] = hashes[i];
+      size += lost.isEmpty() || !lost.remove(hashes[i]) ? 1 : 0;
+    }
+    long[] gained = Arrays.copyOf(found, size);
     for (long word : lost.toArray()) {
       counts.remove(group, word);
     }
@@ -277,10 +289,12 @@ public final class ShareCounter {
     return gained;
   }
 
-  private PlacementWords wordsOf(@Nullable Listing listing) {
+  private PlacementWords wordsOf(@Nullable Listing listing, byte[] analysis) {
     byte[] source = listing == null ? null : listing.source();
     return listing != null && source != null && index != null
-        ? Schema.parse(index.definition()).words(source, listing.mappingVersion())
+        ? Schema.parse(index.definition())
+            .analyse(source, listing.mappingVersion(), analysis)
+            .words()
         : PlacementWords.NONE;
   }
 
@@ -352,7 +366,7 @@ public final class ShareCounter {
       if (listing.mappingVersion() > index.mappingVersion()) {
         return false;
       }
-      count(group, null, servedOrNull(listing, share.generation));
+      count(group, null, servedOrNull(listing, share.generation), Change.UNANALYSED);
       if (concerns(listing) && isMoving(share, listing)) {
         share.moving.putIfAbsent(listing.id(), listing);
       }

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Cuts one call's writes into parts by group, and sends each group's parts one after another. */
 final class Bulk {
-  private static final long PART_BYTES = 256 << 10;
+  private static final long PART_BYTES = 384 << 10;
 
   /** A leader may take only the start of a part, and is then sent no more than it may take next. */
   private static final int LEAST_WRITES = 64;
@@ -101,6 +101,10 @@ final class Bulk {
 
   private static long bytes(WriteOp op) {
     byte[] source = op.source();
-    return 64 + op.id().length() + 8L * op.words().length + (source == null ? 0 : source.length);
+    return 64
+        + op.id().length()
+        + 8L * op.words().length
+        + op.analysis().length
+        + (source == null ? 0 : source.length);
   }
 }

@@ -10,6 +10,7 @@ import io.evenkeel.replication.member.Member;
 import io.evenkeel.store.Entry;
 import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.IndexProgress;
+import io.evenkeel.store.LiveEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,22 +49,23 @@ public final class Follower {
   /** Applied entries cannot be undone, so the leader's log must agree on the last of them. */
   private void skipApplied(Append append) {
     GroupLog log = member.log();
-    List<Entry> entries = append.entries();
+    List<LiveEntry> entries = append.entries();
     long known = log.applied() - append.previous().position();
     if (known > entries.size()) {
       if (matched < log.applied()) {
         complain(append, log.applied());
       }
-    } else if (entries.get((int) known - 1).point().equals(log.pointAt(log.applied()))) {
+    } else if (entries.get((int) known - 1).entry().point().equals(log.pointAt(log.applied()))) {
       accept(append, entries.subList((int) known, entries.size()), log.applied());
     } else {
       complain(append, Mismatch.NOWHERE);
     }
   }
 
-  private void accept(Append append, List<Entry> entries, long after) {
+  private void accept(Append append, List<LiveEntry> entries, long after) {
     GroupLog log = member.log();
-    for (Entry entry : entries) {
+    for (LiveEntry live : entries) {
+      Entry entry = live.entry();
       long position = entry.position();
       if (position > log.last().position() || !log.pointAt(position).equals(entry.point())) {
         if (position <= log.committed()) {
@@ -71,7 +73,7 @@ public final class Follower {
           complain(append, Mismatch.NOWHERE);
           return;
         }
-        log.append(entry);
+        log.append(live);
       }
     }
     matched = Math.max(matched, after + entries.size());

@@ -16,6 +16,7 @@ import io.evenkeel.replication.moves.Upkeep;
 import io.evenkeel.store.Edit;
 import io.evenkeel.store.Entry;
 import io.evenkeel.store.GroupLog;
+import io.evenkeel.store.LiveEntry;
 import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.Marks;
 import io.evenkeel.store.Receipt;
@@ -159,8 +160,12 @@ public final class Leader implements Leading {
 
   @Override
   public void append(Marks marks, List<Edit> edits, @Nullable Receipt receipt) {
+    append(marks, edits, receipt, List.of());
+  }
+
+  void append(Marks marks, List<Edit> edits, @Nullable Receipt receipt, List<byte[]> analyses) {
     var point = new LogPoint(member.group().epoch(), log.last().position() + 1);
-    log.append(new Entry(point, marks, edits, receipt));
+    log.append(new LiveEntry(new Entry(point, marks, edits, receipt), analyses));
     flushSoon();
   }
 

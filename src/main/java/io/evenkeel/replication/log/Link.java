@@ -13,9 +13,9 @@ import io.evenkeel.replication.catchup.CopySender;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
 import io.evenkeel.replication.member.StallWatch;
-import io.evenkeel.store.Entry;
 import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.IndexProgress;
+import io.evenkeel.store.LiveEntry;
 import io.evenkeel.store.LogPoint;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
@@ -130,7 +130,7 @@ final class Link {
       return;
     }
     LogPoint previous = log.pointAt(sent);
-    var entries = new ArrayList<Entry>();
+    var entries = new ArrayList<LiveEntry>();
     for (long bytes = 0; withEntries && bytes < BATCH_BYTES && sent < log.last().position(); ) {
       entries.add(log.entry(++sent));
       bytes += entries.getLast().bytes();

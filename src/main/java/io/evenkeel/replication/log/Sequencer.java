@@ -29,6 +29,7 @@ final class Sequencer {
   private final int[] candidates;
   private final Map<String, Listing> written = new HashMap<>();
   private final List<Edit> edits = new ArrayList<>();
+  private final List<byte[]> analyses = new ArrayList<>();
   private long replacedBytes;
   private Marks marks;
 
@@ -64,7 +65,7 @@ final class Sequencer {
       return null;
     }
     var receipt = new Receipt(part.request(), List.copyOf(items));
-    leader.append(sequencer.marks, sequencer.edits, receipt);
+    leader.append(sequencer.marks, sequencer.edits, receipt, sequencer.analyses);
     return receipt;
   }
 
@@ -98,6 +99,7 @@ final class Sequencer {
     marks = marks.withNextSeqNo(op.indexId(), after.seqNo() + 1);
     written.put(op.id(), after);
     edits.add(new Edit.Write(after, before == null));
+    analyses.add(op.analysis());
     return new Receipt.Item(
         Versions.fate(op, before), after.version(), after.seqNo(), after.term());
   }

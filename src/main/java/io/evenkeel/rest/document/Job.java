@@ -183,6 +183,7 @@ final class Job {
             action.id(),
             source,
             result.words(),
+            result.analysis(),
             condition,
             false);
   }

@@ -133,7 +133,8 @@ final class Clients {
 
   private WriteOp op(WriteOp.Kind kind, Ledger ledger, IdHistory id, Condition condition) {
     byte[] source = IdHistory.source(id.next(), random.nextInt(400));
-    return new WriteOp(kind, ledger.indexId, 1, id.id, source, new long[0], condition, false);
+    return new WriteOp(
+        kind, ledger.indexId, 1, id.id, source, new long[0], new byte[0], condition, false);
   }
 
   void readSome(Ledger ledger) {
