@@ -224,7 +224,7 @@ final class Follower implements AutoCloseable {
 
   /** Everything indexed so far. */
   Snapshot snapshot() {
-    return new Snapshot(index.id(), index.served(), index.standby(), withheld ? Map.of() : ready());
+    return new Snapshot(index.id(), index.served(), index.standby(), ready(), withheld);
   }
 
   private Map<Integer, Mark> ready() {

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** One server's search index. It knows a group from the first time that the group is reset. */
@@ -76,6 +77,16 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
     Snapshot acquired = acquire();
     try {
       return reading.apply(acquired.served());
+    } finally {
+      acquired.release();
+    }
+  }
+
+  /** Reads all the listings that this server holds. Their segments must not escape. */
+  public void readHeld(Consumer<HeldListings> reading) {
+    Snapshot acquired = acquire();
+    try {
+      reading.accept(acquired.held(backlog));
     } finally {
       acquired.release();
     }

@@ -29,11 +29,20 @@ final class Snapshot {
   private final ServedListings served;
   private final List<LiveSegment> segments = new ArrayList<>();
   private final Map<Integer, Mark> marks;
+
+  /** Whether it answers no group yet, although some may be reconciled. */
+  private final boolean withheld;
+
   private final Map<ScopeKey, View.Scope> scopes = new ConcurrentHashMap<>();
   private final AtomicInteger users = new AtomicInteger(1);
 
   Snapshot(
-      long indexId, ServedListings served, List<LiveSegment> standby, Map<Integer, Mark> marks) {
+      long indexId,
+      ServedListings served,
+      List<LiveSegment> standby,
+      Map<Integer, Mark> marks,
+      boolean withheld) {
+    this.withheld = withheld;
     this.indexId = indexId;
     this.served = served;
     this.marks = marks;
@@ -44,7 +53,7 @@ final class Snapshot {
 
   /** A snapshot that answers no group. */
   static Snapshot nothing(long indexId) {
-    return new Snapshot(indexId, new ServedListings(List.of(), 0), List.of(), Map.of());
+    return new Snapshot(indexId, new ServedListings(List.of(), 0), List.of(), Map.of(), false);
   }
 
   static long indexIdOf(ClusterMap map) {
@@ -62,6 +71,21 @@ final class Snapshot {
 
   /** How far a group is searchable, or null if it has been reset since it was last reconciled. */
   @Nullable Mark mark(int group, Backlog backlog) {
+    return withheld ? null : reconciled(group, backlog);
+  }
+
+  HeldListings held(Backlog backlog) {
+    Map<Integer, Long> positions = new HashMap<>();
+    for (int group : marks.keySet()) {
+      Mark mark = reconciled(group, backlog);
+      if (mark != null) {
+        positions.put(group, mark.position());
+      }
+    }
+    return new HeldListings(indexId, segments, positions);
+  }
+
+  private @Nullable Mark reconciled(int group, Backlog backlog) {
     Mark mark = marks.get(group);
     return mark != null && mark.resets() == backlog.heard(group).resets() ? mark : null;
   }

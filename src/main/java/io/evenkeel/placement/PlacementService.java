@@ -48,6 +48,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
       Network network,
       Tree tree,
       RecordReader records,
+      ShareCounter.Holdings holdings,
       Shedding.Work searchWork) {}
 
   private final Host host;
@@ -81,7 +82,12 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     var gate = new Gate(loads);
     counter =
         new ShareCounter(
-            host.server(), counting, host.maps(), host.records(), () -> loads.means().words());
+            host.server(),
+            counting,
+            host.maps(),
+            host.records(),
+            host.holdings(),
+            () -> loads.means().words());
     shedding = new Shedding(host.searchWork());
     reporter =
         new Reporter(host.server(), counting, host.network(), counter, loads::means, shedding);

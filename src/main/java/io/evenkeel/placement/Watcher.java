@@ -97,6 +97,8 @@ final class Watcher {
     Report report = update.report();
     if (report != null && update.indexId() == indexId) {
       loads.take(report);
+    } else if (report == null) {
+      loads.forgetReport(update.server());
     }
   }
 

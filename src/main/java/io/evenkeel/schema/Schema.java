@@ -187,6 +187,16 @@ public final class Schema {
     return analyse(source, mappingVersion).words().hashes();
   }
 
+  /** What comes before a field's terms in placement words, or null if they are no such words. */
+  public @Nullable String wordPrefix(String path) {
+    Mapped.Leaf field = field(path);
+    return switch (field == null ? null : field.type()) {
+      case FieldType.Text _ -> "";
+      case FieldType.Keyword _ -> path + "=";
+      case null, default -> null;
+    };
+  }
+
   /** The strings that a listing gives to each text and keyword field, copies included. */
   public Map<String, List<String>> strings(byte[] source) {
     Map<String, List<String>> strings = new HashMap<>();

@@ -155,7 +155,7 @@ public final class ServerNode implements AutoCloseable {
         PlacementService.start(
             cluster,
             new PlacementService.Host(
-                self.server(), maps, coordinators, network, tree, store, work));
+                self.server(), maps, coordinators, network, tree, store, index::readHeld, work));
     closers.push(placement::close);
     var replication =
         new Replication(

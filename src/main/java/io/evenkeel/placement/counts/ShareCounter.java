@@ -1,6 +1,9 @@
 package io.evenkeel.placement.counts;
 
 import com.carrotsearch.hppc.LongHashSet;
+import io.evenkeel.index.HeldListings;
+import io.evenkeel.index.segment.Identity;
+import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
@@ -14,8 +17,10 @@ import io.evenkeel.schema.PlacementWords;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.Owner;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.store.StoreException;
+import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -24,9 +29,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.datasketches.frequencies.FrequentLongsSketch;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,10 +46,8 @@ import org.slf4j.LoggerFactory;
 public final class ShareCounter {
   private static final Logger LOG = LoggerFactory.getLogger(ShareCounter.class);
 
-  /** How many records a recount reads before it lets other tasks run. */
-  private static final int SLICE = 200;
-
-  private static final Duration RETRY = Duration.ofSeconds(1);
+  /** How often a recount looks whether the search index has caught up. */
+  private static final Duration RETRY = Duration.ofMillis(50);
 
   /** Moves take this long to be published only when the coordinators cannot. */
   private static final long STALLED_NANOS = Duration.ofSeconds(5).toNanos();
@@ -52,12 +58,11 @@ public final class ShareCounter {
   /**
    * Where one group's counts stand.
    *
-   * <p>Invariant: they are its scan's listings plus the changes after that scan's position, with
-   * owners as of one generation. Sums do not depend on order, so changes are applied while the scan
-   * is being read, and only the generation has to stand still.
+   * <p>Invariant: they are the search index's listings at one position plus the changes after it,
+   * with owners as of one generation.
    */
   private static final class Share {
-    long scannedAt = -1;
+    long countedAt = -1;
     long position;
     long generation;
 
@@ -68,18 +73,29 @@ public final class ShareCounter {
     final Map<String, Listing> moving = new HashMap<>();
 
     long movingSinceNanos;
+
+    /** The changes that have come while the group waits to be recounted, by position. */
+    final Map<Long, List<Change>> waiting = new TreeMap<>();
+
+    /** The index must show this position, since changes up to it may not be among those waiting. */
+    long leastIndexed;
+  }
+
+  /** Lends out the search index. */
+  public interface Holdings {
+    void read(Consumer<HeldListings> reading);
   }
 
   private final int self;
   private final Loop loop;
   private final MapSource maps;
   private final RecordReader records;
+  private final Holdings holdings;
   private final Supplier<SteeredWords> steered;
   private final Map<Integer, Share> shares = new HashMap<>();
   private final SequencedSet<Integer> toRecount = new LinkedHashSet<>();
   private WordCounts counts = new WordCounts();
   private @Nullable IndexInfo index;
-  private RecordReader.@Nullable Scan scan;
   private CompletableFuture<Void> exact = CompletableFuture.completedFuture(null);
   private Runnable listener = () -> {};
   private long recountingSinceNanos;
@@ -89,7 +105,13 @@ public final class ShareCounter {
   private FrequentLongsSketch written = Sketch.open();
 
   public ShareCounter(
-      int self, Loop loop, MapSource maps, RecordReader records, Supplier<SteeredWords> steered) {
+      int self,
+      Loop loop,
+      MapSource maps,
+      RecordReader records,
+      Holdings holdings,
+      Supplier<SteeredWords> steered) {
+    this.holdings = holdings;
     this.self = self;
     this.loop = loop;
     this.maps = maps;
@@ -144,16 +166,28 @@ public final class ShareCounter {
   }
 
   private boolean concerns(@Nullable Listing listing) {
-    return listing != null
-        && (listing.owner().server() == self || listing.owner().previous() == self);
+    return listing != null && concerns(listing.owner());
+  }
+
+  private boolean concerns(Owner owner) {
+    return owner.server() == self || owner.previous() == self;
   }
 
   public void apply(int group, long position, List<Change> committed) {
     followIndex();
     Share share = shareOf(group);
     share.position = position;
+    if (toRecount.contains(group)) {
+      share.waiting.put(position, committed);
+      return;
+    }
     publish(group, share, maps.current());
-    if (position > share.scannedAt) {
+    count(group, share, position, committed);
+    listener.run();
+  }
+
+  private void count(int group, Share share, long position, List<Change> committed) {
+    if (position > share.countedAt) {
       for (Change change : committed) {
         if (change.latest().indexId() == indexId()) {
           Listing after = servedOrNull(change.after(), share.generation);
@@ -169,7 +203,6 @@ public final class ShareCounter {
         }
       }
     }
-    listener.run();
   }
 
   /** Follows the index, the published moves, and which groups this server serves. */
@@ -177,7 +210,7 @@ public final class ShareCounter {
     followIndex();
     for (var each : List.copyOf(shares.entrySet())) {
       if (servesNone(map, each.getKey()) != each.getValue().servesNone) {
-        recount(each.getKey());
+        startRecount(each.getKey());
       } else {
         publish(each.getKey(), each.getValue(), map);
       }
@@ -194,15 +227,19 @@ public final class ShareCounter {
     return news;
   }
 
-  /** Forgets the group's counts, and takes them again from the record store. */
+  /** Forgets the group's counts, which was replaced whole, and takes them again. */
   public void recount(int group) {
+    shares.remove(group);
+    startRecount(group);
+  }
+
+  private void startRecount(int group) {
     followIndex();
-    if (!toRecount.isEmpty() && toRecount.getFirst() == group) {
-      closeScan();
-    }
     changes += 1 + counts.clear(group);
     var share = new Share();
-    share.scannedAt = Long.MAX_VALUE;
+    share.countedAt = Long.MAX_VALUE;
+    share.position = shareOf(group).position;
+    share.leastIndexed = share.position;
     share.servesNone = servesNone(maps.current(), group);
     shares.put(group, share);
     if (share.servesNone) {
@@ -214,9 +251,8 @@ public final class ShareCounter {
     }
   }
 
-  /** Stops recounting, and lets go of the record store. */
+  /** Stops recounting. */
   public void close() {
-    closeScan();
     toRecount.clear();
   }
 
@@ -323,67 +359,91 @@ public final class ShareCounter {
       counts = new WordCounts();
       changes++;
       shares.values().forEach(share -> share.moving.clear());
-      List.copyOf(toRecount).forEach(this::recount);
+      List.copyOf(toRecount).forEach(this::startRecount);
       listener.run();
     }
   }
 
   private void continueRecount() {
     followIndex();
+    try {
+      holdings.read(this::recountFrom);
+    } catch (StoreException | InternalError failure) {
+      LOG.warn("Could not count the words of some groups; trying again", failure);
+      List.copyOf(toRecount).forEach(counts::clear);
+    }
     if (toRecount.isEmpty()) {
       exact.complete(null);
       mapChanged(maps.current());
       listener.run();
+    } else {
+      loop.schedule(RETRY, this::continueRecount);
+    }
+  }
+
+  /** Counts each waiting group that the index has caught up with. */
+  private void recountFrom(HeldListings held) {
+    if (index == null) {
+      List.copyOf(toRecount).forEach(group -> counted(group, 0));
       return;
     }
-    int group = toRecount.getFirst();
-    try {
-      if (readSlice(group, shareOf(group))) {
-        loop.execute(this::continueRecount);
-        return;
+    ClusterMap map = maps.current();
+    var tally = new IndexTally(counts, held.segments(), Schema.parse(index.definition()));
+    Map<Integer, Long> done = new TreeMap<>();
+    for (int group : toRecount) {
+      Share share = shareOf(group);
+      Long position = held.indexId() == indexId() ? held.positions().get(group) : null;
+      long generation = group < map.groups().size() ? map.group(group).generation() : 0;
+      if (position == null) {
+        // Reconciling can take minutes, and will cover all of these.
+        share.leastIndexed = Math.max(share.leastIndexed, share.position);
+        share.waiting.clear();
+      } else if (position >= share.leastIndexed && findMoving(group, generation, held)) {
+        share.generation = generation;
+        changes +=
+            tally.add(group, role -> role.group() == group && role.owner().at(generation) == self);
+        done.put(group, position);
       }
-    } catch (StoreException failure) {
-      LOG.warn("Could not count the words of group {}; trying again", group, failure);
     }
-    recount(group);
-    loop.schedule(RETRY, this::continueRecount);
+    done.forEach(this::counted);
   }
 
-  /** Counts the group's next records. Returns false if the map here is older than one of them. */
-  private boolean readSlice(int group, Share share) {
-    if (scan == null) {
-      scan = records.scan(group, indexId());
-      share.scannedAt = scan.position();
-      share.position = scan.position();
-      ClusterMap map = maps.current();
-      share.generation = group < map.groups().size() ? map.group(group).generation() : 0;
+  /** Notes the group's moving listings. Returns false if one has changed since it was indexed. */
+  private boolean findMoving(int group, long generation, HeldListings held) {
+    Share share = shareOf(group);
+    share.moving.clear();
+    share.movingSinceNanos = loop.nowNanos();
+    var buffer = new BytesRefBuilder();
+    boolean[] current = {true};
+    for (LiveSegment live : held.segments()) {
+      IndexTally.forEachSlot(
+          live,
+          role ->
+              role.group() == group
+                  && role.owner().generation() > generation
+                  && concerns(role.owner()),
+          slot -> {
+            String id = live.segment().id(slot, buffer).utf8ToString();
+            Listing stored = records.get(group, indexId(), Hashes.of(id), id);
+            if (stored == null
+                || stored.deleted()
+                || Identity.stamp(stored) != live.segment().stamp(slot)) {
+              current[0] = false;
+            } else {
+              share.moving.put(id, stored);
+            }
+          });
     }
-    for (int i = 0; i < SLICE; i++) {
-      Listing listing = scan.next();
-      if (listing == null || index == null) {
-        return endScan();
-      }
-      if (listing.mappingVersion() > index.mappingVersion()) {
-        return false;
-      }
-      count(group, null, servedOrNull(listing, share.generation), Change.UNANALYSED);
-      if (concerns(listing) && isMoving(share, listing)) {
-        share.moving.putIfAbsent(listing.id(), listing);
-      }
-    }
-    return true;
+    return current[0];
   }
 
-  private boolean endScan() {
-    closeScan();
-    toRecount.removeFirst();
-    return true;
-  }
-
-  private void closeScan() {
-    if (scan != null) {
-      scan.close();
-      scan = null;
-    }
+  /** Goes on from counts that are as of that position, with the changes that came meanwhile. */
+  private void counted(int group, long position) {
+    Share share = shareOf(group);
+    toRecount.remove(group);
+    share.countedAt = position;
+    share.position = Math.max(share.position, position);
+    share.waiting.forEach((at, committed) -> count(group, share, at, committed));
+    share.waiting.clear();
   }
 }

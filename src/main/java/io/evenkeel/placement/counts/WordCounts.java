@@ -19,8 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One server's exact count of every word, so that a word can join the steered list with no recount.
- * Counts are also kept by group, so that one group can be recounted alone. While it is, a count may
- * be negative.
+ * Counts are also kept by group, so that one group can be recounted alone.
  *
  * <p>Words are numbered as they first come, so the common ones share a few cache lines.
  */
@@ -80,6 +79,16 @@ public final class WordCounts {
         names[numbered[i]] = nameAt.apply(i);
       }
     }
+  }
+
+  /** Counts a {@linkplain #numberOf numbered} word. Returns whether it should now be named. */
+  boolean add(int group, int number, int listings) {
+    int total = change(of(group), wordsByNumber[number], number, listings);
+    return total >= NAMED_FROM && names[number] == null;
+  }
+
+  void name(int number, byte[] name) {
+    names[number] = name;
   }
 
   void remove(int group, long word) {
@@ -175,7 +184,8 @@ public final class WordCounts {
     return name == null ? null : new String(name, UTF_8);
   }
 
-  private int numberOf(long word) {
+  /** A word keeps its number, which is never 0, until its count falls to 0. */
+  int numberOf(long word) {
     int number = numbers.get(word);
     if (number == UNKNOWN) {
       number = freeNumbers.isEmpty() ? numbers.size() + 1 : freeNumbers.removeLast();

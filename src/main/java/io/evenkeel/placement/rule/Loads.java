@@ -76,6 +76,18 @@ public final class Loads {
     watched.forEach(view -> view.known = false);
   }
 
+  /**
+   * Forgets a server's report, which it no longer stands by. Its counts are taken to be the means,
+   * so that nothing moves to or from it on the strength of a count that has yet to be taken.
+   */
+  public synchronized void forgetReport(int server) {
+    View view = byServer.get(server);
+    if (view != null && view.known) {
+      view.assume(means);
+      rebase();
+    }
+  }
+
   /** Notes that the census whose means come next is being taken now. */
   public synchronized void censusTaken() {
     atCensus = levels.average(watched);
@@ -95,6 +107,10 @@ public final class Loads {
       }
     }
     means = next;
+    if (watched.stream().anyMatch(view -> !view.known)) {
+      watched.stream().filter(view -> !view.known).forEach(view -> view.assume(next));
+      atCensus = levels.average(watched);
+    }
     levels.censusSaw(atCensus);
     outdated = true;
   }

@@ -13,7 +13,7 @@ final class View {
   boolean known;
 
   /** The reported counts, by slot. The array may be shared, and is never changed. */
-  int[] counts;
+  int[] counts = {};
 
   /** The listings in flight that add the word to the server, and that take it away. */
   int[] gains;
@@ -40,9 +40,15 @@ final class View {
 
   View(int server, Means means) {
     this.server = server;
-    counts = new int[means.words().size()];
+    assume(means);
     gains = new int[counts.length];
     losses = new int[counts.length];
+  }
+
+  /** Takes the server to have the mean of every word, until it reports. */
+  void assume(Means means) {
+    known = false;
+    counts = new int[means.words().size()];
     for (int slot = 0; slot < counts.length; slot++) {
       counts[slot] = Math.round(means.bySlot()[slot]);
     }

@@ -3,12 +3,17 @@ package io.evenkeel.placement.counts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.index.HeldListings;
+import io.evenkeel.index.delta.Delta;
+import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.Group;
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.Replica;
+import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.schema.Schema;
@@ -16,13 +21,13 @@ import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
-import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.Owner;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
-import java.util.Iterator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -37,7 +42,12 @@ class ShareCounterTest {
   private static final int GROUPS = 2;
   private static final int WORDS = 30;
   private static final String DEFINITION =
-      Schema.define("{\"mappings\":{\"properties\":{\"t\":{\"type\":\"text\"}}}}".getBytes(UTF_8));
+      Schema.define(
+          """
+          {"mappings": {"properties": {
+            "t": {"type": "text"}, "u": {"type": "text"},
+            "k": {"type": "keyword"}, "b": {"type": "boolean"}}}}"""
+              .getBytes(UTF_8));
 
   private final SimWorld world = new SimWorld(1);
   private final SimNode loop = world.boot(new Address("counter", 1));
@@ -45,7 +55,9 @@ class ShareCounterTest {
   private final int self = maps.current().group(0).members().getLast();
   private final Store store = new Store();
   private final ShareCounter counter =
-      new ShareCounter(self, loop, maps, store, () -> SteeredWords.NONE);
+      new ShareCounter(
+          self, loop, maps, store, reading -> reading.accept(this.held), () -> SteeredWords.NONE);
+  private HeldListings held = new HeldListings(0, List.of(), new HashMap<>());
   private SplittableRandom random = new SplittableRandom(1);
 
   ShareCounterTest() {
@@ -62,6 +74,8 @@ class ShareCounterTest {
       switch (random.nextInt(200)) {
         case 0 -> replaceWhole(group);
         case 1, 2, 3, 4, 5, 6 -> runFor(random.nextInt(4)); // Leaves a recount part done.
+        case 9, 10, 11 -> index();
+        case 12, 13, 14 -> world.runFor(Duration.ofMillis(50));
         case 7, 8 -> publish(group);
         default -> commit(group);
       }
@@ -138,6 +152,7 @@ class ShareCounterTest {
   private void replaceWhole(int group) {
     IntStream.range(0, 50).forEach(_ -> change(group));
     store.positions[group] = random.nextInt(1_000);
+    held.positions().remove(group);
     loop.execute(() -> counter.recount(group));
   }
 
@@ -166,7 +181,9 @@ class ShareCounterTest {
   private byte[] text() {
     String words =
         random.ints(6, 0, WORDS).mapToObj(n -> "w" + n + " ").collect(Collectors.joining());
-    return ("{\"t\":\"" + words + "\"}").getBytes(UTF_8);
+    return "{\"t\":\"%s\",\"u\":\"w%d \",\"k\":\"all\",\"b\":true}"
+        .formatted(words, random.nextInt(WORDS))
+        .getBytes(UTF_8);
   }
 
   private long indexId() {
@@ -174,6 +191,7 @@ class ShareCounterTest {
   }
 
   private void assertExact() {
+    index();
     world.runFor(Duration.ofSeconds(1));
     ClusterMap map = maps.current();
     List<String> served =
@@ -190,6 +208,10 @@ class ShareCounterTest {
             .toList();
     assertThat(counter.exact()).isDone();
     assertThat(counter.counts().count(SteeredWords.EVERY_LISTING)).isEqualTo(served.size());
+    assertThat(counter.counts().count(Hashes.of("k=all"))).isEqualTo(served.size());
+    assertThat(counter.counts().name(Hashes.of("k=all")))
+        .isEqualTo(served.size() < Means.FLOOR ? null : "k=all");
+    assertThat(counter.counts().count(Hashes.of("b=true"))).isZero();
     for (int n = 0; n < WORDS; n++) {
       String word = "w" + n;
       assertThat(counter.counts().count(Hashes.of(word)))
@@ -209,22 +231,25 @@ class ShareCounterTest {
 
     @Override
     public Scan scanFrom(int group, long indexId, long firstHash) {
-      return new Snapshot(positions[group], List.copyOf(groups.get(group).values()).iterator());
+      throw new AssertionError("a recount reads the search index");
     }
   }
 
-  private record Snapshot(long position, Iterator<Listing> rest) implements RecordReader.Scan {
-    @Override
-    public LogPoint point() {
-      return new LogPoint(1, position);
+  /** Has the search index catch up with the store. */
+  private void index() {
+    IndexInfo info = maps.current().index();
+    var delta = new Delta();
+    for (int group = 0; group < GROUPS; group++) {
+      for (Listing each : store.groups.get(group).values()) {
+        if (!each.deleted()) {
+          delta.add(group, each, Schema.parse(DEFINITION).analyse(each.source(), 1));
+        }
+      }
     }
-
-    @Override
-    public @Nullable Listing next() {
-      return rest.hasNext() ? rest.next() : null;
-    }
-
-    @Override
-    public void close() {}
+    held =
+        new HeldListings(
+            info == null ? 0 : info.id(),
+            List.of(LiveSegment.of(delta.view())),
+            new HashMap<>(Map.of(0, store.positions[0], 1, store.positions[1])));
   }
 }

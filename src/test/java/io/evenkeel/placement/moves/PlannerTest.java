@@ -44,6 +44,16 @@ class PlannerTest {
   }
 
   @Test
+  void nothingMovesToAServerThatLookedEmptyAndIsNowCountingItsWords() {
+    stock(0, 50, 1);
+    var leader = new Leaders(counts(9_000, 100), counts(9_000, 100), counts(0, 0));
+
+    leader.loads.forgetReport(2);
+
+    assertThat(level(leader)).isEmpty();
+  }
+
+  @Test
   void theLeadersOfAServerShareTheWork() {
     stock(0, 50, 1);
     var leader = new Leaders(counts(9_000, 100), counts(9_000, 100), counts(9_000, 100));
