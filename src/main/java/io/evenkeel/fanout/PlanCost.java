@@ -29,7 +29,9 @@ public final class PlanCost {
 
   private static boolean isCostly(List<SortKey> sort) {
     for (SortKey key : sort) {
-      if (key instanceof SortKey.Keyword || key instanceof SortKey.Distances) {
+      if (key instanceof SortKey.Keyword
+          || key instanceof SortKey.Distances
+          || key instanceof SortKey.Nested) {
         return true;
       }
     }
@@ -71,6 +73,8 @@ public final class PlanCost {
       case Node.DisMax disMax -> leaves(disMax.choices());
       case Node.Constant constant -> leaves(constant.filter());
       case Node.MinScore least -> leaves(least.query());
+      case Node.Nested nested when nested.mode() == Node.Nested.Mode.NONE ->
+          1 + leaves(nested.query());
       case Node.TermSet set -> set.texts().size();
       case Node.NumberSet set -> set.values().size();
       case Node.Phrase phrase when phrase.slop() == 0 -> phrase.words().size();

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param topHits each {@code top_hits} aggregation as a search of its own, by its number
  * @param named the queries that have a {@code _name}
+ * @param nestedHits the {@code inner_hits} of its nested queries
  * @param needsPreview whether the aggregations must be walked before they are written, to find
  *     their hits or to count their buckets
  * @param bestScore the number of the hidden aggregation that finds the best score of all matches,
@@ -21,5 +22,6 @@ public record Extras(
     List<SearchRequest> topHits,
     @Nullable Collapse collapse,
     Map<String, Node> named,
+    List<NestedHits> nestedHits,
     boolean needsPreview,
     @Nullable Integer bestScore) {}

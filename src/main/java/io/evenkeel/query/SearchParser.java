@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.query.aggs.AggregationParser;
 import io.evenkeel.query.aggs.Aggregations;
+import io.evenkeel.query.parse.Nesting;
 import io.evenkeel.query.parse.ParseContext;
 import io.evenkeel.query.parse.QueryParser;
 import io.evenkeel.query.parse.SortField;
@@ -150,7 +151,9 @@ public record SearchParser(
     Node postFilter =
         postFilterJson == null ? null : new QueryParser(context).filter(postFilterJson);
     Map<String, Node> named = context.named().isEmpty() ? Map.of() : new HashMap<>(context.named());
+    List<NestedHits> nestedHits = nestedHits(context, context.nesting().takeInnerHits());
     SearchRequest page = hits(context, options, query, Hits.PAGE);
+    checkHitsShown(NestedHits.most(nestedHits));
     List<SearchRequest> topHits = new ArrayList<>(0);
     var parser =
         new AggregationParser(
@@ -170,6 +173,10 @@ public record SearchParser(
     Collapse collapse = null;
     if (options.has("collapse")) {
       collapse = collapse(context, options.object("collapse"), query, whole, parser);
+      checkNames(
+          Stream.concat(
+                  collapse.innerHits().keySet().stream(), nestedHits.stream().map(NestedHits::name))
+              .toList());
       plan = Plan.of(Nodes.unscored(query), 0);
       after = List.of();
     } else if (whole.mayHideBestScore() && options.flag("track_scores", false)) {
@@ -187,8 +194,13 @@ public record SearchParser(
         page.highlighter(),
         aggregations,
         timeout(options.text("timeout", "-1")),
-        preview || best != null || collapse != null || !named.isEmpty() || context.filtersByScore()
-            ? new Extras(schema, topHits, collapse, named, preview, best)
+        preview
+                || best != null
+                || collapse != null
+                || !named.isEmpty()
+                || context.filtersByScore()
+                || !nestedHits.isEmpty()
+            ? new Extras(schema, topHits, collapse, named, nestedHits, preview, best)
             : null);
   }
 
@@ -259,6 +271,33 @@ public record SearchParser(
     checkHitsShown(shown);
     options.finish();
     return new Collapse(field, group, aggregations.hide(Collapse.firstOfEach(plan, group)), inner);
+  }
+
+  private List<NestedHits> nestedHits(ParseContext context, List<Nesting.InnerHits> wanted) {
+    if (wanted.isEmpty()) {
+      return List.of();
+    }
+    List<NestedHits> lists = new ArrayList<>();
+    for (Nesting.InnerHits each : wanted) {
+      Options own = each.options();
+      own.flag("ignore_unmapped", false); // The query's own option has decided that.
+      String name = own.text("name", each.levels().getLast());
+      SearchRequest list =
+          context.nesting().at(each.levels(), () -> hits(context, own, each.query(), Hits.INNER));
+      own.finish();
+      lists.add(
+          new NestedHits(
+              name, each.levels(), list, each.named(), nestedHits(context, each.within())));
+    }
+    checkNames(lists.stream().map(NestedHits::name).toList());
+    return lists;
+  }
+
+  private static void checkNames(List<String> names) {
+    if (names.size() > MAX_INNER_LISTS || Set.copyOf(names).size() < names.size()) {
+      throw ApiException.badRequest(
+          "a hit takes up to " + MAX_INNER_LISTS + " [inner_hits], with different names");
+    }
   }
 
   static void checkHitsShown(long hits) {

@@ -89,7 +89,8 @@ public record SearchRequest(
 
   /** Whether showing a hit takes all of its source. */
   public boolean needsWholeListings() {
-    return highlighter != null || (extras != null && !extras.named().isEmpty());
+    return highlighter != null
+        || (extras != null && !(extras.named().isEmpty() && extras.nestedHits().isEmpty()));
   }
 
   /** {@code source} is the listing's whole source. */

@@ -1,5 +1,7 @@
 package io.evenkeel.schema;
 
+import java.util.Map;
+import java.util.stream.Stream;
 import io.evenkeel.wire.Codec;
 import java.util.List;
 
@@ -9,8 +11,9 @@ import java.util.List;
  * member analyses the listing again. It is never stored.
  *
  * @param tokens the text and keyword fields that have a value
+ * @param children by path, its nested objects in order. Those within them are their own children
  */
-public record AnalysedListing(List<FieldTokens> tokens, List<Numbers> numbers) {
+public record AnalysedListing(List<FieldTokens> tokens, List<Numbers> numbers, Map<String, List<AnalysedListing>> children) {
   private static final Codec<AnalysedListing> CODEC = Codec.of(AnalysedListing.class);
 
   /** One field's stored numbers or encoded points, in the order given. */
@@ -30,6 +33,10 @@ public record AnalysedListing(List<FieldTokens> tokens, List<Numbers> numbers) {
   }
 
   public PlacementWords words() {
-    return new PlacementWords(tokens);
+    return new PlacementWords(children.isEmpty() ? tokens : allTokens().toList());
+  }
+
+  private Stream<FieldTokens> allTokens() {
+    return Stream.concat(tokens.stream(), children.values().stream().flatMap(List::stream).flatMap(AnalysedListing::allTokens));
   }
 }

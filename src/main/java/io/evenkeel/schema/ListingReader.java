@@ -6,6 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.schema.value.GeoPoint;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Walks one listing beside the mapping as it stood at one version. Used once, on one thread. */
 final class ListingReader {
@@ -14,15 +18,33 @@ final class ListingReader {
     void found(Mapped.Branch parent, String name, JsonNode value);
   }
 
+  /**
+   * The listing, or a nested object in it.
+   *
+   * @param prefix what the names of its fields start with
+   * @param sinks its own first, and then those of the holders that include its values
+   */
+  private record Holder(String prefix, List<ValueSink> sinks, @Nullable Holder parent) {
+    /** The innermost, from this one out, that has the field. */
+    Holder of(String field) {
+      return parent == null || field.startsWith(prefix) ? this : parent.of(field);
+    }
+  }
+
+  private static final int MAX_CHILDREN = 10_000;
+
   private final Schema schema;
   private final int version;
-  private final ValueSink sink;
+  private final Holder listing;
   private final UnknownFields unknown;
+  private Holder holder;
+  private int children;
 
   ListingReader(Schema schema, int version, ValueSink sink, UnknownFields unknown) {
     this.schema = schema;
     this.version = version;
-    this.sink = sink;
+    listing = new Holder("", List.of(sink), null);
+    holder = listing;
     this.unknown = unknown;
   }
 
@@ -33,13 +55,32 @@ final class ListingReader {
     if (value.isArray()) {
       value.forEach(element -> read(object, element));
     } else if (value.isObject()) {
+      Holder outer = holder;
+      if (object.nesting() != null) {
+        holder = nested(object.path(), object.nesting(), value);
+      }
       value.properties().forEach(entry -> readChild(object, entry.getKey(), entry.getValue()));
+      holder = outer;
     } else {
       throw error(
           "object mapping for ["
               + object.path()
               + "] expected an object, but found a concrete value");
     }
+  }
+
+  private Holder nested(String path, Mapped.Nesting nesting, JsonNode value) {
+    if (++children > MAX_CHILDREN) {
+      throw error(
+          "The number of nested documents has exceeded the allowed limit of ["
+              + MAX_CHILDREN
+              + "]");
+    }
+    Set<ValueSink> sinks = new LinkedHashSet<>();
+    sinks.add(holder.sinks().getFirst().child(path, value));
+    sinks.addAll(nesting.inParent() ? holder.sinks() : List.of());
+    sinks.addAll(nesting.inRoot() ? listing.sinks() : List.of());
+    return new Holder(path + ".", List.copyOf(sinks), holder);
   }
 
   private void readChild(Mapped.Branch parent, String name, JsonNode value) {
@@ -73,8 +114,9 @@ final class ListingReader {
     }
     JsonNode value = given.isNull() ? field.nullValue() : given;
     try {
-      if (value != null) {
-        sink.read(field, value);
+      List<ValueSink> sinks = holder.of(field.path()).sinks();
+      for (int i = 0; value != null && i < sinks.size(); i++) {
+        sinks.get(i).read(field, value);
       }
     } catch (IllegalArgumentException e) {
       // A stored listing is never refused, though an earlier release took a value that this cannot.

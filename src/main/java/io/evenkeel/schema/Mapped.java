@@ -35,13 +35,27 @@ public sealed interface Mapped {
 
   /** An object. One that is not {@code enabled} is kept in the source and never read. */
   record Branch(
-      String path, int since, boolean enabled, Dynamic dynamic, Map<String, Mapped> children)
+      String path,
+      int since,
+      boolean enabled,
+      Dynamic dynamic,
+      @Nullable Nesting nesting,
+      Map<String, Mapped> children)
       implements Mapped {
     /** The path of a child. */
     public String pathOf(String name) {
       return join(path, name);
     }
   }
+
+  /**
+   * Makes an object <em>nested</em>: each of its values is indexed on its own, as a <em>child</em>
+   * of the listing or nested object that holds it.
+   *
+   * @param inParent whether that holder has the child's values too
+   * @param inRoot whether the listing has them too
+   */
+  record Nesting(boolean inParent, boolean inRoot) {}
 
   /** What an object does with a field that it does not know: add it, skip it, or refuse it. */
   enum Dynamic {

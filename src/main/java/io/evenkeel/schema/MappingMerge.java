@@ -113,7 +113,9 @@ final class MappingMerge {
   }
 
   private static void checkUnchanged(JsonNode existing, JsonNode update, String path) {
-    if (!typeOf(existing).equals(typeOf(update))) {
+    // A field inside a nested object is added without naming that object's type.
+    boolean addsToNested = typeOf(existing).equals("nested") && !update.has("type");
+    if (!addsToNested && !typeOf(existing).equals(typeOf(update))) {
       throw ApiException.badRequest(
           "mapper [%s] cannot be changed from type [%s] to [%s]"
               .formatted(path, typeOf(existing), typeOf(update)));

@@ -12,14 +12,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.lucene.analysis.Analyzer;
+import org.jspecify.annotations.Nullable;
 
 /** Turns mappings, in the form that {@link MappingMerge} gives them, into fields and objects. */
 final class MappingParser {
   static final String ERROR = "mapper_parsing_exception";
 
+  private static final int MAX_NESTED_FIELDS = 50;
+
   private final Analyzers analyzers;
   private final JsonNode added;
   private final Map<String, Mapped> byPath = new TreeMap<>();
+  private int nestedFields;
 
   /** {@code added} maps a path to the mapping version that added it. */
   MappingParser(Analyzers analyzers, JsonNode added) {
@@ -36,7 +40,7 @@ final class MappingParser {
     Options source = options.object("_source");
     source.allowOnly("enabled", "true");
     source.finish();
-    byPath.put("", branch("", options, Mapped.Dynamic.TRUE));
+    byPath.put("", branch("", options, Mapped.Dynamic.TRUE, null));
     options.finish();
     byPath.values().forEach(this::checkCopies);
     return byPath;
@@ -47,7 +51,11 @@ final class MappingParser {
     String type = options.text("type", "object");
     try {
       Mapped entry =
-          type.equals("object") ? branch(path, options, inherited) : leaf(path, type, options);
+          switch (type) {
+            case "object" -> branch(path, options, inherited, null);
+            case "nested" -> branch(path, options, inherited, nesting(options));
+            default -> leaf(path, type, options);
+          };
       options.finish();
       byPath.put(path, entry);
       return entry;
@@ -56,14 +64,25 @@ final class MappingParser {
     }
   }
 
-  private Mapped.Branch branch(String path, Options options, Mapped.Dynamic inherited) {
+  private Mapped.Nesting nesting(Options options) {
+    if (++nestedFields > MAX_NESTED_FIELDS) {
+      throw ApiException.badRequest(
+          "Limit of nested fields [" + MAX_NESTED_FIELDS + "] has been exceeded");
+    }
+    return new Mapped.Nesting(
+        options.flag("include_in_parent", false), options.flag("include_in_root", false));
+  }
+
+  private Mapped.Branch branch(
+      String path, Options options, Mapped.Dynamic inherited, Mapped.@Nullable Nesting nesting) {
     Mapped.Dynamic dynamic = options.choice("dynamic", inherited);
     Map<String, Mapped> children = new HashMap<>();
     Options properties = options.object("properties");
     for (String name : properties.remaining()) {
       children.put(name, entry(Mapped.join(path, name), properties.require(name), dynamic));
     }
-    return new Mapped.Branch(path, since(path), options.flag("enabled", true), dynamic, children);
+    return new Mapped.Branch(
+        path, since(path), options.flag("enabled", true), dynamic, nesting, children);
   }
 
   private Mapped.Leaf leaf(String path, String typeName, Options options) {
@@ -169,8 +188,26 @@ final class MappingParser {
                   + target
                   + "], which is not a mapped field");
         }
+        if (!nestedAbove(leaf.path(), byPath).containsAll(nestedAbove(target, byPath))) {
+          throw ApiException.badRequest(
+              "[copy_to] of [%s] names [%s], which is in another nested object"
+                  .formatted(leaf.path(), target));
+        }
       }
     }
+  }
+
+  /** The nested objects on the way to a path, outermost first, with itself if it is one. */
+  static List<String> nestedAbove(String path, Map<String, Mapped> byPath) {
+    List<String> nested = new ArrayList<>();
+    for (int end = 1; end <= path.length(); end++) {
+      if ((end == path.length() || path.charAt(end) == '.')
+          && byPath.get(path.substring(0, end)) instanceof Mapped.Branch object
+          && object.nesting() != null) {
+        nested.add(object.path());
+      }
+    }
+    return nested;
   }
 
   private int since(String path) {

@@ -152,6 +152,16 @@ public final class Schema {
     return byPath.get(path) instanceof Mapped.Leaf leaf ? leaf : null;
   }
 
+  /** The nested objects on the way to a path, outermost first, with itself if it is one. */
+  public List<String> nestedAbove(String path) {
+    return MappingParser.nestedAbove(path, byPath);
+  }
+
+  /** Whether a field or an object has this full name. */
+  public boolean has(String path) {
+    return byPath.containsKey(path);
+  }
+
   /** Every field and sub-field, by name. */
   public List<Mapped.Leaf> leaves() {
     return leaves;
@@ -180,6 +190,21 @@ public final class Schema {
   /** The same, from the {@linkplain Checked#analysis check's analysis} unless that is empty. */
   public AnalysedListing analyse(byte[] source, int mappingVersion, byte[] analysis) {
     return analysis.length > 0 ? AnalysedListing.unpack(analysis) : analyse(source, mappingVersion);
+  }
+
+  /** What holds a listing's nested objects. Its own values are left unread. */
+  public NestedObject nestedObjects(byte[] source, int mappingVersion) {
+    var listing = new ValueCollector();
+    read(
+        source,
+        mappingVersion,
+        new ValueSink() {
+          @Override
+          public ValueSink child(String path, JsonNode object) {
+            return listing.child(path, object);
+          }
+        });
+    return listing.finishWithSources();
   }
 
   /** The hashes of the distinct placement words of a checked listing. */

@@ -1,5 +1,7 @@
 package io.evenkeel.schema;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import com.carrotsearch.hppc.LongArrayList;
 import io.evenkeel.schema.value.GeoPoint;
 import java.util.ArrayList;
@@ -16,8 +18,18 @@ final class ValueCollector implements ValueSink {
 
   private final Map<String, TokenCollector> tokens = new LinkedHashMap<>();
   private final Map<String, Numbers> numbers = new LinkedHashMap<>();
+  private final Map<String, List<ValueCollector>> children = new LinkedHashMap<>();
+  private JsonNode source = NullNode.getInstance();
 
   AnalysedListing finish() {
+    return finishWithSources().values();
+  }
+
+  NestedObject finishWithSources() {
+    Map<String, List<NestedObject>> objects = new LinkedHashMap<>();
+    Map<String, List<AnalysedListing>> theirValues = new LinkedHashMap<>();
+    children.forEach((path, collectors) -> objects.put(path, collectors.stream().map(ValueCollector::finishWithSources).toList()));
+    objects.forEach((path, all) -> theirValues.put(path, all.stream().map(NestedObject::values).toList()));
     List<FieldTokens> termFields = new ArrayList<>(tokens.size());
     tokens.values().forEach(field -> termFields.add(field.finish()));
     List<AnalysedListing.Numbers> numberFields = new ArrayList<>(numbers.size());
@@ -25,7 +37,15 @@ final class ValueCollector implements ValueSink {
         (name, field) ->
             numberFields.add(
                 new AnalysedListing.Numbers(name, field.points, field.values.toArray())));
-    return new AnalysedListing(termFields, numberFields);
+    return new NestedObject(source, new AnalysedListing(termFields, numberFields, theirValues), objects);
+  }
+
+  @Override
+  public ValueSink child(String path, JsonNode object) {
+    var child = new ValueCollector();
+    child.source = object;
+    children.computeIfAbsent(path, _ -> new ArrayList<>()).add(child);
+    return child;
   }
 
   @Override

@@ -21,6 +21,11 @@ interface ValueSink {
 
   default void point(String field, GeoPoint point) {}
 
+  /** What takes the values of one more nested object. Unless overridden, they count as its own. */
+  default ValueSink child(String path, JsonNode source) {
+    return this;
+  }
+
   /** Reads one value of a field, or throws {@link IllegalArgumentException}. */
   default void read(Mapped.Leaf field, JsonNode value) {
     if (value.isContainerNode() && !(field.type() instanceof FieldType.Geo)) {

@@ -1,6 +1,7 @@
 package io.evenkeel.statistics;
 
 import com.carrotsearch.hppc.LongArrayList;
+import io.evenkeel.index.segment.Children;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.MergedTerms;
 import io.evenkeel.schema.LuceneLayout;
@@ -23,7 +24,8 @@ record TermCounts(Map<String, FieldCounts> fields, long floor) {
   private static final int MAX_TERM_BYTES = 256;
 
   /** The counts of the live slots, so they are the same however the segments are folded. */
-  static TermCounts of(List<LiveSegment> segments) {
+  static TermCounts of(List<LiveSegment> listings) {
+    List<LiveSegment> segments = Children.withAllWithin(listings);
     Map<String, FieldCounts> fields = new TreeMap<>();
     for (LiveSegment live : segments) {
       for (String field : live.segment().termFields().keySet()) {

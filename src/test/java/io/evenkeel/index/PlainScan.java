@@ -131,6 +131,7 @@ final class PlainScan {
     return switch (key) {
       case SortKey.Score _ -> SortValue.ofDouble(score);
       case SortKey.Id _ -> SortValue.of(id);
+      case SortKey.Nested _ -> throw new IllegalArgumentException(key.toString());
       case SortKey.Distances k ->
           SortValue.of(
               pick(
@@ -200,7 +201,7 @@ final class PlainScan {
               .flatMap(s -> keys(p.field(), p.missing(), s).stream())
               .distinct()
               .count();
-      case AggPlan.Global _, AggPlan.TopHits _ ->
+      case AggPlan.Global _, AggPlan.TopHits _, AggPlan.Nested _, AggPlan.Holders _ ->
           throw new IllegalArgumentException("not a function of a bucket's values");
     };
   }

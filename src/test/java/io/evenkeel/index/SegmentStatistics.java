@@ -1,5 +1,6 @@
 package io.evenkeel.index;
 
+import io.evenkeel.index.segment.Children;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.MergedTerms;
 import io.evenkeel.query.plan.TermStatistics;
@@ -18,7 +19,7 @@ public final class SegmentStatistics implements TermStatistics {
 
   /** It reads a field when first asked about it, so the segments must still be held then. */
   public SegmentStatistics(List<LiveSegment> segments) {
-    this.segments = segments;
+    this.segments = Children.withAllWithin(segments);
   }
 
   private Field field(String name) {

@@ -19,9 +19,10 @@ final class AnswerRecorder {
 
   static void main(String[] args) throws IOException, InterruptedException {
     String index = args[0];
-    require(send("PUT", index, Fixture.read("index.json")));
+    String folder = args[1].substring(0, args[1].lastIndexOf('/') + 1);
+    require(send("PUT", index, Fixture.read(folder + "index.json")));
     try {
-      List<String> listings = Fixture.listings();
+      List<String> listings = Fixture.listings(folder);
       for (int id = 0; id < listings.size(); id++) {
         require(send("PUT", index + "/_doc/" + id, listings.get(id)));
       }

@@ -28,12 +28,21 @@ final class Fixture {
   }
 
   static Schema schema() {
-    return Schema.parse(Schema.define(read("index.json").getBytes(UTF_8)));
+    return schema("");
+  }
+
+  /** The schema of another fixture, whose files' names start with the prefix. */
+  static Schema schema(String prefix) {
+    return Schema.parse(Schema.define(read(prefix + "index.json").getBytes(UTF_8)));
   }
 
   /** The listings. Each one's id is its place in the list. */
   static List<String> listings() {
-    return read("listings.jsonl").lines().toList();
+    return listings("");
+  }
+
+  static List<String> listings(String prefix) {
+    return read(prefix + "listings.jsonl").lines().toList();
   }
 
   static List<String> searches() {

@@ -12,7 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Damages the fixture's searches at random. Each must be answered or refused, and never crash. */
 class SearchFuzzTest {
@@ -48,18 +49,21 @@ class SearchFuzzTest {
           "\"" + "x".repeat(40_000) + "\"",
           "\"" + "😀".repeat(60) + "\"");
 
-  @Test
-  void aDamagedSearchIsAnsweredOrRefusedWithA400() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"'', 15000", "nested/, 5000"})
+  void aDamagedSearchIsAnsweredOrRefusedWithA400(String fixture, int usualRounds)
+      throws IOException {
     long seed = Long.getLong("seed", 1);
     var random = new SplittableRandom(seed);
-    var cluster = new SmallCluster(Fixture.schema(), Fixture.listings(), 2);
-    List<ObjectNode> searches = Fixture.searches().stream().map(Fixture::json).toList();
+    var cluster = new SmallCluster(Fixture.schema(fixture), Fixture.listings(fixture), 2);
+    List<ObjectNode> searches =
+        Fixture.searches(fixture + "searches.txt").stream().map(Fixture::json).toList();
     List<JsonNode> values = new ArrayList<>();
     searches.forEach(search -> collect(search, values));
     List<String> keys =
         values.stream().flatMap(JsonNode::propertyStream).map(Map.Entry::getKey).toList();
     int answered = 0;
-    int rounds = Integer.getInteger("rounds", 15_000);
+    int rounds = Integer.getInteger("rounds", usualRounds);
     for (int round = 0; round < rounds; round++) {
       ObjectNode search = pick(searches, random).deepCopy();
       for (int edits = random.nextInt(1, 4); edits > 0; edits--) {

@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Listings dealt to in-memory indexes, searched as a router would: by plan, wire and merge. */
 final class SmallCluster {
@@ -46,6 +47,8 @@ final class SmallCluster {
     this.schema = schema;
     this.listings = listings;
     List<LiveSegment> all = new ArrayList<>();
+    boolean flat =
+        schema.leaves().stream().allMatch(field -> schema.nestedAbove(field.path()).isEmpty());
     for (int server = 0; server < serverCount; server++) {
       List<Listing> own = new ArrayList<>();
       for (int i = server; i < listings.size(); i += serverCount) {
@@ -56,7 +59,7 @@ final class SmallCluster {
       var segments =
           new ArrayList<>(SmallIndex.folded(SmallIndex.deltas(schema, own.subList(0, inBase))));
       segments.addAll(SmallIndex.deltas(schema, own.subList(inBase, own.size())));
-      servers.add(new Server(new LuceneReference(schema, own), segments));
+      servers.add(new Server(flat ? new LuceneReference(schema, own) : null, segments));
       all.addAll(segments);
     }
     statistics = new SegmentStatistics(all);
@@ -126,9 +129,15 @@ final class SmallCluster {
     json.writeEndObject();
   }
 
-  /** Answers by the kernel, and requires Lucene to find the same listings and scores. */
-  private record Server(LuceneReference lucene, List<LiveSegment> segments) {
+  /**
+   * Answers by the kernel, and without nested fields requires Lucene to find the same listings and
+   * scores.
+   */
+  private record Server(@Nullable LuceneReference lucene, List<LiveSegment> segments) {
     Partial search(Plan plan) {
+      if (lucene == null) {
+        return SmallIndex.search(segments, plan);
+      }
       assertThat(
               SmallIndex.search(segments, Plan.of(plan.query(), 10_000)).hits().stream()
                   .collect(Collectors.toMap(Hit::id, Hit::score)))

@@ -103,7 +103,7 @@ class SchemaTest {
       quoteCharacter = '`',
       textBlock =
           """
-          {'mappings':{'properties':{'a':{'type':'nested'}}}}                   | [nested]
+          {'mappings':{'properties':{'a':{'type':'join'}}}}                     | [join]
           {'mappings':{'properties':{'a':{'type':'text','term_vector':'all'}}}} | [term_vector]
           {'mappings':{'properties':{'a':{'type':'text','analyzer':'absent'}}}} | [absent]
           {'mappings':{'properties':{'a':{'type':'text','copy_to':'b'}}}}       | [b]

@@ -1,5 +1,6 @@
 package io.evenkeel.index.base;
 
+import io.evenkeel.index.segment.Children;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Role;
 import io.evenkeel.index.segment.Segment;
@@ -9,6 +10,7 @@ import io.evenkeel.index.segment.TermField;
 import io.evenkeel.schema.LuceneLayout;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,12 +33,12 @@ public final class Base extends Segment {
   private final long rows;
   private final Map<String, TermField> terms = new HashMap<>();
   private final Map<String, NumberField> numbers = new HashMap<>();
+  private final Map<String, List<Children>> children = new HashMap<>();
   private final Map<Selection, Sight> sights = new ConcurrentHashMap<>();
   private final AtomicInteger holders = new AtomicInteger(1);
 
-  private Base(MappedFile file) {
+  private Base(MappedFile file, Contents contents) {
     this.file = file;
-    Contents contents = Contents.CODEC.decode(file.table());
     long start = file.address();
     size = contents.size();
     roles = contents.roles();
@@ -50,6 +52,11 @@ public final class Base extends Segment {
     rows = start + contents.rows();
     contents.terms().forEach(f -> terms.put(f.name(), new BaseTerms(f, start, size)));
     contents.numbers().forEach(f -> numbers.put(f.name(), new BaseNumbers(f, start, size)));
+    for (Contents.Nested part : contents.nested()) {
+      children
+          .computeIfAbsent(part.path(), _ -> new ArrayList<>())
+          .add(new BaseChildren(new Base(file, part.contents()), part, start));
+    }
   }
 
   /**
@@ -58,7 +65,8 @@ public final class Base extends Segment {
    * @throws IOException also if it is unfinished, damaged or of another format
    */
   public static Base open(Path path, FoldPace pace) throws IOException {
-    return new Base(MappedFile.open(path, pace));
+    MappedFile file = MappedFile.open(path, pace);
+    return new Base(file, Contents.CODEC.decode(file.table()));
   }
 
   public Path path() {
@@ -97,6 +105,11 @@ public final class Base extends Segment {
   @Override
   public Map<String, NumberField> numberFields() {
     return numbers;
+  }
+
+  @Override
+  public Map<String, List<Children>> children() {
+    return children;
   }
 
   @Override

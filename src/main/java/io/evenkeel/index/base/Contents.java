@@ -15,7 +15,13 @@ import org.jspecify.annotations.Nullable;
  * @param rows for each slot, four longs: its tie-break, its sequence number, its stamp, and the
  *     place of its id's entry above its role
  */
-record Contents(int size, List<Role> roles, long rows, List<Terms> terms, List<Numbers> numbers) {
+record Contents(
+    int size,
+    List<Role> roles,
+    long rows,
+    List<Terms> terms,
+    List<Numbers> numbers,
+    List<Nested> nested) {
   static final Codec<Contents> CODEC = Codec.of(Contents.class);
   static final int ROW_BYTES = 4 * Long.BYTES;
 
@@ -83,4 +89,13 @@ record Contents(int size, List<Role> roles, long rows, List<Terms> terms, List<N
    * @param sorted a long for each slot that has a value: all the values in order
    */
   record Binning(Cuts cuts, long atLeast, Cuts fine, long fineBySlot, long sorted) {}
+
+  /**
+   * Some of the nested objects under one path, as a segment in the same file.
+   *
+   * @param parents an int for each object: the slot that holds it
+   * @param byParent an int for each object: all the objects, in order of parent
+   * @param starts an int for each parent and one more: where its objects start in that list
+   */
+  record Nested(String path, Contents contents, long parents, long byParent, long starts) {}
 }

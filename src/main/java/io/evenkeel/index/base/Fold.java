@@ -48,7 +48,8 @@ public record Fold(Base base, Seating seating) {
     }
   }
 
-  private static Contents write(Seating seating, FileWriter out, FoldPace pace) throws IOException {
+  /** Writes the sections of one segment. */
+  static Contents write(Seating seating, FileWriter out, FoldPace pace) throws IOException {
     List<Contents.Numbers> numbers = new ArrayList<>();
     for (String name : names(seating, segment -> segment.numberFields().keySet())) {
       new NumbersWriter(seating, name, pace).write(out).ifPresent(numbers::add);
@@ -73,7 +74,11 @@ public record Fold(Base base, Seating seating) {
       pace.step();
     }
     long rowsAt = out.section(MemorySegment.ofArray(rows));
-    return new Contents(seating.size(), List.copyOf(roles.keySet()), rowsAt, terms, numbers);
+    List<Contents.Nested> nested =
+        ChildrenWriter.write(
+            seating, names(seating, segment -> segment.children().keySet()), out, pace);
+    return new Contents(
+        seating.size(), List.copyOf(roles.keySet()), rowsAt, terms, numbers, nested);
   }
 
   private static Set<String> names(Seating seating, Function<Segment, Set<String>> fields) {

@@ -1,5 +1,6 @@
 package io.evenkeel.index.delta;
 
+import io.evenkeel.index.segment.Children;
 import io.evenkeel.index.segment.Identity;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Role;
@@ -32,6 +33,7 @@ public final class Delta {
 
   private final Map<String, GrowingTerms> terms = new HashMap<>();
   private final Map<String, GrowingNumbers> numbers = new HashMap<>();
+  private final Map<String, GrowingChildren> children = new HashMap<>();
   private final Map<Role, Integer> rolePlaces = new HashMap<>();
   private Role[] roles = {};
   private long[] rows = {};
@@ -56,6 +58,14 @@ public final class Delta {
               .computeIfAbsent(field.field(), _ -> new GrowingNumbers(field.points()))
               .add(slot, field.values());
     }
+    values
+        .children()
+        .forEach(
+            (path, objects) ->
+                bytes +=
+                    children
+                        .computeIfAbsent(path, _ -> new GrowingChildren())
+                        .add(slot, group, listing, objects));
   }
 
   private void add(int slot, FieldTokens tokens) {
@@ -80,6 +90,10 @@ public final class Delta {
     return size;
   }
 
+  long bytes() {
+    return bytes;
+  }
+
   /** Whether some slot has the id, whose hash is given. */
   public boolean hasId(BytesRef id, long hash) {
     GrowingTerms ids = terms.get(LuceneLayout.ID);
@@ -98,7 +112,9 @@ public final class Delta {
     Map<String, NumberField> numberViews = HashMap.newHashMap(numbers.size());
     numbers.forEach((name, field) -> numberViews.put(name, field.view()));
     List<Role> known = Arrays.asList(roles).subList(0, rolePlaces.size());
-    return new View(size, bytes, termViews, numberViews, known, rows);
+    Map<String, List<Children>> childViews = HashMap.newHashMap(children.size());
+    children.forEach((path, objects) -> childViews.put(path, objects.view()));
+    return new View(size, bytes, termViews, numberViews, childViews, known, rows);
   }
 
   private static final class View extends Segment {
@@ -106,6 +122,7 @@ public final class Delta {
     private final long bytes;
     private final Map<String, TermField> terms;
     private final Map<String, NumberField> numbers;
+    private final Map<String, List<Children>> children;
     private final List<Role> roles;
     private final long[] rows;
 
@@ -114,8 +131,10 @@ public final class Delta {
         long bytes,
         Map<String, TermField> terms,
         Map<String, NumberField> numbers,
+        Map<String, List<Children>> children,
         List<Role> roles,
         long[] rows) {
+      this.children = children;
       this.size = size;
       this.bytes = bytes;
       this.terms = terms;
@@ -137,6 +156,11 @@ public final class Delta {
     @Override
     public Map<String, NumberField> numberFields() {
       return numbers;
+    }
+
+    @Override
+    public Map<String, List<Children>> children() {
+      return children;
     }
 
     @Override

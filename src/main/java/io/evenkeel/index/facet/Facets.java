@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ public final class Facets {
   private final AnswerWriter out;
   private final IdentityHashMap<AggPlan.ChosenTerms, KeyChoice> choices = new IdentityHashMap<>(0);
   private @Nullable Matches everything;
+  private @Nullable Generations generations;
   private long bucketsMade;
 
   public Facets(
@@ -59,6 +61,8 @@ public final class Facets {
         case AggPlan.ChosenTerms chosen -> chosenTerms(chosen, matches);
         case AggPlan.Histogram histogram -> histogram(histogram, matches);
         case AggPlan.Global global -> global(global);
+        case AggPlan.Nested nested -> related(nested, all -> all.down(matches, nested.paths()));
+        case AggPlan.Holders holders -> related(holders, all -> all.up(matches, holders.levels()));
         case AggPlan.Distinct distinct ->
             out.write(
                 DistinctValues.of(
@@ -119,9 +123,20 @@ public final class Facets {
 
   private void global(AggPlan.Global plan) {
     everything = everything == null ? Matches.all(segments) : everything;
+    single(plan, everything);
+  }
+
+  private void related(AggPlan plan, Function<Generations, Matches> bucket) {
+    generations = generations == null ? new Generations(scratch) : generations;
+    var mark = scratch.mark();
+    single(plan, bucket.apply(generations));
+    scratch.release(mark);
+  }
+
+  private void single(AggPlan plan, Matches bucket) {
     out.buckets(1, !plan.subs().isEmpty());
-    out.bucket(everything.size());
-    nest(plan.subs(), everything);
+    out.bucket(bucket.size());
+    nest(plan.subs(), bucket);
   }
 
   private void histogram(AggPlan.Histogram plan, Matches matches) {

@@ -60,6 +60,7 @@ public final class Compiler {
       case Node.FunctionScore n -> scored ? rescored(n, in) : compile(n.query(), in, false);
       case Node.MinScore n ->
           new MinScoreClause(compile(n.query(), in, true), n.least(), scored, scratch);
+      case Node.Nested n -> NestedClause.of(n, in, scored, this, scratch);
       default -> byLucene(node, in, scored);
     };
   }

@@ -17,6 +17,7 @@ abstract class Measure {
       case SortKey.Numeric k -> new ByNumber(k, segment.numbers(k.field()), scratch);
       case SortKey.Distance k -> new ByDistance(k, segment.numbers(k.field()), scratch);
       case SortKey.Distances k -> new ByDistances(k, segment, scratch);
+      case SortKey.Nested k -> new ByChildren(k, segment, query, scratch);
       case SortKey.Keyword k -> new ByKeyword(k, segment.terms(k.field()), scratch);
       case SortKey.Id k ->
           new ByKeyword(

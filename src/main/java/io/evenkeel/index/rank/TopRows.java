@@ -29,8 +29,7 @@ final class TopRows {
     groups = collapsed ? new Groups() : null;
     this.plan = plan;
     SortKey first = keys.getFirst();
-    decidedByRank =
-        keys.size() == 1 && !(first instanceof SortKey.Keyword || first instanceof SortKey.Id);
+    decidedByRank = keys.size() == 1 && !first.hasText();
     flip = first.descending() ? -1 : 0;
     heap = new Row[Math.min(plan.topN(), 128)];
   }

@@ -21,6 +21,9 @@ public abstract class Segment {
 
   public abstract Map<String, ? extends NumberField> numberFields();
 
+  /** By path, its slots' nested objects, in as many parts as their number takes. */
+  public abstract Map<String, List<Children>> children();
+
   /** The distinct roles of its listings. */
   public abstract List<Role> roles();
 

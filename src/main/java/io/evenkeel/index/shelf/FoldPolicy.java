@@ -1,5 +1,6 @@
 package io.evenkeel.index.shelf;
 
+import io.evenkeel.index.segment.Children;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Segment;
@@ -92,13 +93,19 @@ public record FoldPolicy(int deltaListings, double calmRatio) {
 
   /** Segments share most of their terms, so for several this is far more than it comes to. */
   private static long heapToFold(LiveSegment live) {
-    Segment segment = live.segment();
+    return heapToFold(live.segment());
+  }
+
+  private static long heapToFold(Segment segment) {
     long most = 0;
     for (TermField field : segment.termFields().values()) {
       most = Math.max(most, (long) HEAP_BYTES_PER_VALUE * field.size() + field.termBytes());
     }
     for (NumberField field : segment.numberFields().values()) {
       most = Math.max(most, (long) HEAP_BYTES_PER_VALUE * field.end(segment.size() - 1));
+    }
+    for (List<Children> parts : segment.children().values()) {
+      most = Math.max(most, parts.stream().mapToLong(part -> heapToFold(part.segment())).sum());
     }
     return most;
   }

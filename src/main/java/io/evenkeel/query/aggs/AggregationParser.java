@@ -106,7 +106,10 @@ public final class AggregationParser {
         }
         query = Nodes.constant(Node.ALL, 1);
       }
-      Aggregations subs = children(options, depth + 1);
+      Aggregations subs =
+          context
+              .nesting()
+              .at(NestedBuckets.levelsWithin(context, options), () -> children(options, depth + 1));
       query = outer;
       String type = options.soleRemaining("aggregation type");
       all.add(new Aggregations.Named(name, aggregation(type, options.require(type), subs), meta));
@@ -124,7 +127,9 @@ public final class AggregationParser {
           case "terms" -> new TermsAggregation(this, options, subs);
           case "histogram", "date_histogram" ->
               new HistogramAggregation(context, type, options, subs);
-          case "global" -> FilterBuckets.global(subs);
+          case "global" -> FilterBuckets.single(type, new AggPlan.Global(subs.plans()), subs);
+          case "nested", "reverse_nested" ->
+              FilterBuckets.single(type, NestedBuckets.plan(context, type, options, subs), subs);
           case "range", "date_range" -> RangeBuckets.parse(context, type, options, subs);
           case "filters" -> FilterBuckets.parse(new QueryParser(context), options, subs);
           case "missing" -> {
@@ -135,10 +140,7 @@ public final class AggregationParser {
           case "min", "max", "avg", "sum", "stats" ->
               MetricAggregation.parse(context, type, leaf(options, subs));
           case "cardinality" -> CardinalityAggregation.parse(context, leaf(options, subs));
-          case "top_hits" ->
-              new TopHitsAggregation(
-                  hitListCount++,
-                  new AggPlan.TopHits(hitLists.apply(leaf(options, subs), query), false));
+          case "top_hits" -> topHits(leaf(options, subs));
 
           default ->
               throw new ApiException(
@@ -146,6 +148,15 @@ public final class AggregationParser {
         };
     options.finish();
     return aggregation;
+  }
+
+  private Aggregation topHits(Options options) {
+    if (!context.nesting().levels().isEmpty()) {
+      throw options.error(
+          "is not supported on nested objects. Put it within [reverse_nested], or use [inner_hits]");
+    }
+    return new TopHitsAggregation(
+        hitListCount++, new AggPlan.TopHits(hitLists.apply(options, query), false));
   }
 
   private static Options leaf(Options options, Aggregations subs) {
@@ -168,6 +179,7 @@ public final class AggregationParser {
             case AggPlan.Ranges ranges -> ranges.ranges().size() * (1 + mostBuckets(ranges.subs()));
             case AggPlan.Filters filters ->
                 filters.filters().size() * (1 + mostBuckets(filters.subs()));
+            case AggPlan.Nested _, AggPlan.Holders _ -> 1 + mostBuckets(plan.subs());
             case AggPlan.Stats _, AggPlan.Distinct _ -> 0;
             default -> AggPlan.MAX_BUCKETS + 1;
           };

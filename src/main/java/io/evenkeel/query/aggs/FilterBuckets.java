@@ -11,7 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Reads the {@code filter}, {@code filters} and {@code global} aggregations. */
+/** Reads the {@code filters} aggregation, and makes those of one bucket. */
 final class FilterBuckets {
   private FilterBuckets() {}
 
@@ -19,14 +19,10 @@ final class FilterBuckets {
     return of(type, FixedBuckets.Layout.SINGLE, Map.of("", filter), subs);
   }
 
-  static Aggregation global(Aggregations subs) {
+  /** One bucket, whose listings the plan chooses without a filter. */
+  static Aggregation single(String type, AggPlan plan, Aggregations subs) {
     var label = new FixedBuckets.Label("", StrictJson.newObject());
-    return new FixedBuckets(
-        "global",
-        new AggPlan.Global(subs.plans()),
-        FixedBuckets.Layout.SINGLE,
-        List.of(label),
-        subs);
+    return new FixedBuckets(type, plan, FixedBuckets.Layout.SINGLE, List.of(label), subs);
   }
 
   static Aggregation parse(QueryParser queries, Options options, Aggregations subs) {

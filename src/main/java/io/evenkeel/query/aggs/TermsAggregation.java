@@ -62,14 +62,17 @@ final class TermsAggregation implements Aggregation {
     int usual = emptyFirst ? MAX_SIZE : Math.max(parser.exactValues(), size * 3 / 2 + 10);
     int limit = Math.max(size, options.integer("shard_size", usual, 1, 2 * MAX_SIZE));
     plan = new AggPlan.Terms(field.name(), field.isNumeric(), limit, order, subs.plans());
-    everyKey = minCount > 0 ? -1 : parser.hide(firstKeys(emptyFirst ? limit : size));
+    everyKey =
+        minCount > 0 ? -1 : parser.hide(firstKeys(emptyFirst ? limit : size, parser.context()));
   }
 
-  private AggPlan firstKeys(int count) {
+  private AggPlan firstKeys(int count, ParseContext context) {
     var order =
         plan.order() == AggPlan.Order.KEY_DESCENDING ? plan.order() : AggPlan.Order.KEY_ASCENDING;
-    return new AggPlan.Global(
-        List.of(chosen(new AggPlan.Terms(plan.field(), plan.numeric(), count, order, List.of()))));
+    List<AggPlan> keys =
+        List.of(chosen(new AggPlan.Terms(plan.field(), plan.numeric(), count, order, List.of())));
+    List<String> paths = context.schema().nestedAbove(plan.field());
+    return new AggPlan.Global(paths.isEmpty() ? keys : List.of(new AggPlan.Nested(paths, keys)));
   }
 
   private AggPlan.@Nullable Keys keys(ParseContext context, Options options, String option) {
@@ -158,8 +161,11 @@ final class TermsAggregation implements Aggregation {
     if (!(global instanceof AggPartial.Buckets index) || index.counts()[0] == 0) {
       return terms;
     }
+    if (!(index.subs().getFirst().getFirst() instanceof AggPartial.Terms first)) {
+      return withEmpty(terms, index.subs().getFirst().getFirst()); // They are of nested objects.
+    }
     Set<String> keys = new LinkedHashSet<>(terms.keys());
-    keys.addAll(((AggPartial.Terms) index.subs().getFirst().getFirst()).keys());
+    keys.addAll(first.keys());
     List<List<AggPartial>> within = new ArrayList<>(terms.subs());
     within.addAll(Collections.nCopies(keys.size() - within.size(), List.of()));
     return new AggPartial.Terms(

@@ -37,6 +37,7 @@ public final class ParseContext {
   private final Schema schema;
   private final AutomatonBudget automata;
   private final Weights weights;
+  private final Nesting nesting;
   private final long nowMillis;
   private Map<String, Node> named = Map.of();
   private boolean filtersByScore;
@@ -51,6 +52,7 @@ public final class ParseContext {
     this.automata = new AutomatonBudget(beforeAutomaton);
     this.index = index;
     this.schema = schema;
+    this.nesting = new Nesting(schema);
     this.weights = new Weights(statistics, this::countAutomaton, automata);
     this.nowMillis = nowMillis;
   }
@@ -91,6 +93,10 @@ public final class ParseContext {
   /** Every node that Lucene turns into an automaton must be counted here. */
   public AutomatonBudget automata() {
     return automata;
+  }
+
+  public Nesting nesting() {
+    return nesting;
   }
 
   Weights weights() {

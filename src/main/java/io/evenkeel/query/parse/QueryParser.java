@@ -68,6 +68,8 @@ public final class QueryParser {
       case "constant_score" ->
           Nodes.constant(parse(options.require("filter"), 1), ParseContext.boost(options, boost));
       case "function_score" -> new FunctionScores(context, this).parse(options, boost);
+      case "nested" ->
+          NestedQuery.parse(context, this, options, ParseContext.boost(options, boost));
       case "query_string" ->
           parse(QueryString.translate(context, options), ParseContext.boost(options, boost));
       case "multi_match" -> MultiMatch.parse(context, options, boost);

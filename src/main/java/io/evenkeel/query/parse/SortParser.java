@@ -92,11 +92,27 @@ public final class SortParser {
               });
       default -> {
         boolean useMax = options.choice("mode", descending ? Mode.MAX : Mode.MIN) == Mode.MAX;
-        yield name.equals("_geo_distance")
-            ? distance(options, descending, useMax)
-            : mapped(name, options, descending, useMax);
+        JsonNode nested = nestedOption(options);
+        SortField sort =
+            name.equals("_geo_distance")
+                ? distance(options, descending, useMax)
+                : mapped(name, options, descending, useMax);
+        yield nested == null
+            ? sort
+            : new SortField(
+                NestedSort.of(context, nested, sort.key()), sort.writer(), sort.reader());
       }
     };
+  }
+
+  /** The {@code nested} option, or the same made of its older spellings. */
+  private static @Nullable JsonNode nestedOption(Options options) {
+    if (!options.has("nested_path")) {
+      return options.get("nested");
+    }
+    return StrictJson.newObject()
+        .put("path", options.text("nested_path"))
+        .set("filter", options.get("nested_filter"));
   }
 
   private SortField mapped(String path, Options options, boolean descending, boolean useMax) {

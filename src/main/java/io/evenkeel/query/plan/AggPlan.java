@@ -67,6 +67,17 @@ public sealed interface AggPlan {
   record Global(List<AggPlan> subs) implements AggPlan {}
 
   /**
+   * One bucket of the listings' nested objects, which stand for listings in {@code subs}. It is
+   * answered by {@code AggPartial.Buckets}.
+   *
+   * @param paths as in {@link Node.Nested}
+   */
+  record Nested(List<String> paths, List<AggPlan> subs) implements AggPlan {}
+
+  /** Within {@link Nested}, one bucket of what holds the objects that many levels up. */
+  record Holders(int levels, List<AggPlan> subs) implements AggPlan {}
+
+  /**
    * A field's distinct values, answered by {@code AggPartial.Distinct} with that many hashes at
    * most.
    *

@@ -7,9 +7,9 @@ import org.jspecify.annotations.Nullable;
  * A query: which listings match, and with what score.
  *
  * <p>Only {@link Term}, {@link Synonyms}, {@link Phrase}, {@link PhrasePrefix}, {@link AnyPhrase},
- * {@link Fuzzy}, {@link Constant} and {@link FunctionScore} produce a score. Every other leaf is a
- * pure filter that scores 0. A {@code weight} is boost times idf; {@link Bm25} turns it into a
- * score.
+ * {@link Fuzzy}, {@link Constant}, {@link FunctionScore} and {@link Nested} produce a score. Every
+ * other leaf is a pure filter that scores 0. A {@code weight} is boost times idf; {@link Bm25}
+ * turns it into a score.
  */
 public sealed interface Node {
   Node ALL = new All();
@@ -120,4 +120,20 @@ public sealed interface Node {
 
   /** The query's listings that score at least that much. */
   record MinScore(Node query, float least) implements Node {}
+
+  /**
+   * Those with a nested object that the query matches.
+   *
+   * @param paths each nested object on the way down to those that the query is about
+   */
+  record Nested(List<String> paths, Node query, Mode mode) implements Node {
+    /** How the scores of the matching objects make their holder's. {@code NONE} gives 0. */
+    public enum Mode {
+      AVG,
+      MAX,
+      MIN,
+      SUM,
+      NONE
+    }
+  }
 }

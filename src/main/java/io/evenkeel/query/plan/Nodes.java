@@ -35,6 +35,21 @@ public final class Nodes {
     return texts.isEmpty() ? Node.NONE : new Node.TermSet(field, List.copyOf(new TreeSet<>(texts)));
   }
 
+  /** As {@link Node.Nested}. Where every object scores the same, none needs scoring. */
+  public static Node nested(List<String> paths, Node query, Node.Nested.Mode mode) {
+    Node filter = unscored(query);
+    if (filter instanceof Node.None) {
+      return filter;
+    }
+    var any = new Node.Nested(paths, filter, Node.Nested.Mode.NONE);
+    if (mode == Node.Nested.Mode.NONE) {
+      return any;
+    }
+    return query instanceof Node.Constant same && mode != Node.Nested.Mode.SUM
+        ? new Node.Constant(any, same.score())
+        : new Node.Nested(paths, query, mode);
+  }
+
   public static Node disMax(List<Node> choices, float tieBreaker) {
     List<Node> real = new ArrayList<>(choices);
     real.removeIf(Node.None.class::isInstance);
@@ -73,6 +88,7 @@ public final class Nodes {
       case Node.Constant n -> n.filter();
       case Node.DisMax n -> anyOf(unscored(n.choices()));
       case Node.FunctionScore n -> unscored(n.query());
+      case Node.Nested n -> nested(n.paths(), n.query(), Node.Nested.Mode.NONE);
       case Node.Bool n -> {
         var clauses = new Clauses();
         n.must().forEach(clause -> clauses.require(unscored(clause), clauses.filter));

@@ -10,6 +10,13 @@ import java.util.List;
 public sealed interface SortKey {
   boolean descending();
 
+  /** Whether its values, but for a missing one, are texts. */
+  default boolean hasText() {
+    return this instanceof Keyword
+        || this instanceof Id
+        || (this instanceof Nested nested && nested.key().hasText());
+  }
+
   /** Compares two values of this key: negative if {@code a} is shown first. */
   default int compare(SortValue a, SortValue b) {
     int order = Long.compare(a.number(), b.number());
@@ -62,4 +69,21 @@ public sealed interface SortKey {
 
   /** The value is {@code SortValue.of(id)}. */
   record Id(boolean descending) implements SortKey {}
+
+  /**
+   * The least or, with {@code useMax}, the greatest value of a key among the nested objects that
+   * pass a filter.
+   *
+   * @param paths as in {@link Node.Nested}
+   * @param field the one that the key reads. An object without it does not count
+   * @param missing the value where no object counts
+   */
+  record Nested(
+      List<String> paths, Node filter, SortKey key, String field, boolean useMax, SortValue missing)
+      implements SortKey {
+    @Override
+    public boolean descending() {
+      return key.descending();
+    }
+  }
 }

@@ -71,7 +71,7 @@ final class Packing {
   /** Under a key that sorts by text, the number is 0 exactly if there is a text. */
   static SortValue readValue(ByteReader in, SortKey key) {
     long number = readNumber(in, key.descending());
-    if (number != 0 || !(key instanceof SortKey.Keyword || key instanceof SortKey.Id)) {
+    if (number != 0 || !key.hasText()) {
       return SortValue.of(number);
     }
     int flip = key.descending() ? -1 : 0;

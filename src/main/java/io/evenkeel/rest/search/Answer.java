@@ -133,10 +133,7 @@ record Answer(String index, @Nullable SearchResult result, @Nullable Scrolled sc
       AggPartial.TopHits found,
       Style style)
       throws IOException {
-    json.writeObjectFieldStart("hits");
-    writeTotal(json, found.total(), style);
-    writeScore(json, "max_score", list.shown().maxScore(), found.maxScore());
-    json.writeArrayFieldStart("hits");
+    startList(json, list, found, style);
     for (Hit hit : found.from(list.from())) {
       Listing listing = whole.inner().listings().get(hit.id());
       if (listing != null) {
@@ -145,6 +142,15 @@ record Answer(String index, @Nullable SearchResult result, @Nullable Scrolled sc
     }
     json.writeEndArray();
     json.writeEndObject();
+  }
+
+  /** Writes such a list up to its first hit. */
+  void startList(JsonGenerator json, SearchRequest list, AggPartial.TopHits found, Style style)
+      throws IOException {
+    json.writeObjectFieldStart("hits");
+    writeTotal(json, found.total(), style);
+    writeScore(json, "max_score", list.shown().maxScore(), found.maxScore());
+    json.writeArrayFieldStart("hits");
   }
 
   private void writeTotal(JsonGenerator json, long total, Style style) throws IOException {
@@ -168,16 +174,7 @@ record Answer(String index, @Nullable SearchResult result, @Nullable Scrolled sc
       throws IOException {
     Listing listing = shown.listing();
     byte[] source = Objects.requireNonNull(listing.source());
-    json.writeStartObject();
-    json.writeStringField("_index", index);
-    json.writeStringField("_id", listing.id());
-    if (request.shown().version()) {
-      json.writeNumberField("_version", listing.version());
-    }
-    if (request.shown().seqNoAndTerm()) {
-      json.writeNumberField("_seq_no", listing.seqNo());
-      json.writeNumberField("_primary_term", listing.term());
-    }
+    startHit(json, request, listing);
     writeScore(json, "_score", request.shown().score(), shown.hit().score());
     if (request.source().enabled()) {
       RawJson.writeField(json, "_source", shown.whole() ? request.source().apply(source) : source);
@@ -189,22 +186,56 @@ record Answer(String index, @Nullable SearchResult result, @Nullable Scrolled sc
             ? scrolled.shownSorts()
             : request.sortFields().size(),
         json);
-    if (whole.request().extras() != null) {
-      writeMatchedQueries(json, whole.request().extras(), listing);
-    }
-    Collapse collapse = request.extras() == null ? null : request.extras().collapse();
-    if (collapse != null) {
-      writeGroup(json, whole, collapse, shown.hit(), style);
+    Extras extras = whole.request().extras();
+    if (extras != null) {
+      writeExtras(
+          json, whole, extras, request.extras() == null ? null : extras.collapse(), shown, style);
     }
     json.writeEndObject();
   }
 
-  private static void writeMatchedQueries(JsonGenerator json, Extras extras, Listing listing)
+  /** Opens a hit, and writes which listing it is. */
+  void startHit(JsonGenerator json, SearchRequest request, Listing listing) throws IOException {
+    json.writeStartObject();
+    json.writeStringField("_index", index);
+    json.writeStringField("_id", listing.id());
+    if (request.shown().version()) {
+      json.writeNumberField("_version", listing.version());
+    }
+    if (request.shown().seqNoAndTerm()) {
+      json.writeNumberField("_seq_no", listing.seqNo());
+      json.writeNumberField("_primary_term", listing.term());
+    }
+  }
+
+  private void writeExtras(
+      JsonGenerator json,
+      SearchResult whole,
+      Extras extras,
+      @Nullable Collapse collapse,
+      SearchResult.Shown shown,
+      Style style)
       throws IOException {
-    List<String> names =
-        extras.named().isEmpty()
-            ? List.of()
-            : Recheck.matching(extras.schema(), extras.named(), listing);
+    if (!extras.named().isEmpty()) {
+      writeNames(json, Recheck.matching(extras.schema(), extras.named(), shown.listing()));
+    }
+    if (collapse != null) {
+      collapse.writeGroup(shown.hit(), json);
+    }
+    if (extras.nestedHits().isEmpty() && (collapse == null || collapse.innerHits().isEmpty())) {
+      return;
+    }
+    json.writeObjectFieldStart("inner_hits");
+    if (collapse != null) {
+      writeGroup(json, whole, collapse, shown.hit(), style);
+    }
+    if (!extras.nestedHits().isEmpty()) {
+      NestedHitsWriter.write(json, this, style, extras, shown.listing());
+    }
+    json.writeEndObject();
+  }
+
+  static void writeNames(JsonGenerator json, List<String> names) throws IOException {
     if (!names.isEmpty()) {
       json.writeFieldName("matched_queries");
       json.writeArray(names.toArray(String[]::new), 0, names.size());
@@ -214,23 +245,18 @@ record Answer(String index, @Nullable SearchResult result, @Nullable Scrolled sc
   private void writeGroup(
       JsonGenerator json, SearchResult whole, Collapse collapse, Hit first, Style style)
       throws IOException {
-    collapse.writeGroup(first, json);
-    if (collapse.innerHits().isEmpty()) {
-      return;
-    }
+
     Iterator<AggPartial> results =
         whole.inner().ofGroups().getOrDefault(first.id(), List.of()).iterator();
-    json.writeObjectFieldStart("inner_hits");
     for (Map.Entry<String, SearchRequest> list : collapse.innerHits().entrySet()) {
       json.writeObjectFieldStart(list.getKey());
       var found = results.hasNext() ? (AggPartial.TopHits) results.next() : AggPartial.TopHits.NONE;
       writeList(json, whole, list.getValue(), found, style);
       json.writeEndObject();
     }
-    json.writeEndObject();
   }
 
-  private static void writeScore(JsonGenerator json, String field, boolean wanted, float score)
+  static void writeScore(JsonGenerator json, String field, boolean wanted, float score)
       throws IOException {
     if (!wanted || Float.isNaN(score)) {
       json.writeNullField(field);

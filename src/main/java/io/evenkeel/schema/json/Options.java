@@ -72,6 +72,11 @@ public final class Options {
     return new Options(value == null ? StrictJson.newObject() : value, key, errorType);
   }
 
+  /** As {@link #object}, but the option does not count as read. */
+  public Options peek(String key) {
+    return new Options(json.path(key), key, errorType);
+  }
+
   /** An option that is one value or an array of them. */
   public List<JsonNode> list(String key) {
     JsonNode value = get(key);

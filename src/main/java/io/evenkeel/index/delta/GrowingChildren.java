@@ -1,0 +1,79 @@
+package io.evenkeel.index.delta;
+
+import io.evenkeel.index.segment.Children;
+import io.evenkeel.index.segment.Segment;
+import io.evenkeel.index.segment.Slots;
+import io.evenkeel.schema.AnalysedListing;
+import io.evenkeel.store.Listing;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.apache.lucene.util.ArrayUtil;
+
+/** The nested objects of a delta under one path, in deltas of their own. */
+final class GrowingChildren {
+  /** What an object takes besides its fields. */
+  private static final int BYTES_PER_CHILD = 48;
+
+  private static final byte[] NO_SOURCE = {};
+
+  private final List<Children> full = new ArrayList<>();
+  private Delta open = new Delta();
+  private int[] parents = {};
+
+  /**
+   * Takes the objects of a slot that is above all earlier ones, and returns the bytes they take.
+   */
+  long add(int parent, int group, Listing listing, List<AnalysedListing> children) {
+    // Each would otherwise have the whole source hashed for a stamp that nothing reads.
+    Listing bare = listing.cutTo(_ -> NO_SOURCE);
+    long bytes = 0;
+    for (AnalysedListing child : children) {
+      if (open.size() == Slots.RUN) {
+        full.add(new View(open.view(), parents));
+        open = new Delta();
+        parents = new int[0];
+      }
+      parents = ArrayUtil.grow(parents, open.size() + 1);
+      parents[open.size()] = parent;
+      long before = open.bytes();
+      open.add(group, bare, child);
+      bytes += BYTES_PER_CHILD + open.bytes() - before;
+    }
+    return bytes;
+  }
+
+  List<Children> view() {
+    List<Children> all = new ArrayList<>(full);
+    all.add(new View(open.view(), parents));
+    return all;
+  }
+
+  private static final class View extends Children {
+    private final int[] parents;
+
+    View(Segment segment, int[] parents) {
+      super(segment);
+      this.parents = parents;
+    }
+
+    @Override
+    public int parent(int child) {
+      return parents[child];
+    }
+
+    /** The objects are in order of parent, so a parent's lie on both sides of any one of them. */
+    @Override
+    public void forEachOf(int parent, IntConsumer action) {
+      int size = segment().size();
+      int child = Arrays.binarySearch(parents, 0, size, parent);
+      while (child > 0 && parents[child - 1] == parent) {
+        child--;
+      }
+      for (; child >= 0 && child < size && parents[child] == parent; child++) {
+        action.accept(child);
+      }
+    }
+  }
+}
