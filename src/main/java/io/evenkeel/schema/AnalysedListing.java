@@ -1,9 +1,9 @@
 package io.evenkeel.schema;
 
-import java.util.Map;
-import java.util.stream.Stream;
 import io.evenkeel.wire.Codec;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * A listing's values as the search index holds them: see {@link LuceneLayout}. The router makes it
@@ -13,7 +13,8 @@ import java.util.List;
  * @param tokens the text and keyword fields that have a value
  * @param children by path, its nested objects in order. Those within them are their own children
  */
-public record AnalysedListing(List<FieldTokens> tokens, List<Numbers> numbers, Map<String, List<AnalysedListing>> children) {
+public record AnalysedListing(
+    List<FieldTokens> tokens, List<Numbers> numbers, Map<String, List<AnalysedListing>> children) {
   private static final Codec<AnalysedListing> CODEC = Codec.of(AnalysedListing.class);
 
   /** One field's stored numbers or encoded points, in the order given. */
@@ -37,6 +38,8 @@ public record AnalysedListing(List<FieldTokens> tokens, List<Numbers> numbers, M
   }
 
   private Stream<FieldTokens> allTokens() {
-    return Stream.concat(tokens.stream(), children.values().stream().flatMap(List::stream).flatMap(AnalysedListing::allTokens));
+    return Stream.concat(
+        tokens.stream(),
+        children.values().stream().flatMap(List::stream).flatMap(AnalysedListing::allTokens));
   }
 }

@@ -1,8 +1,8 @@
 package io.evenkeel.schema;
 
+import com.carrotsearch.hppc.LongArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
-import com.carrotsearch.hppc.LongArrayList;
 import io.evenkeel.schema.value.GeoPoint;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -28,8 +28,11 @@ final class ValueCollector implements ValueSink {
   NestedObject finishWithSources() {
     Map<String, List<NestedObject>> objects = new LinkedHashMap<>();
     Map<String, List<AnalysedListing>> theirValues = new LinkedHashMap<>();
-    children.forEach((path, collectors) -> objects.put(path, collectors.stream().map(ValueCollector::finishWithSources).toList()));
-    objects.forEach((path, all) -> theirValues.put(path, all.stream().map(NestedObject::values).toList()));
+    children.forEach(
+        (path, collectors) ->
+            objects.put(path, collectors.stream().map(ValueCollector::finishWithSources).toList()));
+    objects.forEach(
+        (path, all) -> theirValues.put(path, all.stream().map(NestedObject::values).toList()));
     List<FieldTokens> termFields = new ArrayList<>(tokens.size());
     tokens.values().forEach(field -> termFields.add(field.finish()));
     List<AnalysedListing.Numbers> numberFields = new ArrayList<>(numbers.size());
@@ -37,7 +40,8 @@ final class ValueCollector implements ValueSink {
         (name, field) ->
             numberFields.add(
                 new AnalysedListing.Numbers(name, field.points, field.values.toArray())));
-    return new NestedObject(source, new AnalysedListing(termFields, numberFields, theirValues), objects);
+    return new NestedObject(
+        source, new AnalysedListing(termFields, numberFields, theirValues), objects);
   }
 
   @Override

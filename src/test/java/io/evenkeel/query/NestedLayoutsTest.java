@@ -3,18 +3,20 @@ package io.evenkeel.query;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.index.SegmentStatistics;
 import io.evenkeel.index.SmallIndex;
 import io.evenkeel.index.segment.LiveSegment;
-import io.evenkeel.query.plan.Plan;
-import io.evenkeel.query.result.Hit;
+import io.evenkeel.query.result.Partial;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import io.evenkeel.wire.Hashes;
+import java.io.IOException;
+import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +32,7 @@ class NestedLayoutsTest {
   private static final Schema SCHEMA = Fixture.schema("nested/");
 
   @Test
-  void foldedAndDeadListingsChangeNoAnswer() {
+  void foldedAndDeadListingsChangeNoAnswer() throws IOException {
     var random = new SplittableRandom(1);
     List<JsonNode> places =
         Fixture.listings("nested/").stream()
@@ -53,16 +55,22 @@ class NestedLayoutsTest {
     assertThat(new SegmentStatistics(worn).sumTotalTermFreq("places.shifts.duty"))
         .isEqualTo(statistics.sumTotalTermFreq("places.shifts.duty"));
     for (String search : answerable()) {
-      Plan plan =
+      SearchRequest request =
           new SearchParser("fixture", SCHEMA, statistics, 0)
-              .search(search.getBytes(UTF_8), Map.of())
-              .plan();
-      assertThat(SmallIndex.search(worn, plan))
-          .as(search)
-          .usingRecursiveComparison()
-          .withEqualsForType(Hit::equals, Hit.class)
-          .isEqualTo(SmallIndex.search(fresh, plan));
+              .search(search.getBytes(UTF_8), Map.of());
+      assertThat(answer(request, worn)).as(search).isEqualTo(answer(request, fresh));
     }
+  }
+
+  private static List<Object> answer(SearchRequest request, List<LiveSegment> segments)
+      throws IOException {
+    Partial found = SmallIndex.search(segments, request.plan());
+    var aggregations = new StringWriter();
+    try (JsonGenerator json = StrictJson.MAPPER.createGenerator(aggregations)) {
+      json.writeStartObject();
+      request.writeAggregations(found, false, (_, _) -> {}, json);
+    }
+    return List.of(found.total(), found.hits(), aggregations.toString());
   }
 
   private static List<String> answerable() {

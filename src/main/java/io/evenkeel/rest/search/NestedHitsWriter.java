@@ -1,11 +1,9 @@
 package io.evenkeel.rest.search;
 
-import io.evenkeel.schema.NestedObject;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.NullNode;
 import io.evenkeel.index.ChildSearch;
 import io.evenkeel.query.Extras;
 import io.evenkeel.query.NestedHits;
@@ -15,7 +13,7 @@ import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.rest.RawJson;
-import io.evenkeel.schema.AnalysedListing;
+import io.evenkeel.schema.NestedObject;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.store.Listing;
 import java.io.IOException;
@@ -48,7 +46,8 @@ final class NestedHitsWriter {
   static void write(
       JsonGenerator json, Answer answer, Answer.Style style, Extras extras, Listing listing)
       throws IOException {
-    NestedObject values = extras.schema().nestedObjects(requireNonNull(listing.source()), listing.mappingVersion());
+    NestedObject values =
+        extras.schema().nestedObjects(requireNonNull(listing.source()), listing.mappingVersion());
     var root = new Found(List.of(), values);
     new NestedHitsWriter(json, answer, style, listing).writeLists(extras.nestedHits(), root);
   }
