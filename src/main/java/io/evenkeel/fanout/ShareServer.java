@@ -15,7 +15,6 @@ import io.evenkeel.replication.ShareGuard;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
-import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.Codec;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.UncheckedIOException;
@@ -171,12 +170,12 @@ public final class ShareServer {
     long startCpuNanos = THREADS.getCurrentThreadCpuTime();
     var writer = new AnswerWriter(desk.glossary.updateAndGet(Glossary::orFresh));
     int searches = 0;
-    for (var jobs = new ByteReader(frame.packedJobs()); jobs.remaining() > 0; searches++) {
+    for (var plans = new PlanReader(frame.packedJobs()); plans.hasNext(); searches++) {
       if (nowNanos() - deadlineNanos > 0) {
         desk.count(SearchWork.DROPPED_FRAME);
         return null;
       }
-      run(PackedJob.readPlan(jobs), snapshot, writer);
+      run(plans.next(), snapshot, writer);
     }
     boolean covers = shares.stream().anyMatch(share -> share.owner() != self);
     long cpuNanos = THREADS.getCurrentThreadCpuTime() - startCpuNanos;

@@ -99,6 +99,10 @@ final class Layouts {
       int count = in.readCount(1);
       if (count == 0) {
         return List.of();
+      } else if (count <= 2 && !(item instanceof Maybe)) {
+        // One object, where the general case takes three. Most lists in a plan are this short.
+        Object first = requireNonNull(item.read(in));
+        return count == 1 ? List.of(first) : List.of(first, requireNonNull(item.read(in)));
       }
       List<@Nullable Object> list = new ArrayList<>(Math.min(count, 1024));
       for (int i = 0; i < count; i++) {
