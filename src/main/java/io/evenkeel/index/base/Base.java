@@ -69,6 +69,11 @@ public final class Base extends Segment {
     return new Base(file, Contents.CODEC.decode(file.table()));
   }
 
+  /** Has all its pages brought in shortly. Until then a search may have to wait for some. */
+  public void loadSoon() {
+    file.loadSoon();
+  }
+
   public Path path() {
     return file.path();
   }

@@ -21,6 +21,7 @@ final class FileWriter implements AutoCloseable {
 
   private static final int ALIGNMENT = 64;
 
+  private final Path path;
   private final FileChannel channel;
   private final FoldPace pace;
   private final Arena arena = Arena.ofConfined();
@@ -30,6 +31,7 @@ final class FileWriter implements AutoCloseable {
   private int buffered;
 
   FileWriter(Path path, FoldPace pace) throws IOException {
+    this.path = path;
     this.pace = pace;
     try {
       channel = FileChannel.open(path, CREATE_NEW, WRITE);
@@ -37,6 +39,11 @@ final class FileWriter implements AutoCloseable {
       arena.close();
       throw e;
     }
+  }
+
+  /** A name beside this file's, for one temporary file at a time. */
+  Path spillPath() {
+    return path.resolveSibling(path.getFileName() + ".spill");
   }
 
   /**

@@ -7,8 +7,9 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
 
 /**
@@ -20,8 +21,9 @@ final class MappedFile {
   private static final int CHECKED_AT_ONCE = 4 << 20;
 
   /** Unmapping a large file takes many milliseconds, and its last holder may be a search. */
-  private static final Executor CLOSER =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("unmap").daemon().factory());
+  private static final ScheduledExecutorService CLOSER =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("unmap").daemon().factory());
 
   private final Path path;
   private final Arena arena;
@@ -33,7 +35,7 @@ final class MappedFile {
     this.memory = memory;
   }
 
-  /** Checking it also reads in every page, so that no search waits for one. */
+  /** Checks it, but keeps none of its pages in the process until {@link #loadSoon}. */
   @SuppressWarnings("MustBeClosedChecker") // The file that it returns closes the arena.
   static MappedFile open(Path path, FoldPace pace) throws IOException {
     Arena arena = Arena.ofShared();
@@ -41,7 +43,7 @@ final class MappedFile {
       MemorySegment memory = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
       HugePages.advise(memory);
       var file = new MappedFile(path, arena, memory);
-      if (!file.isIntact(pace)) {
+      if (!file.check(pace, true)) {
         throw new IOException(path + " is unfinished, damaged or of another format");
       }
       return file;
@@ -51,7 +53,25 @@ final class MappedFile {
     }
   }
 
+  /**
+   * Brings in every page, so that no search waits for one. It first gives the files that this one
+   * replaces a moment to go, so that the process never needs room for both.
+   */
+  void loadSoon() {
+    var _ = CLOSER.schedule(this::load, 1, TimeUnit.SECONDS);
+  }
+
+  private void load() {
+    if (memory.scope().isAlive()) {
+      memory.load();
+    }
+  }
+
   boolean isIntact(FoldPace pace) {
+    return check(pace, false);
+  }
+
+  private boolean check(FoldPace pace, boolean unload) {
     long checked = bytes() - Integer.BYTES;
     try {
       if (bytes() < FOOTER_BYTES || Memory.i32(address() + checked - 4) != Base.FORMAT) {
@@ -66,6 +86,9 @@ final class MappedFile {
         checksum.update(part, 0, length);
         if (at % CHECKED_AT_ONCE == 0) {
           pace.look();
+          if (unload && at > 0) {
+            memory.asSlice(at - CHECKED_AT_ONCE, CHECKED_AT_ONCE).unload();
+          }
         }
       }
       return (int) checksum.getValue() == Memory.i32(address() + checked);
@@ -93,6 +116,10 @@ final class MappedFile {
   }
 
   void close() {
-    CLOSER.execute(arena::close);
+    CLOSER.execute(
+        () -> {
+          memory.unload(); // Closing first waits for every thread.
+          arena.close();
+        });
   }
 }

@@ -2,8 +2,12 @@ package io.evenkeel.index.base;
 
 import com.carrotsearch.hppc.IntArrayList;
 import io.evenkeel.index.segment.Segment;
+import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a field inside out. It takes each <em>sighting</em> of a key in order of slot, and gives
@@ -12,6 +16,8 @@ import java.util.Arrays;
  * <p>Adding each straight to its key's postings would be a cache miss or three every time. So they
  * are first dealt into a few hundred piles, whose ends all fit in the cache, and then each pile is
  * sorted by itself. A sighting is an int: the key's place in its pile, the slot, and the hint.
+ *
+ * <p>A large fold has hundreds of megabytes of them, so beyond a limit they {@link Spill} to disk.
  */
 final class Sightings implements AutoCloseable {
   static final int KEYS_IN_PILE = 1 << 9;
@@ -20,6 +26,9 @@ final class Sightings implements AutoCloseable {
   private static final int KEY_SHIFT = SLOT_BITS + Detail.HINT_BITS;
   private static final int CHUNK_BYTES = 1024;
   private static final int FETCHED_CHUNKS = 16;
+
+  /** A fold of 20,000 listings of 400 words stays within it. */
+  static final int MOST_BYTES = 40 << 20;
 
   private final Arena arena = Arena.ofConfined();
   private final int pileBits;
@@ -32,16 +41,24 @@ final class Sightings implements AutoCloseable {
   private final IntArrayList[] chunksOfPile;
   private int chunkCount;
 
+  /** Room for the spilled sightings of one pile. */
+  private final MemorySegment spilled;
+
+  private final Path spillPath;
+  private @Nullable Spill spill;
+
   /** Memory is taken only as it is used, so {@code most} may be generous. */
-  Sightings(int keys, long most) {
+  Sightings(int keys, long most, Path spillPath) {
+    this.spillPath = spillPath;
     pileBits = Integer.SIZE - Integer.numberOfLeadingZeros((keys - 1) / KEYS_IN_PILE);
     ends = new long[1 << pileBits];
     chunksOfPile = new IntArrayList[ends.length];
     Arrays.setAll(chunksOfPile, _ -> new IntArrayList());
     long chunkBytes = Integer.BYTES * most + (ends.length + 2L) * CHUNK_BYTES;
-    long memory = HugePages.allocate(arena, chunkBytes + Integer.BYTES * most);
+    long memory = HugePages.allocate(arena, chunkBytes + 2L * Integer.BYTES * most);
     chunks = (memory + CHUNK_BYTES - 1) & -CHUNK_BYTES;
     sorted = memory + chunkBytes;
+    spilled = view(sorted + Integer.BYTES * most, Integer.BYTES * most);
   }
 
   static int slot(int sighting) {
@@ -67,6 +84,34 @@ final class Sightings implements AutoCloseable {
     return chunks + (long) CHUNK_BYTES * chunkCount++;
   }
 
+  /** Moves all sightings so far to the disk, if they have filled their share of memory. */
+  void spillIfFull(FoldPace pace) throws IOException {
+    if (chunkCount < MOST_BYTES / CHUNK_BYTES) {
+      return;
+    }
+    spill = spill != null ? spill : new Spill(spillPath, piles());
+    for (int pile = 0; pile < piles(); pile++) {
+      IntArrayList own = chunksOfPile[pile];
+      long length = 0;
+      for (int i = 0; i < own.size(); i++) {
+        long chunk = chunks + (long) CHUNK_BYTES * own.get(i);
+        long bytes = 4L * length(pile, i, chunk);
+        MemorySegment.copy(view(chunk, bytes), 0, spilled, length, bytes);
+        length += bytes;
+      }
+      spill.add(pile, spilled.asSlice(0, length));
+      own.clear();
+      ends[pile] = 0;
+      pace.look();
+    }
+    chunkCount = 0;
+  }
+
+  @SuppressWarnings("restricted")
+  private static MemorySegment view(long address, long bytes) {
+    return MemorySegment.ofAddress(address).reinterpret(bytes);
+  }
+
   int piles() {
     return ends.length;
   }
@@ -81,9 +126,14 @@ final class Sightings implements AutoCloseable {
    *
    * @param starts gets the index of each place's first sighting, and of the end
    */
-  long sort(int pile, int[] starts, FoldPace pace) {
+  long sort(int pile, int[] starts, FoldPace pace) throws IOException {
+    long spilledEnd = spilled.address() + (spill == null ? 0 : spill.read(pile, spilled));
     IntArrayList own = chunksOfPile[pile];
     int[] next = new int[KEYS_IN_PILE];
+    for (long at = spilled.address(); at < spilledEnd; at += CHUNK_BYTES) {
+      count(at, (int) Math.min(CHUNK_BYTES, spilledEnd - at) / 4, next);
+      pace.step();
+    }
     for (int i = 0; i < own.size(); i++) {
       long chunk = chunks + (long) CHUNK_BYTES * own.get(i);
       fetch(own, i);
@@ -93,6 +143,10 @@ final class Sightings implements AutoCloseable {
     for (int place = 0; place < KEYS_IN_PILE; place++) {
       starts[place + 1] = starts[place] + next[place];
       next[place] = starts[place];
+    }
+    for (long at = spilled.address(); at < spilledEnd; at += CHUNK_BYTES) {
+      deal(at, (int) Math.min(CHUNK_BYTES, spilledEnd - at) / 4, next);
+      pace.step();
     }
     for (int i = 0; i < own.size(); i++) {
       long chunk = chunks + (long) CHUNK_BYTES * own.get(i);
@@ -131,7 +185,10 @@ final class Sightings implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     arena.close();
+    if (spill != null) {
+      spill.close();
+    }
   }
 }

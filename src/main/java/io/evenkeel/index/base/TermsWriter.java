@@ -45,7 +45,7 @@ final class TermsWriter {
     Contents.Texts texts;
     long entries;
     // A token is one sighting, and may also end a pair or be stacked.
-    try (var sightings = new Sightings(keys.size(), 2 * sums.tokens() + slots)) {
+    try (var sightings = new Sightings(keys.size(), 2 * sums.tokens() + slots, out.spillPath())) {
       boolean single = !text && sums.tokens() == sums.listings();
       texts = single ? writeColumn(out, sightings) : writeUnits(out, sightings);
       entries = writeEntries(out, sightings);
@@ -113,6 +113,7 @@ final class TermsWriter {
       starts[slot + 1] = starts[slot] + end - start;
       if (tokens.length > 0) {
         sight(slot, tokens.ints, tokens.length, end - start, sightings);
+        sightings.spillIfFull(pace);
       }
       if (end >= UNITS_AT_ONCE || slot == slots - 1) {
         out.append(MemorySegment.ofArray(units).asSlice(0, 2L * end));

@@ -34,6 +34,7 @@ final class BaseFolder {
       for (Path file : files.sorted().toList()) {
         try {
           bases.add(Base.open(file, FoldPace.full()));
+          bases.getLast().loadSoon();
         } catch (IOException e) {
           LOG.warn("{}; its listings will be indexed again", e.getMessage());
           IOUtils.rm(file);

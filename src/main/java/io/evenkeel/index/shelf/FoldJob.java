@@ -84,6 +84,7 @@ final class FoldJob {
       throw new IOException("a fold failed", e.getCause());
     }
     List<LiveSegment> later = sources.stream().map(source -> now.apply(source.segment())).toList();
+    fold.base().loadSoon();
     Seating seating = fold.seating();
     LISTINGS.inc(seating.size());
     return LiveSegment.of(fold.base())

@@ -22,8 +22,11 @@ public record FoldPolicy(int deltaListings, double calmRatio) {
   /** Every search reads these, so they are kept to a large base, a small one and the delta. */
   private static final FoldPolicy SERVED = new FoldPolicy(384, 24);
 
-  /** These are read only to cover for a neighbour. */
-  private static final FoldPolicy STANDBY = new FoldPolicy(2048, 2);
+  /**
+   * These are read only to cover for a neighbour. They are two thirds of a server's memory, which a
+   * lower ratio would let dead slots swell by more than a sixth.
+   */
+  private static final FoldPolicy STANDBY = new FoldPolicy(2048, 8);
 
   /** In a bulk load, eight bases of a size make one of the next. */
   private static final double LEAST_RATIO = 1 / 7.0;
