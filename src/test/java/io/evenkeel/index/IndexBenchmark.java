@@ -2,6 +2,7 @@ package io.evenkeel.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.regex.Pattern;
 import com.carrotsearch.hppc.LongHashSet;
 import com.google.errorprone.annotations.FormatMethod;
 import com.sun.management.OperatingSystemMXBean;
@@ -78,6 +79,9 @@ public final class IndexBenchmark implements Callable<Integer> {
   @Option(names = "--file", description = "search bodies, one to a line, to ask in place of a mix")
   Path file;
 
+  @Option(names = "--shape", description = "ask only searches whose line in the report matches")
+  Pattern shapes = Pattern.compile(".*");
+
   @Option(names = "--hits", description = "asked of this server for a page of ten")
   int hits = 3;
 
@@ -105,6 +109,7 @@ public final class IndexBenchmark implements Callable<Integer> {
   private LuceneReference lucene;
   private long clockNanos;
   private long allocated;
+  private long cpuNanos;
   private long answerBytes;
   private long luceneNanos;
   private int checked;
@@ -222,6 +227,9 @@ public final class IndexBenchmark implements Callable<Integer> {
     List<Asked> asked = new ArrayList<>();
     for (int i = round * searchesPerRound; i < (round + 1) * searchesPerRound; i++) {
       Search search = searches.search(i);
+      if (!shapes.matcher(shape(search)).matches()) {
+        continue;
+      }
       String body = bodies == null ? search.json() : bodies.get(i % bodies.size());
       Plan plan = parser.search(body.getBytes(UTF_8), Map.of()).plan();
       int topN = plan.topN() == 0 ? 0 : hits + (plan.topN() - 10) / 5;
@@ -244,6 +252,7 @@ public final class IndexBenchmark implements Callable<Integer> {
     List<Asked> asked = searches(parser, round);
     long[] took = new long[asked.size()];
     long allocatedBefore = THREADS.getCurrentThreadAllocatedBytes();
+    long cpuBefore = THREADS.getCurrentThreadCpuTime();
     long bytes = 0;
     for (int from = 0; from < took.length; from += FRAME) {
       var out = new AnswerWriter(glossary);
@@ -262,6 +271,7 @@ public final class IndexBenchmark implements Callable<Integer> {
       return;
     }
     allocated += THREADS.getCurrentThreadAllocatedBytes() - allocatedBefore;
+    cpuNanos += THREADS.getCurrentThreadCpuTime() - cpuBefore;
     answerBytes += bytes;
     for (int i = 0; i < took.length; i++) {
       searchNanos.recordValue(took[i]);
@@ -307,8 +317,9 @@ public final class IndexBenchmark implements Callable<Integer> {
       print("%d agreed with Lucene, which took %.0f us each", checked, luceneNanos / 1e3 / checked);
     }
     print(
-        "%s: mean %.2f us, median %.1f, p99 %.0f, max %.0f; %.0f bytes allocated, %.0f answered; segments %s",
+        "%s: CPU %.2f us; mean %.2f, median %.1f, p99 %.0f, max %.0f; %.0f bytes allocated, %.0f answered; segments %s",
         mix,
+        cpuNanos / 1e3 / count,
         searchNanos.getMean() / 1e3,
         searchNanos.getValueAtPercentile(50) / 1e3,
         searchNanos.getValueAtPercentile(99) / 1e3,
