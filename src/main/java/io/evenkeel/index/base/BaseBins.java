@@ -26,9 +26,9 @@ final class BaseBins extends Bins {
       out.clear();
       return;
     }
-    BitmapPostings.and(atLeast + fromBin * bitmapBytes, 0, in, out);
+    out.setAnd(in, atLeast + fromBin * bitmapBytes, 0);
     if (toBin < cuts().size()) {
-      BitmapPostings.and(atLeast + toBin * bitmapBytes, -1, out, out);
+      out.setAnd(out, atLeast + toBin * bitmapBytes, -1);
     }
   }
 

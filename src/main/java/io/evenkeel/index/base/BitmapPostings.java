@@ -1,6 +1,7 @@
 package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.Slots;
+import io.evenkeel.index.segment.Vectors;
 
 /** An {@link Entry} in the form of a bitmap. */
 final class BitmapPostings extends BasePostings {
@@ -17,43 +18,18 @@ final class BitmapPostings extends BasePostings {
     details = marks + 4L * wordCount;
   }
 
-  /**
-   * Sets {@code out} to the slots of {@code in} that are in the bitmap at an address, or with a
-   * {@code flip} of -1, to those that are not.
-   */
-  static void and(long bitmap, long flip, Slots in, Slots out) {
-    Fetch.words(bitmap, Long.BYTES, in);
-    long[] from = in.words;
-    long[] to = out.words;
-    long used = 0;
-    for (long runs = in.runs; runs != 0; runs &= runs - 1) {
-      int run = Slots.lowest(runs);
-      long summary = 0;
-      for (long rest = in.summaries[run]; rest != 0; rest &= rest - 1) {
-        int word = (run << 6) + Slots.lowest(rest);
-        long both = from[word] & (Memory.i64(bitmap + 8L * word) ^ flip);
-        to[word] = both;
-        summary |= Slots.bit(both, word);
-      }
-      used |= out.summarise(run, summary);
-    }
-    out.runs = used;
-  }
-
   @Override
   public void match(Slots in, Slots out) {
-    and(words, 0, in, out);
+    out.setAnd(in, words, 0);
   }
 
   @Override
   public long read(int run, long[] out) {
-    long summary = 0;
-    for (int word = run << 6; word < Math.min(wordCount, (run + 1) << 6); word++) {
-      long slots = Memory.i64(words + 8L * word);
-      out[word - (run << 6)] = slots;
-      summary |= Slots.bit(slots, word);
+    for (int word = 0; word < Slots.WORDS; word++) {
+      int at = (run << 6) + word;
+      out[word] = at < wordCount ? Memory.i64(words + 8L * at) : 0;
     }
-    return summary;
+    return Vectors.summary(out, 0);
   }
 
   @Override
@@ -73,19 +49,14 @@ final class BitmapPostings extends BasePostings {
     }
   }
 
+  /** It reads the marks of whole runs. The details and the padding cover the last one. */
   @Override
   public void keepReaching(float saturation, Slots slots) {
-    Fetch.words(marks, Integer.BYTES, slots);
     int least = (int) Math.ceil(saturation * Entry.PEAK_STEPS);
     long used = 0;
     for (long runs = slots.runs; runs != 0; runs &= runs - 1) {
       int run = Slots.lowest(runs);
-      long kept = 0;
-      for (long rest = slots.summaries[run]; rest != 0; rest &= rest - 1) {
-        int word = (run << 6) + Slots.lowest(rest);
-        kept |= (long) ((least - 1 - (Memory.i32(marks + 4L * word) & 0xFF)) >>> 31) << word;
-      }
-      used |= slots.summarise(run, kept);
+      used |= slots.copyRun(slots, run, Vectors.reaching(marks + 4L * Slots.WORDS * run, least));
     }
     slots.runs = used;
   }

@@ -1,7 +1,5 @@
 package io.evenkeel.index.base;
 
-import io.evenkeel.index.segment.Slots;
-
 /**
  * Brings memory into the cache ahead of a loop that will read it.
  *
@@ -12,7 +10,6 @@ import io.evenkeel.index.segment.Slots;
  */
 final class Fetch {
   private static final int LINE = 64;
-  private static final long FIRST_OF_EACH_EIGHT = 0x0101_0101_0101_0101L;
 
   @SuppressWarnings("UnusedVariable")
   private static volatile int sink;
@@ -31,24 +28,6 @@ final class Fetch {
     long first = from & -LINE;
     for (int line = 0, lines = (int) ((to - first + LINE - 1) / LINE); line < lines; line++) {
       sum += Memory.u8(first + (long) LINE * line);
-    }
-    keep(sum);
-  }
-
-  /** Fetches an array's entries for a set's words. It has 8 bytes for each word at most. */
-  static void words(long array, int bytesPerWord, Slots set) {
-    int sum = 0;
-    for (long runs = set.runs; runs != 0; runs &= runs - 1) {
-      int run = Slots.lowest(runs);
-      long first = array + (long) bytesPerWord * Slots.WORDS * run;
-      long eights = set.summaries[run];
-      eights |= eights >>> 4;
-      eights |= eights >>> 2;
-      for (eights = (eights | eights >>> 1) & FIRST_OF_EACH_EIGHT;
-          eights != 0;
-          eights &= eights - 1) {
-        sum += Memory.u8(first + (long) bytesPerWord * Long.numberOfTrailingZeros(eights));
-      }
     }
     keep(sum);
   }

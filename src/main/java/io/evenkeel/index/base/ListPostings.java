@@ -1,6 +1,7 @@
 package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.Slots;
+import io.evenkeel.index.segment.Vectors;
 import java.util.Arrays;
 
 /** An {@link Entry} in the form of a list. Matching spreads one run of it at a time into words. */
@@ -43,7 +44,8 @@ final class ListPostings extends BasePostings {
     long used = 0;
     for (long left = shared; left != 0; left &= left - 1) {
       int run = Slots.lowest(left);
-      used |= out.setAnd(run, in, buffer.words, 0, read(run, buffer.words));
+      spread(run, buffer.words);
+      used |= out.setAnd(run, in, buffer.words, 0);
     }
     out.runs = used;
   }
@@ -62,15 +64,17 @@ final class ListPostings extends BasePostings {
 
   @Override
   public long read(int run, long[] words) {
+    spread(run, words);
+    return Vectors.summary(words, 0);
+  }
+
+  private void spread(int run, long[] words) {
     long start = startOf(run);
     Arrays.fill(words, 0);
-    long summary = 0;
     for (int i = Memory.u16(start), end = Memory.u16(start + 2); i < end; i++) {
       int slot = Memory.u16(posting(i));
       words[Slots.wordOf(slot)] |= 1L << slot;
-      summary |= 1L << (slot >>> 6);
     }
-    return summary;
   }
 
   @Override

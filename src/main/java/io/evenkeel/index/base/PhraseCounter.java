@@ -4,6 +4,7 @@ import io.evenkeel.index.segment.PhraseIndex;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
+import io.evenkeel.index.segment.Vectors;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -73,7 +74,7 @@ final class PhraseCounter implements PhraseIndex.Counter {
     }
   }
 
-  /** Brings the texts into the cache in short loops with no branch, so that the misses overlap. */
+  /** Brings the texts into the cache in short loops, so that the misses overlap. */
   static void touch(
       BaseTerms field, BasePostings anchor, int[] slots, int[] details, int from, int to) {
     long[] hinted = anchor.buffer.words;
@@ -85,6 +86,11 @@ final class PhraseCounter implements PhraseIndex.Counter {
       sum += Memory.u8(hinted[i]) + Memory.u8(hinted[i] + 40);
     }
     Fetch.keep(sum);
+    for (int i = from; i < to; i++) {
+      if (Detail.mostTimes(details[i]) > 1) {
+        Fetch.range(hinted[i - from], field.unitsOf(slots[i] + 1));
+      }
+    }
   }
 
   static long hinted(long start, long end, int detail) {
@@ -95,13 +101,12 @@ final class PhraseCounter implements PhraseIndex.Counter {
     long start = field.unitsOf(slot);
     long end = field.unitsOf(slot + 1);
     int anchorsLeft = Detail.mostTimes(detail);
-    long wanted = units[sought] * Units.EACH;
     int found = 0;
-    for (long at = hinted(start, end, detail);
-        anchorsLeft > 0 && (at = Units.skipTo(wanted, at, end)) < end;
-        at += Long.BYTES) {
-      for (long equal = Units.places(at, wanted); equal != 0; equal &= equal - 1) {
-        long phrase = at + 2L * ((Long.numberOfTrailingZeros(equal) >>> 4) - sought);
+    for (long at = hinted(start, end, detail) & -Vectors.BYTES;
+        anchorsLeft > 0 && at < end;
+        at += Vectors.BYTES) {
+      for (long equal = Vectors.places(at, units[sought]); equal != 0; equal &= equal - 1) {
+        long phrase = at + 2L * (Long.numberOfTrailingZeros(equal) - sought);
         if (has(phrase, anchorFrom, anchorTo, start, end)) {
           anchorsLeft--;
           found += has(phrase, 0, length, start, end) && isCompleted(phrase, end) ? 1 : 0;

@@ -2,6 +2,7 @@ package io.evenkeel.index.base;
 
 import io.evenkeel.index.segment.PhraseIndex;
 import io.evenkeel.index.segment.TermField;
+import io.evenkeel.index.segment.Vectors;
 import java.util.Arrays;
 
 /**
@@ -69,18 +70,15 @@ final class SlopCounter implements PhraseIndex.NearCounter {
 
   private float count(long start, long end, int detail) {
     int number = anchor.number();
-    long wanted = Units.sought(number);
+    char wanted = (char) Units.sought(number);
     int lastUnit = Units.length(number) - 1;
     int anchorsLeft = Detail.mostTimes(detail);
-    long at = PhraseCounter.hinted(start, end, detail);
-    if (anchorsLeft > 1) {
-      Fetch.range(at, end);
-    }
+    long from = PhraseCounter.hinted(start, end, detail) & -Vectors.BYTES;
     float frequency = 0;
-    for (; anchorsLeft > 0 && (at = Units.skipTo(wanted, at, end)) < end; at += Long.BYTES) {
-      for (long equal = Units.places(at, wanted); equal != 0; equal &= equal - 1) {
-        long token = at + 2L * ((Long.numberOfTrailingZeros(equal) >>> 4) - lastUnit);
-        if (token >= end || (lastUnit > 0 && Units.read(token) != number)) {
+    for (long at = from; anchorsLeft > 0 && at < end; at += Vectors.BYTES) {
+      for (long equal = Vectors.places(at, wanted); equal != 0; equal &= equal - 1) {
+        long token = at + 2L * (Long.numberOfTrailingZeros(equal) - lastUnit);
+        if (token < start || token >= end || (lastUnit > 0 && Units.read(token) != number)) {
           continue;
         }
         anchorsLeft--;

@@ -93,21 +93,6 @@ final class Units {
     return (token < HIGH ? token : LOW | (token & HALF)) * EACH;
   }
 
-  /** Bit {@code 16 * i + 15} says that unit {@code i} of the four at an address is the wanted. */
-  static long places(long address, long wanted) {
-    long equal = zeroUnits(Memory.i64(address) ^ wanted);
-    return Memory.LITTLE_ENDIAN ? equal : Long.reverse(equal);
-  }
-
-  /** The first four units from an address that have the wanted, or else the end or beyond. */
-  static long skipTo(long wanted, long from, long end) {
-    long at = from;
-    while (at < end && zeroUnits(Memory.i64(at) ^ wanted) == 0) {
-      at += Long.BYTES;
-    }
-    return at;
-  }
-
   /** The top bit of each of four units that is the wanted, or half of a token or gap. */
   static long notable(long address, long wanted) {
     long four = Memory.i64(address);

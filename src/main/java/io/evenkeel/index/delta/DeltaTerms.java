@@ -5,6 +5,7 @@ import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.index.segment.TokenBuffer;
+import io.evenkeel.index.segment.Vectors;
 import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -197,18 +198,17 @@ final class DeltaTerms extends TermField {
 
     @Override
     public void match(Slots in, Slots out) {
-      out.runs = in.isEmpty() ? 0 : out.setAnd(0, in, buffer.words, 0, read(0, buffer.words));
+      read(0, buffer.words);
+      out.runs = in.isEmpty() ? 0 : out.setAnd(0, in, buffer.words, 0);
     }
 
     @Override
     public long read(int run, long[] words) {
-      long summary = 0;
+      Arrays.fill(words, 0);
       for (int link = links.first(number + 1); link != Links.NONE; link = links.next(link)) {
-        int word = links.word(link);
-        words[word] = links.slots(link);
-        summary |= 1L << word;
+        words[links.word(link)] = links.slots(link);
       }
-      return summary;
+      return Vectors.summary(words, 0);
     }
 
     @Override

@@ -1,7 +1,7 @@
 package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.Balls;
-import io.evenkeel.index.segment.Slots;
+import io.evenkeel.index.segment.Vectors;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.geo.GeoUtils;
 import org.apache.lucene.util.SloppyMath;
@@ -42,27 +42,13 @@ public final class Circle {
   }
 
   /** A bit for each of the 64 balls from {@code at} that may have a point within. */
-  long touched(float[] balls, int at, float[] margins) {
-    for (int i = 0; i < Slots.WORDS; i++) {
-      float reach = outer + balls[at + 3 * Slots.WORDS + i];
-      margins[i] = squaredTo(balls, at + i) - reach * reach;
-    }
-    long touched = 0;
-    for (int i = 0; i < Slots.WORDS; i++) {
-      touched |= (long) (Float.floatToRawIntBits(margins[i]) >>> 31) << i;
-    }
-    return touched;
+  long touched(float[] balls, int at) {
+    return Vectors.nearer(balls, at, x, y, z, outer, 1);
   }
 
-  /** 1 if a ball is wholly within, and otherwise 0. */
-  long surrounds(float[] balls, int at) {
-    float room = inner - balls[at + 3 * Slots.WORDS];
-    return (long) Float.floatToRawIntBits(squaredTo(balls, at) - room * Math.abs(room)) >>> 63;
-  }
-
-  private float squaredTo(float[] balls, int at) {
-    return Balls.squared(
-        balls[at] - x, balls[at + Slots.WORDS] - y, balls[at + 2 * Slots.WORDS] - z);
+  /** A bit for each of them that is wholly within. */
+  long surrounded(float[] balls, int at) {
+    return Vectors.nearer(balls, at, x, y, z, inner, -1);
   }
 
   /** Lucene's own test. */

@@ -22,29 +22,27 @@ public final class CircleClause extends Filter {
   public static Clause of(NumberField field, Circle circle, Scratch scratch) {
     Balls balls = field.balls();
     var exact = new CircleClause(field, circle, scratch);
-    return balls == null ? exact : AllOf.of(new Near(balls, circle, scratch.margins), exact);
+    return balls == null ? exact : AllOf.of(new Near(balls, circle), exact);
   }
 
   private static final class Near extends Clause {
     private final Balls balls;
     private final Circle circle;
-    private final float[] margins;
 
-    Near(Balls balls, Circle circle, float[] margins) {
+    Near(Balls balls, Circle circle) {
       super(FIRST, 0);
       this.balls = balls;
       this.circle = circle;
-      this.margins = margins;
     }
 
     @Override
     public void match(Slots in, Slots out) {
       long used = 0;
-      long runs = in.runs & (in.runs == 1 ? 1 : circle.touched(balls.runs(), 0, margins));
+      long runs = in.runs & (in.runs == 1 ? 1 : circle.touched(balls.runs(), 0));
       for (; runs != 0; runs &= runs - 1) {
         int run = Slots.lowest(runs);
-        long near = circle.touched(balls.words(), run * Balls.BLOCK, margins);
-        used |= out.copyRun(in, run, in.summaries[run] & near);
+        long near = circle.touched(balls.words(), run * Balls.BLOCK);
+        used |= out.copyRun(in, run, near);
       }
       out.runs = used;
     }
@@ -57,14 +55,11 @@ public final class CircleClause extends Filter {
     long used = 0;
     for (long runs = candidates.runs; runs != 0; runs &= runs - 1) {
       int run = Slots.lowest(runs);
-      long words = candidates.summaries[run];
-      if (balls != null) {
-        for (long rest = words & balls.complete()[run]; rest != 0; rest &= rest - 1) {
-          int word = Slots.lowest(rest);
-          words ^= circle.surrounds(balls.words(), run * Balls.BLOCK + word) << word;
-        }
-      }
-      used |= doubtful.copyRun(candidates, run, words);
+      long within =
+          balls == null
+              ? 0
+              : balls.complete()[run] & circle.surrounded(balls.words(), run * Balls.BLOCK);
+      used |= doubtful.copyRun(candidates, run, ~within);
     }
     doubtful.runs = used;
   }

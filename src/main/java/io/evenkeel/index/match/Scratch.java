@@ -33,7 +33,6 @@ public final class Scratch {
   public final BytesRefBuilder bytes = new BytesRefBuilder();
   public final Budget budget = new Budget();
   final Pool<double[]> doubles = new Pool<>(() -> new double[Batch.CAPACITY], this::outgrown);
-  final float[] margins = new float[Slots.WORDS];
 
   private final float[] averageLengths = new float[LENGTH_TABLES];
   private final float[][] lengthFactors = new float[LENGTH_TABLES][];

@@ -101,7 +101,7 @@ public abstract class Children {
     long used = 0;
     for (long runs = in.runs; runs != 0; runs &= runs - 1) {
       int run = Slots.lowest(runs);
-      long summary = 0;
+      out.copyRun(in, run, -1);
       for (long words = in.summaries[run]; words != 0; words &= words - 1) {
         int word = (run << 6) + Slots.lowest(words);
         long kept = 0;
@@ -110,9 +110,8 @@ public abstract class Children {
           kept |= (long) parents.has(parent(child)) << child;
         }
         out.words[word] = kept;
-        summary |= Slots.bit(kept, word);
       }
-      used |= out.summarise(run, summary);
+      used |= out.summarise(run);
     }
     out.runs = used;
   }

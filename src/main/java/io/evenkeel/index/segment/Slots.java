@@ -1,13 +1,16 @@
 package io.evenkeel.index.segment;
 
+import java.util.Arrays;
+
 /**
  * A set of one segment's slots, in three levels. A bit of {@link #runs} says that the run has a
- * slot, and a bit of the run's summary says that the word has one. All other summaries and words
- * hold rubbish, so a set is emptied at a stroke, and an operation takes time only for the words
- * that are in use.
+ * slot, and a bit of the run's summary says that the word has one. The summaries and words of all
+ * other runs hold rubbish, so a set is emptied at a stroke, and an operation takes time only for
+ * the runs that are in use.
  *
- * <p>The loops here and over sets elsewhere have no branch that depends on what they read. So the
- * processor runs ahead, and waits for many cache misses at once.
+ * <p>A run is worked on whole, by {@link Vectors}. The loops here and over sets elsewhere have no
+ * branch that depends on what they read. So the processor runs ahead, and waits for many cache
+ * misses at once.
  */
 public final class Slots {
   public static final int WORDS = 64;
@@ -70,95 +73,94 @@ public final class Slots {
   }
 
   /** Sets a run's summary, and returns the run's bit if it is in use. */
-  public long summarise(int run, long summary) {
+  private long summarise(int run, long summary) {
     summaries[run] = summary;
     return bit(summary, run);
   }
 
+  /** The same after the run's words have been changed directly. */
+  public long summarise(int run) {
+    return summarise(run, Vectors.summary(words, run << 6));
+  }
+
   /** 1 if the set has the slot, and otherwise 0. */
   public int has(int slot) {
-    int run = slot >>> RUN_SHIFT;
-    return (int)
-        ((runs >>> run) & (summaries[run] >>> (slot >>> 6)) & (words[slot >>> 6] >>> slot) & 1);
+    return (int) ((runs >>> (slot >>> RUN_SHIFT)) & (words[slot >>> 6] >>> slot) & 1);
   }
 
   /** Adds some slots of a word. */
   public void add(int word, long slots) {
     int run = word >>> 6;
     long summary = summary(run);
-    words[word] = (words[word] & -((summary >>> word) & 1)) | slots;
+    if (summary == 0) {
+      Arrays.fill(words, run << 6, (run + 1) << 6, 0);
+    }
+    words[word] |= slots;
     runs |= summarise(run, summary | bit(slots, word));
   }
 
   public int count() {
     int count = 0;
     for (long left = runs; left != 0; left &= left - 1) {
-      int first = lowest(left) << 6;
-      for (long rest = summaries[first >>> 6]; rest != 0; rest &= rest - 1) {
-        count += Long.bitCount(words[first + lowest(rest)]);
-      }
+      count += Vectors.count(words, lowest(left) << 6);
     }
     return count;
   }
 
   public void set(Slots other) {
-    for (long left = other == this ? 0 : other.runs; left != 0; left &= left - 1) {
-      copyRun(other, lowest(left), other.summaries[lowest(left)]);
-    }
+    copyRuns(other, other == this ? 0 : other.runs);
     runs = other.runs;
   }
 
-  /** Copies some words of a run, and returns the run's bit if there are any. */
-  public long copyRun(Slots other, int run, long summary) {
-    if (Long.bitCount(summary) > WORDS / 4) {
-      System.arraycopy(other.words, run << 6, words, run << 6, WORDS);
-    } else {
-      for (long rest = summary; rest != 0; rest &= rest - 1) {
-        int word = (run << 6) + lowest(rest);
-        words[word] = other.words[word];
-      }
+  private void copyRuns(Slots other, long wanted) {
+    for (long left = wanted; left != 0; left &= left - 1) {
+      copyRun(other, lowest(left), -1);
     }
-    return summarise(run, summary);
+  }
+
+  /**
+   * Sets one run to some words of another set's, and returns the run's bit if there are any. The
+   * caller sets {@link #runs}.
+   */
+  public long copyRun(Slots other, int run, long wanted) {
+    Vectors.copy(other.words, run << 6, wanted, words);
+    return summarise(run, other.summaries[run] & wanted);
   }
 
   public void setAnd(Slots a, Slots b) {
     long used = 0;
     for (long left = a.runs & b.runs; left != 0; left &= left - 1) {
-      int run = lowest(left);
-      used |= setAnd(run, a, b.words, run << 6, b.summaries[run]);
+      used |= setAnd(lowest(left), a, b.words, lowest(left) << 6);
     }
     runs = used;
   }
 
+  /** As {@link #copyRun}, for the slots of {@code a} that are in 64 other words. */
+  public long setAnd(int run, Slots a, long[] others, int first) {
+    return summarise(run, Vectors.and(a.words, run << 6, others, first, 0, words));
+  }
+
   /**
-   * Sets one run to the slots of {@code a} that are in 64 other words, and returns the run's bit if
-   * there are any. The caller sets {@link #runs}.
+   * Sets it to the slots of {@code a} that are in the bitmap at an address, or with a {@code flip}
+   * of -1, to those that are not.
    */
-  public long setAnd(int run, Slots a, long[] others, int first, long othersSummary) {
-    long summary = 0;
-    for (long rest = a.summaries[run] & othersSummary; rest != 0; rest &= rest - 1) {
-      int word = lowest(rest);
-      long both = a.words[(run << 6) + word] & others[first + word];
-      words[(run << 6) + word] = both;
-      summary |= bit(both, word);
+  public void setAnd(Slots a, long bitmap, long flip) {
+    long used = 0;
+    for (long left = a.runs; left != 0; left &= left - 1) {
+      int run = lowest(left);
+      used |=
+          summarise(
+              run, Vectors.andMapped(a.words, run << 6, a.summaries[run], bitmap, flip, words));
     }
-    return summarise(run, summary);
+    runs = used;
   }
 
   public void or(Slots other) {
-    for (long left = other.runs; left != 0; left &= left - 1) {
+    copyRuns(other, other.runs & ~runs);
+    for (long left = other.runs & runs; left != 0; left &= left - 1) {
       int run = lowest(left);
-      long own = summary(run);
-      long theirs = other.summaries[run];
-      if (own == 0) {
-        copyRun(other, run, theirs);
-        continue;
-      }
-      for (long rest = theirs; rest != 0; rest &= rest - 1) {
-        int word = (run << 6) + lowest(rest);
-        words[word] = (words[word] & -((own >>> word) & 1)) | other.words[word];
-      }
-      summaries[run] = own | theirs;
+      Vectors.or(other.words, run << 6, words);
+      summaries[run] |= other.summaries[run];
     }
     runs |= other.runs;
   }
@@ -167,12 +169,7 @@ public final class Slots {
     long used = runs & ~other.runs;
     for (long left = runs & other.runs; left != 0; left &= left - 1) {
       int run = lowest(left);
-      long summary = summaries[run] & ~other.summaries[run];
-      for (long rest = summaries[run] & other.summaries[run]; rest != 0; rest &= rest - 1) {
-        int word = (run << 6) + lowest(rest);
-        summary |= bit(words[word] &= ~other.words[word], word);
-      }
-      used |= summarise(run, summary);
+      used |= summarise(run, Vectors.and(words, run << 6, other.words, run << 6, -1, words));
     }
     runs = used;
   }
