@@ -24,7 +24,8 @@ final class HashBaseline {
     for (long number = 0; number < corpus.size(); number++) {
       Job job = corpus.job(number);
       int server = (int) Math.unsignedMultiplyHigh(Hashes.of(job.id()), servers);
-      PlacementWords words = schema.analyse(job.json(), Integer.MAX_VALUE).words();
+      PlacementWords words =
+          schema.analyse(job.json(), Integer.MAX_VALUE).words(schema.wordSpace());
       for (int i = 0; i < words.hashes().length; i++) {
         counts(new String(words.spelling(i), UTF_8))[server]++;
       }

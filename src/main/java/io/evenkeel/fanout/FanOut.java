@@ -67,10 +67,10 @@ public final class FanOut {
    * the {@link ApiException} of a plan that a server could not run.
    */
   public CompletableFuture<Answer> search(
-      Job job, ClusterMap asOf, Scope scope, long deadlineNanos) {
+      Job job, long indexId, ClusterMap asOf, Scope scope, long deadlineNanos) {
     var answer = new CompletableFuture<Answer>();
     submit(
-        new Scope.At(scope, asOf),
+        new Scope.At(scope, indexId, asOf),
         new Backlog.Ticket(
             List.of(PackedJob.of(job)),
             deadlineNanos,

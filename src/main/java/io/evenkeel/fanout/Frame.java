@@ -13,7 +13,13 @@ import java.util.List;
  * @param waitNanos for how long after its arrival somebody may still be waiting for the answers
  * @param packedJobs one {@link PackedJob} after another
  */
-record Frame(Address sender, long mapVersion, boolean costly, long waitNanos, byte[] packedJobs) {
+record Frame(
+    Address sender,
+    long mapVersion,
+    long indexId,
+    boolean costly,
+    long waitNanos,
+    byte[] packedJobs) {
   List<PackedJob> jobs() {
     List<PackedJob> jobs = new ArrayList<>();
     for (var in = new ByteReader(packedJobs); in.remaining() > 0; ) {

@@ -57,6 +57,7 @@ final class Gather {
         new Frame(
             peers.calls.self(),
             batch.scope.map().version(),
+            batch.scope.indexId(),
             lane == Lane.COSTLY,
             batch.waitNanos(),
             batch.packedJobs());

@@ -6,7 +6,6 @@ import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -29,7 +28,7 @@ record MapWait(Loop loop, MapSource maps) {
   /** As {@link Coverage#redefinedBy}, for this node. */
   long redefinedBy(ClusterMap asOf) {
     ClusterMap newest = maps.current();
-    return Objects.equals(newest.index(), asOf.index()) ? 0 : newest.version();
+    return newest.indexes().equals(asOf.indexes()) ? 0 : newest.version();
   }
 
   Reply refusal() {

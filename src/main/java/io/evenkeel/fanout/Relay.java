@@ -58,7 +58,7 @@ public final class Relay {
     }
     var reply = new CompletableFuture<Reply>();
     fanOut.submit(
-        new Scope.At(new Scope(ask.first(), ask.last(), null), asOf),
+        new Scope.At(new Scope(ask.first(), ask.last(), null), ask.frame().indexId(), asOf),
         new Backlog.Ticket(
             ask.frame().jobs(),
             mapWait.loop().nowNanos() + ask.frame().waitNanos(),

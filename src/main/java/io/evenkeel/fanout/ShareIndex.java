@@ -21,5 +21,8 @@ public interface ShareIndex {
   }
 
   /** Opens the shares, which may be of several owners, as they are at that version of the map. */
-  Snapshot open(ClusterMap asOf, List<Share> shares);
+  Snapshot open(long indexId, ClusterMap asOf, List<Share> shares);
+
+  /** Blocks for the moment that an index which has just been created takes to be ready. */
+  default void awaitNew(long indexId) {}
 }

@@ -139,9 +139,11 @@ public final class ShareServer {
    * If a lease ends during the search, the answers cannot be unmixed, so it starts over without.
    */
   private Reply answer(AskShares ask, ClusterMap asOf, Desk desk, long deadlineNanos) {
-    List<Share> shares = allowed(ask.shares(), asOf);
+    long indexId = ask.frame().indexId();
+    index.awaitNew(indexId);
+    List<Share> shares = allowed(ask.shares(), indexId, asOf);
     while (!shares.isEmpty()) {
-      try (ShareIndex.Snapshot snapshot = index.open(asOf, shares)) {
+      try (ShareIndex.Snapshot snapshot = index.open(indexId, asOf, shares)) {
         List<Integer> refused = snapshot.refused();
         List<Share> searched =
             shares.stream().filter(share -> !refused.contains(share.group())).toList();
@@ -150,7 +152,7 @@ public final class ShareServer {
         if (answers == null) {
           break;
         }
-        shares = allowed(searched, asOf);
+        shares = allowed(searched, indexId, asOf);
         if (shares.size() == searched.size()) {
           return reply(ask, asOf, answers, searched);
         }
@@ -215,12 +217,12 @@ public final class ShareServer {
   }
 
   /** Each group is asked about once, so that its shares are all allowed or all refused. */
-  private List<Share> allowed(List<Share> shares, ClusterMap asOf) {
+  private List<Share> allowed(List<Share> shares, long indexId, ClusterMap asOf) {
     List<Integer> barred =
         shares.stream()
             .map(Share::group)
             .distinct()
-            .filter(group -> !guard.canAnswer(group, asOf.version()))
+            .filter(group -> !guard.canAnswer(group, indexId, asOf.version()))
             .toList();
     return shares.stream().filter(share -> !barred.contains(share.group())).toList();
   }

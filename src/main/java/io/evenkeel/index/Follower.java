@@ -39,6 +39,7 @@ final class Follower implements AutoCloseable {
   private final IntLongHashMap unsavedBytes = new IntLongHashMap();
 
   private long mostUnsavedBytes;
+  private long publishedAtScan;
   private boolean marksChanged;
   private boolean withheld;
 
@@ -82,11 +83,6 @@ final class Follower implements AutoCloseable {
     return checkpoint;
   }
 
-  /** Whether the map still has the index that these listings belong to. */
-  boolean isFor(ClusterMap map) {
-    return Snapshot.indexIdOf(map) == index.id();
-  }
-
   /** Indexes an entry, unless a scan has covered it or will. The map must be no older than it. */
   void apply(Backlog.Entry entry, ClusterMap map) throws IOException {
     Mark mark = marks.get(entry.group());
@@ -100,14 +96,12 @@ final class Follower implements AutoCloseable {
       marks.put(entry.group(), mark);
       return;
     }
-    IndexInfo info = map.index();
+    IndexInfo info = map.index(index.id());
     if (info != null && !entry.changes().isEmpty()) {
       Schema schema = Schema.parse(info.definition());
       for (Change change : entry.changes()) {
-        if (change.latest().indexId() == index.id()) {
-          mark = mark.after(change);
-          write(entry.group(), change, schema);
-        }
+        mark = mark.after(change);
+        write(entry.group(), change, schema);
       }
     }
     marks.put(entry.group(), mark.at(entry.point()));
@@ -140,7 +134,7 @@ final class Follower implements AutoCloseable {
     boolean worked = false;
     for (Reconciliation work = current(map); work != null; work = current(map)) {
       int group = work.group();
-      IndexInfo info = map.index();
+      IndexInfo info = map.index(index.id());
       if (info != null) {
         Schema schema = Schema.parse(info.definition());
         while (work.step(info, schema)) {
@@ -154,8 +148,10 @@ final class Follower implements AutoCloseable {
       }
       work.finish();
       // Only the last batch of moves is sure to be remembered by every listing that it moved.
+      // If none has moved, as in a new index, every generation is the same.
       long generation = work.generation();
-      marks.put(group, mark(group).withGeneration(generation).withFloor(generation - 1));
+      long floor = generation == 0 ? 0 : Math.max(publishedAtScan, generation - 1);
+      marks.put(group, mark(group).withGeneration(generation).withFloor(floor));
       stopReconciling();
       mostUnsavedBytes = Long.MAX_VALUE;
       marksChanged = true;
@@ -178,7 +174,8 @@ final class Follower implements AutoCloseable {
     return reconciling;
   }
 
-  private void begin(int group, long floor) {
+  private void begin(int group, long published) {
+    publishedAtScan = published;
     Backlog.Heard heard = backlog.heard(group);
     Checkpoint.Group saved = restored.remove(group);
     RecordReader.Edited edited =
@@ -187,7 +184,7 @@ final class Follower implements AutoCloseable {
             : records.scanEdited(group, index.id(), saved.point(), saved.unfolded());
     RecordReader.Scan scan = edited == null ? records.scan(group, index.id()) : edited.scan();
     reconciling = new Reconciliation(group, scan, index);
-    marks.put(group, new Mark(heard.resets(), scan.point(), floor, heard.generation()));
+    marks.put(group, new Mark(heard.resets(), scan.point(), 0, heard.generation()));
     if (edited == null) {
       reconciling.start();
     } else {

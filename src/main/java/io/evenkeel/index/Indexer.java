@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -34,17 +35,24 @@ final class Indexer implements AutoCloseable {
   private static final long FORGIVE_NANOS = Duration.ofMinutes(1).toNanos();
   private static final int FAILURES_BEFORE_EMPTYING = 3;
 
-  /** What the indexer works on. */
+  /**
+   * What all of a server's indexers share.
+   *
+   * @param searchedAtNanos when the last search of any index began, since they all use the same
+   *     cores
+   */
   record Parts(
       Path folder,
       String clusterId,
       int self,
       RecordReader records,
       MapSource maps,
-      Backlog backlog,
+      long backlogBytes,
       Clock clock,
-      Headroom headroom) {}
+      Headroom headroom,
+      AtomicLong searchedAtNanos) {}
 
+  private final long id;
   private final Parts parts;
   private final Backlog backlog;
   private final Clock clock;
@@ -57,7 +65,7 @@ final class Indexer implements AutoCloseable {
   private volatile boolean closed;
   private volatile boolean foldEnded;
   private volatile boolean folding;
-  private volatile long searchedAtNanos;
+
   private @Nullable Follower follower;
   private @Nullable Checkpoints checkpoints;
   private ClusterMap settling = ClusterMap.EMPTY;
@@ -67,10 +75,17 @@ final class Indexer implements AutoCloseable {
   private volatile int failures;
   private boolean startsCold;
 
-  Indexer(Parts parts, Lag lag, Consumer<Snapshot> publisher, Supplier<Snapshot> published) {
+  Indexer(
+      long id,
+      Parts parts,
+      Backlog backlog,
+      Lag lag,
+      Consumer<Snapshot> publisher,
+      Supplier<Snapshot> published) {
     rehearsal = new Rehearsal(published, () -> closed || isSearched());
     this.parts = parts;
-    this.backlog = parts.backlog();
+    this.id = id;
+    this.backlog = backlog;
     this.clock = parts.clock();
     this.lag = lag;
     this.rests = new Rests(parts.self(), parts.headroom(), clock.nowNanos());
@@ -79,7 +94,6 @@ final class Indexer implements AutoCloseable {
     patrol = new Patrol(published, retryAtNanos);
     settleAtNanos = retryAtNanos;
     maintainAtNanos = retryAtNanos;
-    searchedAtNanos = retryAtNanos - NAP_NANOS;
   }
 
   void start() {
@@ -93,11 +107,11 @@ final class Indexer implements AutoCloseable {
 
   /** Says that a search is starting, for which folds should make room. */
   void searched() {
-    searchedAtNanos = clock.nowNanos();
+    parts.searchedAtNanos().set(clock.nowNanos());
   }
 
   private boolean isSearched() {
-    return clock.nowNanos() - searchedAtNanos < NAP_NANOS;
+    return clock.nowNanos() - parts.searchedAtNanos().get() < NAP_NANOS;
   }
 
   /** Asks for the files' checksums to be verified. */
@@ -126,7 +140,7 @@ final class Indexer implements AutoCloseable {
 
   /** Does one round, and returns how long the next can wait. */
   private long work() throws IOException {
-    Follower current = followerFor(parts.maps().current());
+    Follower current = follower();
     if (current == null) {
       if (backlog.peek() != null) {
         while (backlog.peek() != null) {
@@ -136,9 +150,7 @@ final class Indexer implements AutoCloseable {
       }
       return NAP_NANOS;
     }
-    if (!indexChanges(current)) {
-      return 0;
-    }
+    indexChanges(current);
     publishIfChanged(current);
     long rest = reconcile(current);
     maintain(current);
@@ -148,14 +160,8 @@ final class Indexer implements AutoCloseable {
     return backlog.peek() != null ? 0 : Math.min(rest, untilCheckpoint);
   }
 
-  private @Nullable Follower followerFor(ClusterMap map) throws IOException {
-    if (follower != null && !follower.isFor(map)) {
-      closeFollower();
-    }
-    // Until the map has arrived, nothing says that the index on disk is out of date.
-    if (follower == null && map.laidOut() && clock.nowNanos() - retryAtNanos >= 0) {
-      long id = Snapshot.indexIdOf(map);
-      LocalIndex.keepOnly(parts.folder(), id);
+  private @Nullable Follower follower() throws IOException {
+    if (follower == null && clock.nowNanos() - retryAtNanos >= 0) {
       if (isFailing()) {
         LocalIndex.delete(parts.folder(), id);
       }
@@ -174,30 +180,22 @@ final class Indexer implements AutoCloseable {
     wake();
   }
 
-  /** Returns false if the map has another index by now. */
-  private boolean indexChanges(Follower current) throws IOException {
+  private void indexChanges(Follower current) throws IOException {
     long now = clock.nowNanos();
     long deadline = now + SLICE_NANOS;
     for (var entry = backlog.peek(); entry != null && now - deadline < 0; entry = backlog.peek()) {
-      ClusterMap map = parts.maps().current();
-      if (!current.isFor(map)) {
-        return false;
-      }
-      current.apply(entry, map);
+      current.apply(entry, parts.maps().current());
       long started = now;
       now = clock.nowNanos();
       lag.indexed(entry.bytes(), now - started);
       backlog.done();
     }
-    return true;
   }
 
   /** Does a slice if one is due, and returns how long the next can wait. */
   private long reconcile(Follower current) throws IOException {
     ClusterMap map = parts.maps().current();
-    if (!current.isFor(map)) {
-      return 0;
-    }
+
     List<Integer> waiting = current.unready();
     if (waiting.isEmpty()) {
       return Long.MAX_VALUE;
@@ -247,7 +245,7 @@ final class Indexer implements AutoCloseable {
   }
 
   private void publishNothing() {
-    publisher.accept(Snapshot.nothing(Snapshot.indexIdOf(parts.maps().current())));
+    publisher.accept(Snapshot.nothing(id));
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only this thread writes it.

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -62,12 +63,11 @@ final class LocalIndex implements AutoCloseable {
     return serversFolder.resolve(Long.toString(id));
   }
 
-  /** Deletes all else in the server's folder: other indexes, and those of earlier releases. */
-  static void keepOnly(Path serversFolder, long id) throws IOException {
-    Files.createDirectories(serversFolder);
-    try (Stream<Path> all = Files.list(serversFolder)) {
-      IOUtils.rm(
-          all.filter(path -> !path.equals(folderOf(serversFolder, id))).toArray(Path[]::new));
+  /** Deletes all else in the server's folder: deleted indexes, and those of earlier releases. */
+  static void keepOnly(Path serversFolder, Set<Long> ids) throws IOException {
+    List<Path> kept = ids.stream().map(id -> folderOf(serversFolder, id)).toList();
+    try (Stream<Path> all = Files.list(Files.createDirectories(serversFolder))) {
+      IOUtils.rm(all.filter(path -> !kept.contains(path)).toArray(Path[]::new));
     }
   }
 

@@ -1,61 +1,39 @@
 package io.evenkeel.index;
 
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Clock;
-import io.evenkeel.runtime.Headroom;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
 import io.evenkeel.store.IndexProgress;
 import io.evenkeel.store.LogPoint;
-import io.evenkeel.store.RecordReader;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** One server's search index. It knows a group from the first time that the group is reset. */
-public final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable {
-  private static final long BACKLOG_LIMIT_BYTES = 48L << 20;
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(10);
-
+/**
+ * One index's listings on one server, as searches see them. It is given only that index's changes.
+ * It knows a group from the first time that the group is reset.
+ */
+final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable {
+  private final long id;
   private final Clock clock;
   private final Backlog backlog;
   private final Lag lag = new Lag();
   private final Indexer indexer;
   private final List<Runnable> progressTasks = new CopyOnWriteArrayList<>();
-  private volatile Snapshot snapshot = Snapshot.nothing(Long.MAX_VALUE);
+  private volatile Snapshot snapshot;
 
-  private ServerIndex(Indexer.Parts parts) {
+  ServerIndex(long id, Indexer.Parts parts) {
+    this.id = id;
     clock = parts.clock();
-    backlog = parts.backlog();
-    indexer = new Indexer(parts, lag, this::publish, this::acquire);
+    backlog = new Backlog(parts.backlogBytes());
+    snapshot = Snapshot.nothing(id);
+    indexer = new Indexer(id, parts, backlog, lag, this::publish, this::acquire);
   }
 
-  /**
-   * Starts indexing into the folder, which it may empty at any time, for the server {@code self}.
-   */
-  public static ServerIndex start(
-      Path folder,
-      String clusterId,
-      int self,
-      RecordReader records,
-      MapSource maps,
-      Headroom headroom) {
-    var backlog = new Backlog(BACKLOG_LIMIT_BYTES);
-    return start(
-        new Indexer.Parts(
-            folder, clusterId, self, records, maps, backlog, System::nanoTime, headroom));
-  }
-
-  static ServerIndex start(Indexer.Parts parts) {
-    var index = new ServerIndex(parts);
-    index.indexer.start();
-    parts.maps().subscribe(Runnable::run, _ -> index.indexer.wake());
-    return index;
+  void start() {
+    indexer.start();
   }
 
   /**
@@ -63,7 +41,8 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
    * is in sync is not checked here. Opening the same shares again is cheap.
    */
   public View open(ClusterMap asOf, List<Share> wanted) {
-    Snapshot acquired = acquireFor(Snapshot.indexIdOf(asOf));
+    indexer.searched();
+    Snapshot acquired = acquire();
     try {
       return new View(acquired, acquired.scope(asOf, wanted, backlog), indexer::suspect);
     } catch (RuntimeException e) {
@@ -135,21 +114,7 @@ public final class ServerIndex implements ChangeListener, IndexProgress, AutoClo
   @Override
   public void close() {
     indexer.close();
-    replace(Snapshot.nothing(Long.MAX_VALUE));
-  }
-
-  /** The current snapshot, after waiting for one of an index that has just been created. */
-  private Snapshot acquireFor(long indexId) {
-    indexer.searched();
-    Snapshot acquired = acquire();
-    long started = System.nanoTime();
-    while (acquired.indexId() < indexId && System.nanoTime() - started < LONGEST_WAIT.toNanos()) {
-      acquired.release();
-      indexer.wake();
-      LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
-      acquired = acquire();
-    }
-    return acquired;
+    replace(Snapshot.nothing(id));
   }
 
   private Snapshot acquire() {

@@ -6,7 +6,6 @@ import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Selection;
 import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.IndexInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An index as it was between two changes. Thread-safe, and closed by its last user. */
 final class Snapshot {
-  /** The index id of a cluster that has no index. */
-  static final long NO_INDEX = 0;
 
   private static final int SCOPES_KEPT = 64;
 
@@ -54,15 +51,6 @@ final class Snapshot {
   /** A snapshot that answers no group. */
   static Snapshot nothing(long indexId) {
     return new Snapshot(indexId, new ServedListings(List.of(), 0), List.of(), Map.of(), false);
-  }
-
-  static long indexIdOf(ClusterMap map) {
-    IndexInfo index = map.index();
-    return index == null ? NO_INDEX : index.id();
-  }
-
-  long indexId() {
-    return indexId;
   }
 
   ServedListings served() {
@@ -124,7 +112,7 @@ final class Snapshot {
 
   private boolean answers(ClusterMap asOf, int group, Backlog backlog) {
     Mark mark = mark(group, backlog);
-    if (mark == null || indexIdOf(asOf) != indexId || group >= asOf.groups().size()) {
+    if (mark == null || asOf.index(indexId) == null || group >= asOf.groups().size()) {
       return false;
     }
     long generation = asOf.group(group).generation();

@@ -27,6 +27,12 @@ public final class View implements AutoCloseable {
     this.onSuspectedDamage = onSuspectedDamage;
   }
 
+  /** A view of an index that is not here, which refuses every share. */
+  static View refusing(List<Share> wanted) {
+    var scope = new Scope(List.of(), wanted.stream().map(Share::group).distinct().toList());
+    return new View(Snapshot.nothing(0), scope, () -> {});
+  }
+
   /** The wanted groups that cannot be answered at that version. Searches see none of them. */
   public List<Integer> refused() {
     return scope.refused();

@@ -10,6 +10,7 @@ import io.evenkeel.placement.rule.WordChange;
 import io.evenkeel.replication.Placer;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.ListingId;
 import io.evenkeel.store.Owner;
 import java.util.Arrays;
 import java.util.Set;
@@ -54,11 +55,11 @@ final class Admitter implements Placer {
 
   @Override
   public int admit(Write write) {
-    IndexInfo index = maps.current().index();
-    if (index == null || index.id() != write.op().indexId()) {
+    IndexInfo index = maps.current().index(write.op().indexId());
+    if (index == null) {
       return BY_HASH.admit(write);
     }
-    KnownListings known = moves.known(write.group(), index);
+    KnownListings known = moves.known(write.group());
     Listing before = write.before();
     long[] replaced = before == null || before.deleted() ? NO_WORDS : replacedWords(write, known);
     if (replaced == null) {
@@ -72,11 +73,12 @@ final class Admitter implements Placer {
     }
     waits.admitted(write.idHash());
     WriteOp op = write.op();
+    var id = new ListingId(op.indexId(), op.id());
     if (op.source() == null) {
-      known.remove(op.id());
+      known.remove(id);
     } else {
       Owner owner = before == null ? Owner.of(server) : before.owner();
-      known.add(new KnownListings.Known(op.id(), write.seqNo(), owner, op.words()));
+      known.add(new KnownListings.Known(id, write.seqNo(), owner, op.words()));
     }
     return server;
   }

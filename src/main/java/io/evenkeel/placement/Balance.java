@@ -26,8 +26,8 @@ public record Balance(
     List<String> missing,
     List<String> filling) {
 
-  /** A word, and the server with the most listings that hold it. */
-  public record Word(String word, double mean, int max, String server) {
+  /** A word of an index, and the server with the most listings that hold it. */
+  public record Word(String index, String word, double mean, int max, String server) {
     public double ratio() {
       return max / mean;
     }

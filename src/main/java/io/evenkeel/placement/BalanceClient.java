@@ -9,8 +9,8 @@ public interface BalanceClient {
   /** The totals, and the {@code size} least level tracked words. */
   CompletableFuture<Balance> balance(int size);
 
-  /** The counts of an analysed term such as {@code nurse}, or a keyword as {@code city=Austin}. */
-  CompletableFuture<WordBalance> word(String word);
+  /** The counts of the word with that {@linkplain io.evenkeel.schema.Schema#keyOf key}. */
+  CompletableFuture<WordBalance> word(long key);
 
   /** The least level words against the servers, which share rows if there are more than that. */
   CompletableFuture<HeatMap> heatMap(int words, int maxRows);

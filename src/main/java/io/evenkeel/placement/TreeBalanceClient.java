@@ -1,6 +1,7 @@
 package io.evenkeel.placement;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.placement.census.CensusTaker;
@@ -16,9 +17,10 @@ import io.evenkeel.placement.census.Questions.Revision;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.placement.steering.Tally;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.WordKeys;
 import io.evenkeel.tree.Gathered;
 import io.evenkeel.tree.Tree;
-import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -64,7 +66,11 @@ public final class TreeBalanceClient implements BalanceClient {
       int i = survey.tracked()[rank];
       words.add(
           new Balance.Word(
-              names.get(rank), tally.mean(i), tally.max()[i], nameOf(tally.busiest()[i])));
+              indexOf(survey.about().words()[i]),
+              names.get(rank),
+              tally.mean(i),
+              tally.max()[i],
+              nameOf(tally.busiest()[i])));
     }
     return new Balance(
         survey.tracked().length,
@@ -78,8 +84,7 @@ public final class TreeBalanceClient implements BalanceClient {
   }
 
   @Override
-  public CompletableFuture<WordBalance> word(String word) {
-    long hash = Hashes.of(word);
+  public CompletableFuture<WordBalance> word(long hash) {
     return survey()
         .thenCombine(
             tree.gather(new CountEach(new long[] {hash}), TIMEOUT),
@@ -175,6 +180,15 @@ public final class TreeBalanceClient implements BalanceClient {
   private CompletableFuture<List<String>> names(long[] words) {
     return tree.gather(new Name(words), TIMEOUT)
         .thenApply(gathered -> Arrays.stream(words).mapToObj(answerOf(gathered)::of).toList());
+  }
+
+  /** Empty if the index has just been deleted. */
+  private String indexOf(long word) {
+    return maps.current().indexes().stream()
+        .filter(index -> Schema.parse(index.definition()).wordSpace() == WordKeys.spaceOf(word))
+        .map(IndexInfo::name)
+        .findAny()
+        .orElse("");
   }
 
   private List<String> namesOf(List<Integer> servers) {

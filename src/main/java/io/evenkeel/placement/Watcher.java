@@ -1,7 +1,6 @@
 package io.evenkeel.placement;
 
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.IndexInfo;
 import io.evenkeel.placement.counts.Reporter.Hurry;
 import io.evenkeel.placement.counts.Reporter.Update;
 import io.evenkeel.placement.rule.Loads;
@@ -33,7 +32,7 @@ final class Watcher {
   private final AtomicLong askedAtNanos;
   private volatile List<Address> watched = List.of();
   private @Nullable Watch watch;
-  private long indexId;
+
   private boolean promised;
 
   Watcher(Clock clock, Network network, Loads loads) {
@@ -44,14 +43,8 @@ final class Watcher {
   }
 
   void mapChanged(ClusterMap map, Watch next) {
-    IndexInfo index = map.index();
-    long nextIndexId = index == null ? 0 : index.id();
-    if (next.equals(watch) && nextIndexId == indexId) {
+    if (next.equals(watch)) {
       return;
-    }
-    if (nextIndexId != indexId) {
-      indexId = nextIndexId;
-      loads.forgetReports();
     }
     watch = next;
     watched = next.watched().stream().map(id -> map.server(id).address()).toList();
@@ -95,9 +88,9 @@ final class Watcher {
 
   private void take(Update update) {
     Report report = update.report();
-    if (report != null && update.indexId() == indexId) {
+    if (report != null) {
       loads.take(report);
-    } else if (report == null) {
+    } else {
       loads.forgetReport(update.server());
     }
   }

@@ -9,5 +9,5 @@ public interface ShareGuard {
    * index, which covers the age of what is opened, and again after searching it, which covers a
    * pause in between. The answer stands only if both were true.
    */
-  boolean canAnswer(int group, long mapVersion);
+  boolean canAnswer(int group, long indexId, long mapVersion);
 }

@@ -179,7 +179,7 @@ public final class RouterNode implements AutoCloseable {
             new Cat(coordination, searcher).routes(),
             new Status(node.name(), coordination, coordinators, balance, vitals, searches, writes)
                 .routes(),
-            new Balances(balance).routes(),
+            new Balances(balance, indexes).routes(),
             new Operations(coordination, coordinators).routes(),
             Monitoring.routes(new ClusterMetrics(coordination, vitals)))
         .flatMap(List::stream)

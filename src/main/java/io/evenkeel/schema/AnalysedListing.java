@@ -33,8 +33,9 @@ public record AnalysedListing(
     return CODEC.decode(packed);
   }
 
-  public PlacementWords words() {
-    return new PlacementWords(children.isEmpty() ? tokens : allTokens().toList());
+  /** Its placement words, in that {@linkplain WordKeys word space}. */
+  public PlacementWords words(int space) {
+    return new PlacementWords(children.isEmpty() ? tokens : allTokens().toList(), space);
   }
 
   private Stream<FieldTokens> allTokens() {

@@ -13,7 +13,7 @@ import java.util.List;
  * {@code field=value}.
  */
 public final class PlacementWords {
-  public static final PlacementWords NONE = new PlacementWords(List.of());
+  public static final PlacementWords NONE = new PlacementWords(List.of(), 0);
 
   private final List<FieldTokens> fields;
   private final long[] hashes;
@@ -21,7 +21,7 @@ public final class PlacementWords {
   /** For each word, the index of its field above its place in that field's spellings. */
   private final long[] places;
 
-  PlacementWords(List<FieldTokens> fields) {
+  PlacementWords(List<FieldTokens> fields, int space) {
     this.fields = fields;
     int most = 0;
     for (FieldTokens field : fields) {
@@ -36,7 +36,7 @@ public final class PlacementWords {
       var in = new ByteReader(field.spellings());
       while (field.kind() != FieldTokens.Kind.OTHER_EXACT && in.remaining() > 0) {
         places[size] = (long) index << 32 | in.position();
-        found[size] = hashOfNext(field, in);
+        found[size] = WordKeys.of(space, hashOfNext(field, in));
         size += seen.add(found[size]) ? 1 : 0;
       }
     }
@@ -58,7 +58,7 @@ public final class PlacementWords {
         : (field.field() + "=" + in.readString()).getBytes(UTF_8);
   }
 
-  /** Each word's {@code Hashes.of}. The array must not be changed. */
+  /** Each word's {@linkplain WordKeys key}. The array must not be changed. */
   public long[] hashes() {
     return hashes;
   }

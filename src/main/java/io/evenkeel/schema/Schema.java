@@ -11,6 +11,7 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.analysis.Analyzers;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +25,7 @@ public final class Schema {
   private static final int FORMAT = 1;
 
   private static final LoadingCache<String, Schema> CACHE =
-      Caffeine.newBuilder().maximumSize(16).executor(Runnable::run).build(Schema::new);
+      Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build(Schema::new);
 
   /**
    * A listing that passed its check.
@@ -34,8 +35,9 @@ public final class Schema {
    * @param newFields mappings that the index must gain before the listing is written
    */
   public record Checked(long[] words, byte[] analysis, @Nullable JsonNode newFields) {
-    private Checked(byte[] source, AnalysedListing analysed, @Nullable JsonNode newFields) {
-      this(analysed.words().hashes(), analysed.pack(source.length), newFields);
+    private Checked(
+        byte[] source, AnalysedListing analysed, int space, @Nullable JsonNode newFields) {
+      this(analysed.words(space).hashes(), analysed.pack(source.length), newFields);
     }
   }
 
@@ -114,6 +116,20 @@ public final class Schema {
     return (aliases.isEmpty() ? next.without("aliases") : next.set("aliases", aliases)).toString();
   }
 
+  /** The definition with that {@linkplain WordKeys word space}, which no other index may have. */
+  public String inWordSpace(int space) {
+    return definition.deepCopy().put("word_space", space).toString();
+  }
+
+  public int wordSpace() {
+    return definition.path("word_space").asInt();
+  }
+
+  /** The key of an analysed term such as {@code nurse}, or of a keyword as {@code city=Austin}. */
+  public long keyOf(String word) {
+    return WordKeys.of(wordSpace(), Hashes.of(word));
+  }
+
   /** A copy of the aliases, as {@code GET _alias} shows them. */
   public ObjectNode aliases() {
     return definition.get("aliases") instanceof ObjectNode all
@@ -175,11 +191,11 @@ public final class Schema {
     new ListingReader(this, Integer.MAX_VALUE, values, unknown).read(root, parseSource(source));
     JsonNode newFields = unknown.inferred();
     if (newFields == null) {
-      return new Checked(source, values.finish(), null);
+      return new Checked(source, values.finish(), wordSpace(), null);
     }
     // Checked under its new fields too, so that a bad listing never changes the mapping.
     Schema grown = new Schema(merged(newFields, 0));
-    return new Checked(source, grown.analyse(source, Integer.MAX_VALUE), newFields);
+    return new Checked(source, grown.analyse(source, Integer.MAX_VALUE), wordSpace(), newFields);
   }
 
   /** What the search index holds of a listing that was checked at {@code mappingVersion}. */
@@ -209,7 +225,7 @@ public final class Schema {
 
   /** The hashes of the distinct placement words of a checked listing. */
   public long[] wordHashes(byte[] source, int mappingVersion) {
-    return analyse(source, mappingVersion).words().hashes();
+    return analyse(source, mappingVersion).words(wordSpace()).hashes();
   }
 
   /** What comes before a field's terms in placement words, or null if they are no such words. */

@@ -147,7 +147,7 @@ final class Search {
     long waitNanos = atMost(FanOut.LONGEST_WAIT).toNanos();
     return parts
         .fanOut()
-        .search(job, asOf, scope, parts.loop().nowNanos() + waitNanos)
+        .search(job, index.id(), asOf, scope, parts.loop().nowNanos() + waitNanos)
         .thenCompose(answer -> answered(asOf, answer));
   }
 

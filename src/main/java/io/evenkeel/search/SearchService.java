@@ -17,7 +17,7 @@ import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.statistics.Statistics;
-import io.evenkeel.statistics.StatisticsClient;
+import io.evenkeel.statistics.StatisticsClients;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.List;
@@ -45,7 +45,7 @@ public final class SearchService {
 
   private final Track cheap;
   private final Track costly;
-  private final StatisticsClient statistics;
+  private final StatisticsClients statistics;
   private final Absences absences;
 
   /** Each lane has a loop of its own, so that merging a large page holds up no cheap search. */
@@ -65,7 +65,7 @@ public final class SearchService {
         };
     cheap = track.apply(loop, Lane.CHEAP);
     costly = track.apply(costlyLoop, Lane.COSTLY);
-    statistics = new StatisticsClient(costlyLoop, calls, tree, maps, ForkJoinPool.commonPool());
+    statistics = new StatisticsClients(costlyLoop, calls, tree, maps, ForkJoinPool.commonPool());
     absences = new Absences(costlyLoop, maps);
   }
 
@@ -98,7 +98,7 @@ public final class SearchService {
       Function<TermStatistics, SearchRequest> parse,
       @Nullable Set<Integer> onlyServers,
       Executor caller) {
-    Statistics newest = statistics.newest(index.id());
+    Statistics newest = statistics.of(index.id()).newest();
     var none = new NoStatistics();
     SearchRequest request = parse.apply(newest.version() == 0 ? none : newest);
     Track track = PlanCost.isCostly(request.plan()) ? costly : cheap;
@@ -129,7 +129,7 @@ public final class SearchService {
    * stops waiting once a server is away, because counting then waits out its timeouts.
    */
   public CompletableFuture<Void> refreshStatistics() {
-    CompletableFuture<Void> refreshed = statistics.refresh().copy();
+    CompletableFuture<Void> refreshed = statistics.refresh().thenApply(_ -> null);
     absences.completeOnceAServerIsAway(refreshed);
     return refreshed;
   }
@@ -139,8 +139,8 @@ public final class SearchService {
       IndexInfo index, SearchRequest request, Statistics newest, NoStatistics none) {
     int pinned = Cursors.versionIn(request.plan());
     if (pinned != 0 && pinned != newest.version()) {
-      return statistics.pinned(index.id(), pinned);
+      return statistics.of(index.id()).pinned(pinned);
     }
-    return none.wanted() && request.needsStatistics() ? statistics.first(index.id()) : null;
+    return none.wanted() && request.needsStatistics() ? statistics.of(index.id()).first() : null;
   }
 }

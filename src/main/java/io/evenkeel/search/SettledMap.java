@@ -28,7 +28,6 @@ final class SettledMap {
   }
 
   static boolean has(ClusterMap map, IndexInfo index) {
-    IndexInfo held = map.index();
-    return held != null && held.id() == index.id();
+    return map.index(index.id()) != null;
   }
 }

@@ -1,7 +1,7 @@
 package io.evenkeel.server;
 
 import io.evenkeel.fanout.ShareIndex;
-import io.evenkeel.index.ServerIndex;
+import io.evenkeel.index.ServerIndexes;
 import io.evenkeel.index.Share;
 import io.evenkeel.index.View;
 import io.evenkeel.map.ClusterMap;
@@ -11,7 +11,7 @@ import java.util.List;
 
 /** A server's indexes as the fan-out sees them. */
 final class ServedShares implements ShareIndex {
-  private final ServerIndex index;
+  private final ServerIndexes index;
 
   private record Opened(View view) implements Snapshot {
     @Override
@@ -30,12 +30,17 @@ final class ServedShares implements ShareIndex {
     }
   }
 
-  ServedShares(ServerIndex index) {
+  ServedShares(ServerIndexes index) {
     this.index = index;
   }
 
   @Override
-  public Snapshot open(ClusterMap asOf, List<Share> shares) {
-    return new Opened(index.open(asOf, shares));
+  public Snapshot open(long indexId, ClusterMap asOf, List<Share> shares) {
+    return new Opened(index.open(indexId, asOf, shares));
+  }
+
+  @Override
+  public void awaitNew(long indexId) {
+    index.awaitNew(indexId);
   }
 }

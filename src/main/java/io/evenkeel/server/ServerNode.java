@@ -7,7 +7,7 @@ import io.evenkeel.fanout.Relay;
 import io.evenkeel.fanout.SearchWork;
 import io.evenkeel.fanout.ShareServer;
 import io.evenkeel.forward.ForwardingNetwork;
-import io.evenkeel.index.ServerIndex;
+import io.evenkeel.index.ServerIndexes;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.MapFollower;
 import io.evenkeel.map.Registration;
@@ -139,7 +139,7 @@ public final class ServerNode implements AutoCloseable {
     TaskBoard.serve(calls, loop, tree);
     var headroom = new Headroom();
     var index =
-        ServerIndex.start(
+        ServerIndexes.start(
             node.data().resolve("index"),
             cluster.clusterId(),
             self.server(),
@@ -182,7 +182,7 @@ public final class ServerNode implements AutoCloseable {
     joined.complete(maps.current().version());
   }
 
-  private void serveSearches(int self, Tree tree, ServerIndex index, Replication replication) {
+  private void serveSearches(int self, Tree tree, ServerIndexes index, Replication replication) {
     Codec.accept(SourceFilter.class);
     ThreadLoop relay = loop("relay");
     var threads =

@@ -65,7 +65,7 @@ final class CensusModel {
     }
     List<Long> common =
         IntStream.range(0, Texts.COUNTED)
-            .filter(rank -> byRank.max()[rank] >= means.steeredFrom())
+            .filter(rank -> byRank.max()[rank] >= means.floors().steeredFrom(Texts.hashOf(rank)))
             .mapToObj(Texts::hashOf)
             .toList();
     SteeredWords counted = list.withNewcomers(new News(0, 0, Sketch.EMPTY, common), Set.of());
@@ -91,7 +91,7 @@ final class CensusModel {
               means.words().id(),
               counts.of(server, ranks),
               unsteered(server),
-              means.steeredFrom(),
+              means.floors(),
               included,
               turns,
               0);
@@ -102,8 +102,9 @@ final class CensusModel {
   private Map<Long, Integer> unsteered(int server) {
     var found = new HashMap<Long, Integer>();
     int[] held = counts.of(server, otherRanks);
+    int steeredFrom = means.floors().steeredFrom(Texts.hashOf(0));
     for (int i = 0; i < held.length; i++) {
-      if (held[i] >= means.steeredFrom()) {
+      if (held[i] >= steeredFrom) {
         found.put(Texts.hashOf(otherRanks[i]), held[i]);
       }
     }

@@ -5,19 +5,21 @@ import org.jspecify.annotations.Nullable;
 
 /** What a router asks for statistics with. */
 sealed interface Fetch extends Request<Fetch.Found> {
+  long indexId();
+
   @Override
   default boolean bulky() {
     return true;
   }
 
   /** The newest version, unless it is the one held; after a recount if {@code recount} is set. */
-  record Newest(int held, boolean recount) implements Fetch {}
+  record Newest(long indexId, int held, boolean recount) implements Fetch {}
 
   /** The same without a recount, asked of a server that passes it on: see {@link Mirror}. */
-  record Poll(int held) implements Fetch {}
+  record Poll(long indexId, int held) implements Fetch {}
 
   /** An earlier version, for a paging cursor. */
-  record Earlier(int version) implements Fetch {}
+  record Earlier(long indexId, int version) implements Fetch {}
 
   /**
    * The answer.

@@ -16,13 +16,15 @@ final class Mirror {
   private static final Duration GATHERING = Duration.ofMillis(250);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
+  private final long indexId;
   private final Loop loop;
   private final Calls calls;
   private final Tree tree;
   private @Nullable CompletableFuture<Fetch.Found> next;
   private @Nullable Published held;
 
-  Mirror(Loop loop, Calls calls, Tree tree) {
+  Mirror(long indexId, Loop loop, Calls calls, Tree tree) {
+    this.indexId = indexId;
     this.loop = loop;
     this.calls = calls;
     this.tree = tree;
@@ -43,7 +45,10 @@ final class Mirror {
     }
     Published known = held;
     return calls
-        .call(root.address(), new Fetch.Newest(known == null ? 0 : known.version(), false), TIMEOUT)
+        .call(
+            root.address(),
+            new Fetch.Newest(indexId, known == null ? 0 : known.version(), false),
+            TIMEOUT)
         .thenApplyAsync(
             found -> {
               held = found.published() == null && !found.none() ? known : found.published();

@@ -7,7 +7,7 @@ import io.evenkeel.wire.Hashes;
  * A version of the counts. The version is a hash, so a new root needs no counter. It covers the
  * index's id, or an index made again with the same listings would seem to have nothing new.
  */
-record Published(long indexId, int version, TermCounts counts) {
+record Published(int version, TermCounts counts) {
   private static final int TERMS = 100_000;
 
   static Published of(long indexId, TermCounts all) {
@@ -15,6 +15,6 @@ record Published(long indexId, int version, TermCounts counts) {
     byte[] bytes = Codec.of(TermCounts.class).encode(counts);
     long hash = Hashes.of(bytes, 0, bytes.length) + indexId;
     int version = 1 + Math.floorMod(hash, (1 << Statistics.VERSION_BITS) - 1);
-    return new Published(indexId, version, counts);
+    return new Published(version, counts);
   }
 }

@@ -3,7 +3,7 @@ package io.evenkeel.statistics;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.index.ServedListings;
-import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Calls;
@@ -14,13 +14,16 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
- * A server's part: it counts its own terms when asked and, while it is the root, has the whole
- * cluster count again when that is due. Confined to a loop.
+ * A server's part for one index: it counts its own terms when asked and, while it is the root, has
+ * the whole cluster count again when that is due. Confined to a loop.
  */
 public final class Publisher {
   private static final Duration PERIOD = Duration.ofSeconds(1);
@@ -28,12 +31,12 @@ public final class Publisher {
   private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(30);
   private static final int VERSIONS_KEPT = 16;
 
-  /** Lends out the index of the listings that this server serves. */
+  /** Lends out the listings of an index that this server serves. */
   public interface ServingIndex {
-    <T> T read(Function<ServedListings, T> reading);
+    <T> T read(long indexId, Function<ServedListings, T> reading);
   }
 
-  record AskSize() implements Question<Size> {}
+  record AskSize(long indexId) implements Question<Size> {}
 
   /** The stamp differs whenever any server's index does. */
   record Size(long listings, long stamp) {
@@ -42,13 +45,14 @@ public final class Publisher {
     }
   }
 
-  record AskCounts() implements Question<TermCounts> {
+  record AskCounts(long indexId) implements Question<TermCounts> {
     @Override
     public boolean bulky() {
       return true;
     }
   }
 
+  private final long indexId;
   private final Loop loop;
   private final Tree tree;
   private final MapSource maps;
@@ -58,30 +62,52 @@ public final class Publisher {
   private final Mirror mirror;
   private boolean askedReviewWaits;
 
-  private Publisher(Loop loop, Calls calls, Tree tree, MapSource maps) {
-    mirror = new Mirror(loop, calls, tree);
+  private Publisher(long indexId, Loop loop, Calls calls, Tree tree, MapSource maps) {
+    this.indexId = indexId;
+    mirror = new Mirror(indexId, loop, calls, tree);
     this.loop = loop;
     this.tree = tree;
     this.maps = maps;
     recounts = new Recounts(loop.nowNanos());
   }
 
-  /** Counting runs on the executor, and may take a second. */
+  /**
+   * Starts one for each index, now and later. Counting runs on the executor, and may take a second.
+   */
   public static void start(
       Loop loop, Calls calls, Tree tree, MapSource maps, ServingIndex index, Executor counting) {
     tree.register(
         AskSize.class,
         loop,
-        _ -> completedFuture(index.read(served -> new Size(served.count(), served.revision()))),
+        ask ->
+            completedFuture(
+                index.read(ask.indexId, served -> new Size(served.count(), served.revision()))),
         Size::plus);
     tree.register(
         AskCounts.class,
         counting,
-        _ -> completedFuture(index.read(served -> TermCounts.of(served.segments()))),
+        ask -> completedFuture(index.read(ask.indexId, served -> TermCounts.of(served.segments()))),
         TermCounts::plus);
-    var publisher = new Publisher(loop, calls, tree, maps);
-    calls.serve(Fetch.class, loop, publisher::fetch);
-    loop.every(PERIOD, publisher::tick);
+    var byIndex = new TreeMap<Long, Publisher>();
+    Supplier<Map<Long, Publisher>> current =
+        () -> {
+          ClusterMap map = maps.current();
+          byIndex.keySet().removeIf(map::hasDeleted);
+          map.indexes()
+              .forEach(
+                  each ->
+                      byIndex.computeIfAbsent(
+                          each.id(), id -> new Publisher(id, loop, calls, tree, maps)));
+          return byIndex;
+        };
+    calls.serve(
+        Fetch.class,
+        loop,
+        fetch -> {
+          Publisher publisher = current.get().get(fetch.indexId());
+          return publisher == null ? completedFuture(Fetch.Found.NONE) : publisher.fetch(fetch);
+        });
+    loop.every(PERIOD, () -> current.get().values().forEach(Publisher::tick));
   }
 
   private void tick() {
@@ -92,14 +118,14 @@ public final class Publisher {
 
   private CompletableFuture<Fetch.Found> fetch(Fetch fetch) {
     return switch (fetch) {
-      case Fetch.Earlier(int version) ->
+      case Fetch.Earlier(_, int version) ->
           completedFuture(
               Fetch.Found.of(
                   versions.stream()
                       .filter(each -> each.version() == version)
                       .findFirst()
                       .orElse(null)));
-      case Fetch.Newest(int held, boolean recount) when recount -> {
+      case Fetch.Newest(_, int held, boolean recount) when recount -> {
         // A review under way may have looked before the caller's writes were searchable.
         if (!askedReviewWaits) {
           askedReviewWaits = true;
@@ -107,7 +133,7 @@ public final class Publisher {
         }
         yield lastReview.thenApplyAsync(_ -> newestUnless(held), loop);
       }
-      case Fetch.Poll(int held) -> mirror.poll(held);
+      case Fetch.Poll(_, int held) -> mirror.poll(held);
       case Fetch.Newest newest -> completedFuture(newestUnless(newest.held()));
     };
   }
@@ -118,17 +144,13 @@ public final class Publisher {
 
   private CompletableFuture<Void> review(boolean asked) {
     askedReviewWaits = askedReviewWaits && !asked;
-    IndexInfo index = maps.current().index();
-    if (index == null) {
-      return completedFuture(null);
-    }
-    versions.removeIf(version -> version.indexId() != index.id());
-    return tree.gather(new AskSize(), SIZE_TIMEOUT)
+
+    return tree.gather(new AskSize(indexId), SIZE_TIMEOUT)
         .thenComposeAsync(
             gathered -> {
               Size size = gathered.answer();
               return size != null && isDue(size, gathered.missing(), asked)
-                  ? recount(index, size)
+                  ? recount(size)
                   : completedFuture(null);
             },
             loop);
@@ -142,16 +164,16 @@ public final class Publisher {
     return recounts.isDue(size, whole, asked, loop.nowNanos()) || versions.isEmpty();
   }
 
-  private CompletableFuture<Void> recount(IndexInfo index, Size size) {
+  private CompletableFuture<Void> recount(Size size) {
     long startNanos = loop.nowNanos();
-    return tree.gather(new AskCounts(), COUNT_TIMEOUT)
+    return tree.gather(new AskCounts(indexId), COUNT_TIMEOUT)
         .thenAcceptAsync(
             gathered -> {
               recounts.ended(startNanos, loop.nowNanos());
               TermCounts counts = gathered.answer();
               if (counts != null) {
                 recounts.counted(size);
-                keep(Published.of(index.id(), counts));
+                keep(Published.of(indexId, counts));
               }
             },
             loop);

@@ -12,20 +12,19 @@ public final class Statistics implements TermStatistics {
   /** Versions are above 0 and fit in this many bits, so that a paging cursor can carry one. */
   public static final int VERSION_BITS = 20;
 
-  static final Statistics NONE = new Statistics(new Published(-1, 0, new TermCounts(Map.of(), 0)));
+  static final Statistics NONE = new Statistics(new Published(0, new TermCounts(Map.of(), 0)));
 
   private record Field(long docCount, long sumTotalTermFreq, Map<String, Long> docFreqs) {}
 
   private static final Field UNKNOWN = new Field(0, 0, Map.of());
 
-  private final long indexId;
   private final int version;
   private final long rareDocFreq;
   private final boolean complete;
   private final Map<String, Field> fields = new HashMap<>();
 
   Statistics(Published published) {
-    indexId = published.indexId();
+
     version = published.version();
     rareDocFreq = Math.max(1, published.counts().floor() / 2);
     complete = published.counts().floor() == 0;
@@ -41,10 +40,6 @@ public final class Statistics implements TermStatistics {
   /** The version, or 0 before anything has been published. */
   public int version() {
     return version;
-  }
-
-  long indexId() {
-    return indexId;
   }
 
   @Override

@@ -19,7 +19,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** A router's copy of the statistics. When the root cannot be reached, it keeps what it has. */
+/**
+ * A router's copy of one index's statistics. When the root cannot be reached, it keeps what it has.
+ */
 public final class StatisticsClient {
   private static final Duration PERIOD = Duration.ofMillis(500);
   private static final Duration TIMEOUT = Duration.ofSeconds(6);
@@ -31,6 +33,7 @@ public final class StatisticsClient {
   private static final int VERSIONS_KEPT = 4;
   private static final int MOST_SERVERS_WITHOUT_MIRRORS = 64;
 
+  private final long indexId;
   private final Loop loop;
   private final Calls calls;
   private final Tree tree;
@@ -43,8 +46,9 @@ public final class StatisticsClient {
   private long fetchesBegun;
   private long newestFetch;
 
-  /** A new version is unpacked on the executor, which takes too long for the loop. */
-  public StatisticsClient(Loop loop, Calls calls, Tree tree, MapSource maps, Executor unpacking) {
+  StatisticsClient(
+      long indexId, Loop loop, Calls calls, Tree tree, MapSource maps, Executor unpacking) {
+    this.indexId = indexId;
     this.maps = maps;
     this.unpacking = unpacking;
     this.calls = calls;
@@ -53,30 +57,29 @@ public final class StatisticsClient {
     poll();
   }
 
-  /** The newest statistics of that index, which know nothing if none have arrived. */
-  public Statistics newest(long indexId) {
-    Statistics found = newest;
-    return found.indexId() == indexId ? found : Statistics.NONE;
+  /** The newest statistics, which know nothing if none have arrived. */
+  public Statistics newest() {
+    return newest;
   }
 
   /**
-   * The newest statistics of that index, once there are any. Without them every word would weigh
-   * the same, so this fails with a 503 if no root gives some in time.
+   * The newest statistics, once there are any. Without them every word would weigh the same, so
+   * this fails with a 503 if no root gives some in time.
    */
-  public CompletableFuture<Statistics> first(long indexId) {
-    return first(indexId, loop.nowNanos() + FIRST_TIMEOUT.toNanos());
+  public CompletableFuture<Statistics> first() {
+    return first(loop.nowNanos() + FIRST_TIMEOUT.toNanos());
   }
 
-  private CompletableFuture<Statistics> first(long indexId, long untilNanos) {
-    Statistics found = newest(indexId);
+  private CompletableFuture<Statistics> first(long untilNanos) {
+    Statistics found = newest;
     if (found.version() != 0) {
       return completedFuture(found);
     }
-    if (loop.nowNanos() - untilNanos >= 0) {
+    if (loop.nowNanos() - untilNanos >= 0 || maps.current().hasDeleted(indexId)) {
       return CompletableFuture.failedFuture(
           ApiException.unanswered("no server has given the term statistics that scores need"));
     }
-    return sharedRefresh().thenComposeAsync(_ -> first(indexId, untilNanos), unpacking);
+    return sharedRefresh().thenComposeAsync(_ -> first(untilNanos), unpacking);
   }
 
   /** Waiting searches share one request, with a pause after one that brought nothing. */
@@ -92,28 +95,26 @@ public final class StatisticsClient {
   }
 
   /** That version if anyone still has it, and otherwise the newest, as {@link #first} gives it. */
-  public CompletableFuture<Statistics> pinned(long indexId, int version) {
+  public CompletableFuture<Statistics> pinned(int version) {
     Statistics held = version == newest.version() ? newest : seen.getIfPresent(version);
     return (held != null
             ? completedFuture(Optional.of(held))
-            : unpacked(askRoot(new Fetch.Earlier(version))))
-        .thenCompose(
-            found ->
-                found
-                    .filter(each -> each.indexId() == indexId)
-                    .map(CompletableFuture::completedFuture)
-                    .orElseGet(() -> first(indexId)));
+            : unpacked(askRoot(new Fetch.Earlier(indexId, version))))
+        .thenCompose(found -> found.map(CompletableFuture::completedFuture).orElseGet(this::first));
   }
 
   /**
    * Has the terms recounted if the index has changed enough, and adopts the result. Never fails.
    */
   public CompletableFuture<Void> refresh() {
-    return unpacked(askRoot(new Fetch.Newest(newest.version(), true)))
+    return unpacked(askRoot(new Fetch.Newest(indexId, newest.version(), true)))
         .thenAccept(found -> found.ifPresent(statistics -> adopt(statistics, nextTicket())));
   }
 
   private void poll() {
+    if (maps.current().hasDeleted(indexId)) {
+      return;
+    }
     long begun = nextTicket();
     // A recount's result is as new as its arrival; a poll's may have been overtaken on the way.
     unpacked(askUnless(newest.version()))
@@ -123,11 +124,11 @@ public final class StatisticsClient {
 
   private CompletableFuture<Fetch.Found> askUnless(int held) {
     Address mirror = mirror();
-    var direct = new Fetch.Newest(held, false);
+    var direct = new Fetch.Newest(indexId, held, false);
     return mirror == null
         ? askRoot(direct)
         : calls
-            .call(mirror, new Fetch.Poll(held), TIMEOUT)
+            .call(mirror, new Fetch.Poll(indexId, held), TIMEOUT)
             .exceptionallyCompose(_ -> askRoot(direct));
   }
 

@@ -1,14 +1,29 @@
 package io.evenkeel.store;
 
 /**
- * How far the search index has followed the record store. Every method is cheap and thread-safe.
+ * How far the search indexes have followed the record store. Every method is cheap and thread-safe.
  */
 public interface IndexProgress {
   /** The position of a group that has been reset and not yet reconciled. */
   long NOT_READY = -1;
 
-  /** The last position whose changes, in both roles, a search that starts now would see. */
+  /**
+   * The last position whose changes, in both roles, a search that starts now would see, whichever
+   * index it is of.
+   */
   long searchablePosition(int group);
+
+  /** The same for a search of that index. */
+  default long searchablePosition(int group, long indexId) {
+    return searchablePosition(group);
+  }
+
+  /**
+   * The same over the indexes that are ready for the group. Those that are not answer no search.
+   */
+  default long readyPosition(int group) {
+    return searchablePosition(group);
+  }
 
   /**
    * Whether every change handed over so far should be searchable within about 1.2 seconds from now.

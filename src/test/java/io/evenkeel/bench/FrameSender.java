@@ -29,7 +29,7 @@ import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.ThreadLoop;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
-import io.evenkeel.statistics.StatisticsClient;
+import io.evenkeel.statistics.StatisticsClients;
 import io.evenkeel.store.Listing;
 import io.evenkeel.tree.Tree;
 import io.evenkeel.wire.Hashes;
@@ -106,7 +106,7 @@ final class FrameSender {
     var calls = new Calls(network, loop);
     maps = MapFollower.start(cluster, List.of(), loop, network);
     ClusterMap map = maps.atLeast(1).join();
-    index = map.index();
+    index = map.indexes().getFirst();
     server =
         map.servers().stream()
             .filter(each -> each.name().equals(serverName))
@@ -117,10 +117,13 @@ final class FrameSender {
     fanOut = new FanOut(loop, calls, maps, Lane.CHEAP, FanOut.DIRECT_OWNERS);
     documents = new RemoteDocuments(loop, loop, network, calls, maps);
     var statistics =
-        new StatisticsClient(loop, calls, new Tree(address, maps, calls), maps, Runnable::run);
+        new StatisticsClients(loop, calls, new Tree(address, maps, calls), maps, Runnable::run);
     parser =
         new SearchParser(
-            index.name(), Schema.parse(index.definition()), statistics.first(index.id()).join(), 0);
+            index.name(),
+            Schema.parse(index.definition()),
+            statistics.of(index.id()).first().join(),
+            0);
   }
 
   /** Asks the measured server, and reads up to that many of the hits that it is the leader of. */
@@ -159,7 +162,7 @@ final class FrameSender {
 
   private CompletableFuture<Answer> ask(Plan plan, Scope of) {
     return fanOut.search(
-        Job.inFull(plan), maps.current(), of, System.nanoTime() + TIMEOUT.toNanos());
+        Job.inFull(plan), index.id(), maps.current(), of, System.nanoTime() + TIMEOUT.toNanos());
   }
 
   private boolean isLed(Hit hit) {

@@ -59,15 +59,15 @@ final class FanOutRig {
       servers.add(node);
       Executor searching = task -> node.schedule(timeToSearch(id), task);
       ShareGuard guard =
-          (group, version) ->
+          (group, index, version) ->
               map.group(group).members().contains(id)
-                  && guards.getOrDefault(id, (_, _) -> true).canAnswer(group, version);
+                  && guards.getOrDefault(id, (_, _, _) -> true).canAnswer(group, index, version);
       ShareServer.serve(
           id,
           node,
           node.calls(),
           maps,
-          (_, shares) -> open(id, shares),
+          (_, _, shares) -> open(id, shares),
           guard,
           new ShareServer.Threads(searching, searching));
       Relay.serve(node, node.calls(), maps);
@@ -105,7 +105,7 @@ final class FanOutRig {
 
   CompletableFuture<Answer> begin(Job job) {
     FanOut fanOut = PlanCost.isCostly(job.plan()) ? costly : cheap;
-    return fanOut.search(job, map, Scope.ALL, router.nowNanos() + FanOut.LONGEST_WAIT.toNanos());
+    return fanOut.search(job, 1, map, Scope.ALL, router.nowNanos() + FanOut.LONGEST_WAIT.toNanos());
   }
 
   /** Searches for every listing, and fails if that takes longer than the limit. */

@@ -130,7 +130,7 @@ class FanOutTest {
   void aShareWhoseLeaseEndsDuringTheSearchIsCoveredAndNotCountedTwice() {
     int group = rig.map.groupsOf(3).getFirst().id();
     int[] checks = {0};
-    rig.guards.put(3, (asked, _) -> asked != group || checks[0]++ == 0);
+    rig.guards.put(3, (asked, _, _) -> asked != group || checks[0]++ == 0);
 
     rig.assertComplete(rig.search(QUICKLY));
     assertThat(rig.covers).isEqualTo(1);
@@ -141,7 +141,7 @@ class FanOutTest {
     List<Integer> members = rig.map.group(0).members();
     rig.servers.get(members.get(0)).crash(false);
     rig.servers.get(members.get(1)).pause();
-    rig.guards.put(members.get(2), (_, _) -> false);
+    rig.guards.put(members.get(2), (_, _, _) -> false);
 
     Answer answer = rig.search(Duration.ofSeconds(2));
 
@@ -176,7 +176,7 @@ class FanOutTest {
 
   private void refuseGroupZeroWhile(BooleanSupplier refusing) {
     for (int member : rig.map.group(0).members()) {
-      rig.guards.put(member, (group, _) -> group != 0 || !refusing.getAsBoolean());
+      rig.guards.put(member, (group, _, _) -> group != 0 || !refusing.getAsBoolean());
     }
   }
 
@@ -327,7 +327,7 @@ class FanOutTest {
         rig.world.after(Duration.ofMillis(random.nextInt(3000)), server::resume);
       }
       case 2 -> rig.world.cut(server.self(), rig.router.self());
-      case 3 -> rig.guards.put(id, (_, _) -> random.nextInt(4) > 0);
+      case 3 -> rig.guards.put(id, (_, _, _) -> random.nextInt(4) > 0);
       case 4 -> rig.searchTimes.put(id, Duration.ofMillis(random.nextInt(200)));
       default -> rig.world.heal();
     }

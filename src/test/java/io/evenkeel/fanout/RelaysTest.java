@@ -52,7 +52,7 @@ class RelaysTest {
   @Test
   void aRelayThatIsCutOffIsNotBelievedForAnOutageThatHasJustEnded() {
     var rig = new FanOutRig(1, 4, RELAYED);
-    IntStream.range(0, 4).forEach(id -> rig.guards.put(id, (group, _) -> group != 0));
+    IntStream.range(0, 4).forEach(id -> rig.guards.put(id, (group, _, _) -> group != 0));
     assertThat(rig.search(Duration.ofSeconds(4)).coverage().missing()).hasSize(3);
     rig.guards.clear();
     cutOffTheRelay(rig);
@@ -63,7 +63,7 @@ class RelaysTest {
   @Test
   void relaysThatAgreeAboutAnOldFrameConfirmNoOutage() {
     var rig = new FanOutRig(1, 4, RELAYED);
-    IntStream.range(0, 4).forEach(id -> rig.guards.put(id, (_, _) -> false));
+    IntStream.range(0, 4).forEach(id -> rig.guards.put(id, (_, _, _) -> false));
     IntStream.range(0, 4).forEach(id -> rig.searchTimes.put(id, Duration.ofSeconds(2)));
     assertThat(rig.search(Duration.ofSeconds(20)).coverage().missing()).hasSize(4);
     rig.guards.clear();
@@ -95,13 +95,13 @@ class RelaysTest {
     int relay = Ranges.of(rig.map).relays(rig.map, 0, rig.router.self()).getFirst();
     Address cutOff = rig.servers.get(relay).self();
     rig.servers.forEach(other -> rig.world.cut(cutOff, other.self()));
-    rig.guards.put(relay, (_, _) -> false);
+    rig.guards.put(relay, (_, _, _) -> false);
   }
 
   @Test
   void aLastingOutageIsNotSearchedTwice() {
     var rig = new FanOutRig(1, 4, RELAYED);
-    IntStream.range(0, 4).forEach(id -> rig.guards.put(id, (group, _) -> group != 0));
+    IntStream.range(0, 4).forEach(id -> rig.guards.put(id, (group, _, _) -> group != 0));
     assertThat(rig.search(Duration.ofSeconds(4)).coverage().missing()).hasSize(3);
     rig.world.runFor(Duration.ofSeconds(1));
     rig.plansRun = 0;

@@ -31,6 +31,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -52,7 +53,7 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   private volatile long skippedNanos;
   private Consumer<ClusterMap> mapListener = _ -> {};
   private long backlogLimitBytes = 1 << 26;
-  private ServerIndex index;
+  private ServerIndexes index;
   private final Map<Integer, NavigableMap<Long, List<Change>>> logs = new HashMap<>();
   private String clusterId = "cluster";
   private long epoch = 1;
@@ -79,18 +80,19 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   }
 
   IndexedServer start() {
-    var backlog = new Backlog(backlogLimitBytes);
+
     index =
-        ServerIndex.start(
+        ServerIndexes.start(
             new Indexer.Parts(
                 folder,
                 clusterId,
                 0,
                 this,
                 this,
-                backlog,
+                backlogLimitBytes,
                 () -> System.nanoTime() + skippedNanos,
-                new Headroom()));
+                new Headroom(),
+                new AtomicLong(System.nanoTime() - Duration.ofDays(1).toNanos())));
     IntStream.range(0, GROUPS).forEach(index::reset);
     return this;
   }
@@ -105,11 +107,20 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   }
 
   ServerIndex index() {
+    return index.index(info().id());
+  }
+
+  ServerIndexes indexes() {
     return index;
   }
 
+  /** The index that is written and searched: the newest. */
+  IndexInfo info() {
+    return map.indexes().getLast();
+  }
+
   Schema schema() {
-    return Schema.parse(map.index().definition());
+    return Schema.parse(info().definition());
   }
 
   synchronized List<Listing> live() {
@@ -129,8 +140,7 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
     Listing before = listings.get(id);
     Owner owner = before == null ? Owner.of(ownerIfNew) : before.owner();
     long seqNo = positions[groupOf(id)] + 1;
-    var after =
-        new Listing(map.index().id(), Hashes.of(id), id, source, 1, false, seqNo, 1, 1, owner);
+    var after = new Listing(info().id(), Hashes.of(id), id, source, 1, false, seqNo, 1, 1, owner);
     commit(groupOf(id), List.of(new Change(before, after)));
   }
 
@@ -152,7 +162,9 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
     positions[group]++;
     logOf(group).put(positions[group], changes);
     if (index != null) {
-      index.applied(group, new LogPoint(epoch, positions[group]), changes);
+      // An empty entry is there to make the indexer go round, so it must not be held back.
+      (changes.isEmpty() ? index() : index)
+          .applied(group, new LogPoint(epoch, positions[group]), changes);
     }
   }
 
@@ -216,7 +228,7 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   /** Moves the index's clock forward. */
   synchronized void skip(Duration time) {
     skippedNanos += time.toNanos();
-    index.poke();
+    index().poke();
   }
 
   /** Waits until all that is due has been folded. */
@@ -228,7 +240,7 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
       commit(0, List.of());
       refresh();
     }
-    await(() -> !index.poke());
+    await(() -> !index().poke());
   }
 
   static Partial search(View view, Plan plan) {
@@ -241,7 +253,7 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   }
 
   synchronized boolean allSearchable() {
-    return IntStream.range(0, GROUPS).allMatch(g -> index.searchablePosition(g) == positions[g]);
+    return IntStream.range(0, GROUPS).allMatch(g -> index().searchablePosition(g) == positions[g]);
   }
 
   static void await(BooleanSupplier condition) {
@@ -266,7 +278,7 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
 
   /** Searches the current map, and fails if a group is refused. */
   Partial search(List<Share> shares, Plan plan) {
-    try (View view = index.open(map, shares)) {
+    try (View view = index.open(info().id(), map, shares)) {
       if (!view.refused().isEmpty()) {
         throw new AssertionError("refused " + view.refused());
       }

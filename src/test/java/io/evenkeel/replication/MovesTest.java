@@ -109,11 +109,12 @@ class MovesTest {
 
     rig.world.runFor(MapSource.KEPT);
     assertThat(rig.await(move("a", elsewhere("a")))).isZero();
-    assertThat(rig.server(0).replication().canAnswer(0, beforeMoves)).isTrue();
+    assertThat(rig.server(0).replication().canAnswer(0, rig.indexId(), beforeMoves)).isTrue();
     rig.run(1.1);
     assertThat(rig.await(move("a", elsewhere("a")))).isEqualTo(1);
     assertThat(List.of(0, 1, 2))
-        .noneMatch(server -> rig.server(server).replication().canAnswer(0, beforeMoves))
+        .noneMatch(
+            server -> rig.server(server).replication().canAnswer(0, rig.indexId(), beforeMoves))
         .allMatch(server -> rig.canAnswer(server, 0));
   }
 
@@ -129,7 +130,8 @@ class MovesTest {
     assertThat(rig.await(move("early0", 3))).isZero();
     rig.run(3);
     assertThat(rig.load("late", 30)).anyMatch(id -> owner(id).server() == 3);
-    assertThat(rig.server(rig.leader()).replication().canAnswer(0, withoutIt)).isFalse();
+    assertThat(rig.server(rig.leader()).replication().canAnswer(0, rig.indexId(), withoutIt))
+        .isFalse();
   }
 
   @ParameterizedTest

@@ -160,7 +160,7 @@ final class Rig {
   }
 
   boolean canAnswer(int server, int group) {
-    return server(server).replication().canAnswer(group, map().version());
+    return server(server).replication().canAnswer(group, indexId(), map().version());
   }
 
   WriteOp op(String id, String text, Condition condition) {

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.json.StrictJson;
-import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -189,7 +188,7 @@ class SchemaTest {
     byte[] listing =
         bytes("{'title':'Night nurse','body':'nurse, NURSE, café','city':'Austin','remote':true}");
     List<String> words = new ArrayList<>();
-    PlacementWords found = JOBS.analyse(listing, 0).words();
+    PlacementWords found = JOBS.analyse(listing, 0).words(0);
     for (int i = 0; i < found.hashes().length; i++) {
       words.add(new String(found.spelling(i), UTF_8));
     }
@@ -197,7 +196,7 @@ class SchemaTest {
     assertThat(words).containsExactly("night", "nurse", "café", "city=Austin");
     assertThat(JOBS.check(listing).words())
         .isEqualTo(found.hashes())
-        .isEqualTo(words.stream().mapToLong(Hashes::of).toArray());
+        .isEqualTo(words.stream().mapToLong(JOBS::keyOf).toArray());
   }
 
   @Test
@@ -239,6 +238,6 @@ class SchemaTest {
 
     assertRefused(() -> schema.check(listing), "failed to parse date");
 
-    assertThat(schema.wordHashes(listing, 0)).containsExactly(Hashes.of("nurse"));
+    assertThat(schema.wordHashes(listing, 0)).containsExactly(schema.keyOf("nurse"));
   }
 }

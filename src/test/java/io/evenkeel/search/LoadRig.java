@@ -95,8 +95,8 @@ final class LoadRig {
           node,
           node.calls(),
           maps,
-          (_, shares) -> open(server.id(), shares),
-          (_, _) -> true,
+          (_, _, shares) -> open(server.id(), shares),
+          (_, _, _) -> true,
           new ShareServer.Threads(searching, _ -> {}));
     }
     for (int i = 0; i < 2; i++) {

@@ -55,7 +55,7 @@ class SearchTest {
   private static final IndexInfo INDEX = new IndexInfo(1, "jobs", Schema.define(new byte[0]), 1, 0);
 
   private final SimWorld world = new SimWorld(1);
-  private ShareGuard guard = (_, _) -> true;
+  private ShareGuard guard = (_, _, _) -> true;
   private Consumer<LocalCoordinator> afterStart = _ -> {};
   private int plansRunOnServerOne;
 
@@ -88,7 +88,7 @@ class SearchTest {
   void anOwnerThatIsMissingDoesNotRunTheSearchAgainOnANewerMap() {
     afterStart =
         maps -> {
-          guard = (group, _) -> group != 0;
+          guard = (group, _, _) -> group != 0;
           plansRunOnServerOne = 0;
           maps.apply(new Command.Drain(11));
         };
@@ -113,18 +113,19 @@ class SearchTest {
           node,
           node.calls(),
           maps,
-          (_, shares) -> {
+          (_, _, shares) -> {
             plansRunOnServerOne += server.id() == 1 && shares.size() > 3 ? 1 : 0;
             return new Matches(shares.getFirst().owner() == 0 ? MATCHES : 0);
           },
-          (group, version) -> guard.canAnswer(group, version),
+          (group, index, version) -> guard.canAnswer(group, index, version),
           new ShareServer.Threads(searching, searching));
     }
     SimNode router = world.boot(new Address("router", 1));
     var fanOut = new FanOut(router, router.calls(), maps, Lane.CHEAP, 64);
     // A router learns how many owners there are from its first search, which asks them in full.
     long deadlineNanos = router.nowNanos() + FanOut.LONGEST_WAIT.toNanos();
-    var first = fanOut.search(Job.inFull(Plan.of(Node.ALL, 0)), map, Scope.ALL, deadlineNanos);
+    var first =
+        fanOut.search(Job.inFull(Plan.of(Node.ALL, 0)), INDEX.id(), map, Scope.ALL, deadlineNanos);
     assertThat(world.runUntil(first::isDone, FanOut.LONGEST_WAIT)).isTrue();
     var parts =
         new SearchService.Parts(

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /** Sixty routers in a cluster that is large enough for them to poll through mirrors. */
 class MirrorTest {
-  private static final long INDEX = 7;
+  private static final long INDEX = 7_000;
 
   private final SimWorld world = new SimWorld(1);
   private final ClusterMap map = Layout.example(100, 1, 3, 1);
@@ -35,13 +35,13 @@ class MirrorTest {
     first.calls().serve(Fetch.Newest.class, first, fetch -> completedFuture(answer(fetch)));
     for (int id = 1; id < map.servers().size(); id++) {
       SimNode node = world.boot(map.server(id).address());
-      var mirror = new Mirror(node, node.calls(), new Tree(node.self(), maps, node.calls()));
+      var mirror = new Mirror(INDEX, node, node.calls(), new Tree(node.self(), maps, node.calls()));
       node.calls().serve(Fetch.Poll.class, node, poll -> mirror.poll(poll.held()));
     }
     for (int i = 0; i < 60; i++) {
       SimNode node = world.boot(new Address("router-" + i, 1));
       var tree = new Tree(node.self(), maps, node.calls());
-      routers.add(new StatisticsClient(node, node.calls(), tree, maps, node));
+      routers.add(new StatisticsClient(INDEX, node, node.calls(), tree, maps, node));
     }
     world.runFor(Duration.ofSeconds(2));
   }
@@ -85,10 +85,10 @@ class MirrorTest {
   }
 
   private void assertAllHold(Published published) {
-    assertThat(routers).allMatch(router -> router.newest(INDEX).version() == published.version());
+    assertThat(routers).allMatch(router -> router.newest().version() == published.version());
   }
 
   private static Published version(int version) {
-    return new Published(INDEX, version, new TermCounts(Map.of(), 0));
+    return new Published(version, new TermCounts(Map.of(), 0));
   }
 }

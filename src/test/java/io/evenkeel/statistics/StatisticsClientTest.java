@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /** A router that starts while the root is frozen. */
 class StatisticsClientTest {
-  private static final long INDEX = 7;
+  private static final long INDEX = 7_000;
   private static final Published PUBLISHED = Published.of(INDEX, new TermCounts(Map.of(), 0));
 
   private final SimWorld world = new SimWorld(1);
@@ -40,22 +40,22 @@ class StatisticsClientTest {
     root.pause();
     SimNode router = world.boot(new Address("router", 1));
     var tree = new Tree(router.self(), maps, router.calls());
-    client = new StatisticsClient(router, router.calls(), tree, maps, router);
+    client = new StatisticsClient(INDEX, router, router.calls(), tree, maps, router);
   }
 
   @Test
   void theFirstStatisticsAreAwaitedPastAFailedRequest() {
-    assertAwaits(client.first(INDEX));
+    assertAwaits(client.first());
   }
 
   @Test
   void soAreTheyForACursorWhoseVersionNobodyHas() {
-    assertAwaits(client.pinned(INDEX, PUBLISHED.version() + 1));
+    assertAwaits(client.pinned(PUBLISHED.version() + 1));
   }
 
   @Test
   void aSearchFailsRatherThanRankWithoutStatistics() {
-    CompletableFuture<Statistics> first = client.first(INDEX);
+    CompletableFuture<Statistics> first = client.first();
 
     assertThat(world.runUntil(first::isDone, Duration.ofSeconds(15))).isTrue();
     assertThat(first.exceptionNow())

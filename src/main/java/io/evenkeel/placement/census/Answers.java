@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
 
 /** One server's answers to the questions that come down the tree. */
@@ -120,7 +121,7 @@ public final class Answers {
     Means means = loads.means();
     boolean otherList = poll.listId() != means.words().id();
     // A server that has just started has no list, and would name every common word.
-    int commonFrom = otherList ? Integer.MAX_VALUE : means.steeredFrom();
+    LongToIntFunction commonFrom = otherList ? _ -> Integer.MAX_VALUE : means.floors()::steeredFrom;
     return new Polled(counter.takeNews(commonFrom), otherList, leading.stuck().get());
   }
 

@@ -23,9 +23,9 @@ import io.evenkeel.placement.steering.Tally;
 import io.evenkeel.placement.steering.WordList;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
+import io.evenkeel.schema.Schema;
 import io.evenkeel.tree.Question;
 import io.evenkeel.tree.Tree;
-import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -80,9 +80,12 @@ public final class CensusTaker {
     askedAtNanos = new AtomicLong(loop.nowNanos() - PERIOD.toNanos());
   }
 
-  /** The hashes of the pinned words. */
+  /** The keys of the pinned words, in every index. */
   public static Set<Long> pinnedIn(ClusterMap map) {
-    return map.pinnedWords().stream().map(Hashes::of).collect(Collectors.toSet());
+    return map.indexes().stream()
+        .map(index -> Schema.parse(index.definition()))
+        .flatMap(schema -> map.pinnedWords().stream().map(schema::keyOf))
+        .collect(Collectors.toSet());
   }
 
   public void start() {
@@ -178,7 +181,7 @@ public final class CensusTaker {
           Means means = current.update(counted, tally, pinned);
           Revision revision = Revision.between(shared, means.words());
           return stuck
-              .review(polled.stuck(), counted, tally, means.trackedFrom(), map)
+              .review(polled.stuck(), counted, tally, means.floors(), map)
               .thenCompose(
                   _ ->
                       ask(

@@ -8,6 +8,7 @@ import io.evenkeel.placement.census.Questions.CountsBy;
 import io.evenkeel.placement.census.Questions.Name;
 import io.evenkeel.placement.census.Questions.Names;
 import io.evenkeel.placement.rule.Gate;
+import io.evenkeel.placement.steering.Floors;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.Spread;
 import io.evenkeel.placement.steering.SteeredWords;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -53,7 +55,7 @@ final class StuckWords {
 
   /** Judges the stuck words, and again those found before. The tally is by slot of the list. */
   CompletableFuture<Void> review(
-      List<Long> stuck, SteeredWords list, Tally tally, float trackedFrom, ClusterMap map) {
+      List<Long> stuck, SteeredWords list, Tally tally, Floors floors, ClusterMap map) {
     long[] words =
         Stream.concat(unlevelable.keySet().stream(), stuck.stream())
             .mapToLong(Long::longValue)
@@ -70,11 +72,12 @@ final class StuckWords {
             tree.gather(new Name(words), timeout),
             (counts, named) -> {
               var found = new HashMap<Long, String>();
+              Set<Long> pinned = CensusTaker.pinnedIn(map);
               Names names = named.answer() == null ? Names.NONE : named.answer();
               for (int i = 0; i < words.length; i++) {
                 int slot = list.slotOf(words[i]);
                 double floor =
-                    CensusTaker.pinnedIn(map).contains(words[i]) ? Means.FLOOR : trackedFrom;
+                    pinned.contains(words[i]) ? Means.FLOOR : floors.trackedFrom(words[i]);
                 double limit =
                     Gate.limitAt((float) Math.max(tally.mean(slot), Gate.FLOOR_MARGIN * floor));
                 boolean stillOver = unlevelable.containsKey(words[i]) && tally.max()[slot] > limit;

@@ -7,6 +7,7 @@ import io.evenkeel.index.segment.TermField;
 import io.evenkeel.index.segment.TokenBuffer;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.WordKeys;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,6 +35,7 @@ final class IndexTally {
   private final WordCounts counts;
   private final List<LiveSegment> segments;
   private final Schema schema;
+  private final int space;
   private final List<List<Field>> fieldsBySegment = new ArrayList<>();
   private final List<Field> fields = new ArrayList<>();
   private final TokenBuffer tokens = new TokenBuffer();
@@ -52,6 +54,7 @@ final class IndexTally {
     this.counts = counts;
     this.segments = segments;
     this.schema = schema;
+    space = schema.wordSpace();
     segments.forEach(_ -> fieldsBySegment.add(new ArrayList<>()));
   }
 
@@ -140,7 +143,7 @@ final class IndexTally {
 
   private int meet(Field field, int token) {
     BytesRef spelling = spell(field, token);
-    int number = counts.numberOf(Hashes.of(spelling.bytes, 0, spelling.length));
+    int number = counts.numberOf(WordKeys.of(space, Hashes.of(spelling.bytes, 0, spelling.length)));
     seen = ArrayUtil.grow(seen, number + 1);
     origins = ArrayUtil.grow(origins, number + 1);
     origins[number] = (long) field.place << 32 | token;

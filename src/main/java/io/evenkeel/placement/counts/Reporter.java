@@ -45,8 +45,7 @@ public final class Reporter {
    * @param pressed whether some leader's writes are waiting
    * @param nanosPerSearch see {@link Shedding}
    */
-  public record Update(
-      int server, long indexId, @Nullable Report report, boolean pressed, float nanosPerSearch)
+  public record Update(int server, @Nullable Report report, boolean pressed, float nanosPerSearch)
       implements Message {
     @Override
     public boolean bulky() {
@@ -151,12 +150,8 @@ public final class Reporter {
     }
     sentCounts = counter.exact().isDone() && !counter.movesAreStalled();
     var update =
-        new Update(
-            self,
-            counter.indexId(),
-            sentCounts ? report() : null,
-            isPressed(),
-            shedding.nanosPerSearch());
+        new Update(self, sentCounts ? report() : null, isPressed(), shedding.nanosPerSearch());
+
     watchers.forEach(watcher -> network.send(watcher, update));
     sentAtNanos = loop.nowNanos();
     changesSent = counter.changes();
@@ -172,8 +167,8 @@ public final class Reporter {
         self,
         now.words().id(),
         counts.counts(now.words()),
-        counts.unsteered(now.words(), now.steeredFrom()),
-        now.steeredFrom(),
+        counts.unsteered(now.words(), now.floors()::steeredFrom),
+        now.floors(),
         counter.progress(),
         turns,
         shedding.part());

@@ -1,6 +1,8 @@
 package io.evenkeel.placement.counts;
 
 import com.carrotsearch.hppc.LongHashSet;
+import com.carrotsearch.hppc.LongIntHashMap;
+import com.carrotsearch.hppc.LongLongHashMap;
 import io.evenkeel.index.HeldListings;
 import io.evenkeel.index.segment.Identity;
 import io.evenkeel.index.segment.LiveSegment;
@@ -17,13 +19,16 @@ import io.evenkeel.schema.PlacementWords;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.ListingId;
 import io.evenkeel.store.Owner;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.store.StoreException;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +37,7 @@ import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
 import org.apache.datasketches.frequencies.FrequentLongsSketch;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -58,11 +64,13 @@ public final class ShareCounter {
   /**
    * Where one group's counts stand.
    *
-   * <p>Invariant: they are the search index's listings at one position plus the changes after it,
+   * <p>Invariant: they are each search index's listings at one position plus the changes after it,
    * with owners as of one generation.
    */
   private static final class Share {
-    long countedAt = -1;
+    /** By index id. An index that was created since the last recount has none. */
+    final LongLongHashMap countedAt = new LongLongHashMap();
+
     long position;
     long generation;
 
@@ -70,7 +78,10 @@ public final class ShareCounter {
     boolean servesNone;
 
     /** The latest version of each listing that moves in a later generation. */
-    final Map<String, Listing> moving = new HashMap<>();
+    final Map<ListingId, Listing> moving = new HashMap<>();
+
+    /** How many listings of each index are counted. */
+    final LongIntHashMap listings = new LongIntHashMap();
 
     long movingSinceNanos;
 
@@ -81,9 +92,9 @@ public final class ShareCounter {
     long leastIndexed;
   }
 
-  /** Lends out the search index. */
+  /** Lends out the search indexes, by id. */
   public interface Holdings {
-    void read(Consumer<HeldListings> reading);
+    void read(Consumer<Map<Long, HeldListings>> reading);
   }
 
   private final int self;
@@ -94,8 +105,11 @@ public final class ShareCounter {
   private final Supplier<SteeredWords> steered;
   private final Map<Integer, Share> shares = new HashMap<>();
   private final SequencedSet<Integer> toRecount = new LinkedHashSet<>();
-  private WordCounts counts = new WordCounts();
-  private @Nullable IndexInfo index;
+  private final WordCounts counts = new WordCounts();
+
+  /** The map whose indexes are counted. */
+  private ClusterMap counted = ClusterMap.EMPTY;
+
   private CompletableFuture<Void> exact = CompletableFuture.completedFuture(null);
   private Runnable listener = () -> {};
   private long recountingSinceNanos;
@@ -137,11 +151,6 @@ public final class ShareCounter {
     listener = task;
   }
 
-  /** The index whose words are counted, or 0. */
-  long indexId() {
-    return index == null ? 0 : index.id();
-  }
-
   /** How many times the counts have changed. */
   long changes() {
     return changes;
@@ -174,7 +183,7 @@ public final class ShareCounter {
   }
 
   public void apply(int group, long position, List<Change> committed) {
-    followIndex();
+    followIndexes();
     Share share = shareOf(group);
     share.position = position;
     if (toRecount.contains(group)) {
@@ -187,27 +196,27 @@ public final class ShareCounter {
   }
 
   private void count(int group, Share share, long position, List<Change> committed) {
-    if (position > share.countedAt) {
-      for (Change change : committed) {
-        if (change.latest().indexId() == indexId()) {
-          Listing after = servedOrNull(change.after(), share.generation);
-          long[] gained =
-              count(
-                  group, servedOrNull(change.before(), share.generation), after, change.analysis());
-          if (after != null && !change.isMove()) {
-            sketch(gained);
-          }
-          if (isMoving(share, change.latest())) {
-            share.moving.put(change.latest().id(), change.latest());
-          }
+    for (Change change : committed) {
+      long indexId = change.latest().indexId();
+      if (!share.servesNone
+          && position > share.countedAt.get(indexId)
+          && counted.index(indexId) != null) {
+        Listing after = servedOrNull(change.after(), share.generation);
+        long[] gained =
+            count(group, servedOrNull(change.before(), share.generation), after, change.analysis());
+        if (after != null && !change.isMove()) {
+          sketch(gained);
+        }
+        if (isMoving(share, change.latest())) {
+          share.moving.put(change.latest().fullId(), change.latest());
         }
       }
     }
   }
 
-  /** Follows the index, the published moves, and which groups this server serves. */
+  /** Follows the indexes, the published moves, and which groups this server serves. */
   public void mapChanged(ClusterMap map) {
-    followIndex();
+    followIndexes();
     for (var each : List.copyOf(shares.entrySet())) {
       if (servesNone(map, each.getKey()) != each.getValue().servesNone) {
         startRecount(each.getKey());
@@ -218,7 +227,7 @@ public final class ShareCounter {
   }
 
   /** Takes what has happened since the last call. */
-  public News takeNews(int commonFrom) {
+  public News takeNews(LongToIntFunction commonFrom) {
     List<Long> common = List.copyOf(counts.unsteered(steered.get(), commonFrom).keySet());
     var news = new News(changes - changesAtNews, sketched, Sketch.of(written), common);
     changesAtNews = changes;
@@ -234,10 +243,10 @@ public final class ShareCounter {
   }
 
   private void startRecount(int group) {
-    followIndex();
+    followIndexes();
     changes += 1 + counts.clear(group);
     var share = new Share();
-    share.countedAt = Long.MAX_VALUE;
+
     share.position = shareOf(group).position;
     share.leastIndexed = share.position;
     share.servesNone = servesNone(maps.current(), group);
@@ -317,21 +326,22 @@ public final class ShareCounter {
       counts.remove(group, word);
     }
     counts.add(group, gained, i -> words.spelling(gainedAt[i]));
-    if (before == null) {
-      counts.add(group, new long[] {SteeredWords.EVERY_LISTING}, _ -> new byte[0]);
-    } else if (after == null) {
-      counts.remove(group, SteeredWords.EVERY_LISTING);
+    if (before == null || after == null) {
+      int step = before == null ? 1 : -1;
+      counts.addListings(group, step);
+      shareOf(group).listings.addTo(Objects.requireNonNullElse(after, before).indexId(), step);
     }
     return gained;
   }
 
   private PlacementWords wordsOf(@Nullable Listing listing, byte[] analysis) {
     byte[] source = listing == null ? null : listing.source();
-    return listing != null && source != null && index != null
-        ? Schema.parse(index.definition())
-            .analyse(source, listing.mappingVersion(), analysis)
-            .words()
-        : PlacementWords.NONE;
+    IndexInfo index = listing == null ? null : counted.index(listing.indexId());
+    if (listing == null || source == null || index == null) {
+      return PlacementWords.NONE;
+    }
+    Schema schema = Schema.parse(index.definition());
+    return schema.analyse(source, listing.mappingVersion(), analysis).words(schema.wordSpace());
   }
 
   private void sketch(long[] gained) {
@@ -352,25 +362,39 @@ public final class ShareCounter {
   }
 
   /** A new index starts empty, since no write to it is applied before the map here has it. */
-  private void followIndex() {
-    long last = indexId();
-    index = maps.current().index();
-    if (indexId() != last) {
-      counts = new WordCounts();
-      changes++;
-      shares.values().forEach(share -> share.moving.clear());
-      List.copyOf(toRecount).forEach(this::startRecount);
-      listener.run();
+  private void followIndexes() {
+    List<IndexInfo> before = counted.indexes();
+    counted = maps.current();
+    for (IndexInfo index : before) {
+      if (counted.index(index.id()) == null) {
+        forget(index);
+      }
     }
   }
 
+  private void forget(IndexInfo deleted) {
+    counts.clearSpace(Schema.parse(deleted.definition()).wordSpace());
+    shares.forEach(
+        (group, share) -> {
+          int listings = share.listings.remove(deleted.id());
+          counts.addListings(group, -listings);
+          changes += 1 + listings;
+          share.moving.keySet().removeIf(moving -> moving.indexId() == deleted.id());
+        });
+    listener.run();
+  }
+
   private void continueRecount() {
-    followIndex();
+    followIndexes();
     try {
       holdings.read(this::recountFrom);
     } catch (StoreException | InternalError failure) {
       LOG.warn("Could not count the words of some groups; trying again", failure);
-      List.copyOf(toRecount).forEach(counts::clear);
+      toRecount.forEach(
+          group -> {
+            counts.clear(group);
+            shareOf(group).listings.clear();
+          });
     }
     if (toRecount.isEmpty()) {
       exact.complete(null);
@@ -381,37 +405,57 @@ public final class ShareCounter {
     }
   }
 
-  /** Counts each waiting group that the index has caught up with. */
-  private void recountFrom(HeldListings held) {
-    if (index == null) {
-      List.copyOf(toRecount).forEach(group -> counted(group, 0));
-      return;
+  /** Counts each waiting group that every index has caught up with. */
+  private void recountFrom(Map<Long, HeldListings> lent) {
+    var tallies = new IdentityHashMap<HeldListings, IndexTally>();
+    for (IndexInfo index : counted.indexes()) {
+      HeldListings held = lent.get(index.id());
+      if (held == null) {
+        return;
+      }
+      tallies.put(held, new IndexTally(counts, held.segments(), Schema.parse(index.definition())));
     }
-    ClusterMap map = maps.current();
-    var tally = new IndexTally(counts, held.segments(), Schema.parse(index.definition()));
-    Map<Integer, Long> done = new TreeMap<>();
+    List<Integer> done = new ArrayList<>();
     for (int group : toRecount) {
       Share share = shareOf(group);
-      Long position = held.indexId() == indexId() ? held.positions().get(group) : null;
-      long generation = group < map.groups().size() ? map.group(group).generation() : 0;
-      if (position == null) {
+      long generation = group < counted.groups().size() ? counted.group(group).generation() : 0;
+      share.moving.clear();
+      if (tallies.keySet().stream().anyMatch(held -> !held.positions().containsKey(group))) {
         // Reconciling can take minutes, and will cover all of these.
         share.leastIndexed = Math.max(share.leastIndexed, share.position);
         share.waiting.clear();
-      } else if (position >= share.leastIndexed && findMoving(group, generation, held)) {
+      } else if (tallies.keySet().stream()
+          .allMatch(
+              held ->
+                  positionOf(held, group) >= share.leastIndexed
+                      && findMoving(group, generation, held))) {
         share.generation = generation;
-        changes +=
-            tally.add(group, role -> role.group() == group && role.owner().at(generation) == self);
-        done.put(group, position);
+        tallies.forEach(
+            (held, tally) -> {
+              int listings =
+                  tally.add(
+                      group, role -> role.group() == group && role.owner().at(generation) == self);
+              changes += listings;
+              share.listings.put(held.indexId(), listings);
+              share.countedAt.put(held.indexId(), positionOf(held, group));
+            });
+        done.add(group);
       }
     }
-    done.forEach(this::counted);
+    for (int group : done) {
+      catchUp(
+          group,
+          tallies.keySet().stream().mapToLong(held -> positionOf(held, group)).min().orElse(0));
+    }
+  }
+
+  private static long positionOf(HeldListings held, int group) {
+    return Objects.requireNonNull(held.positions().get(group));
   }
 
   /** Notes the group's moving listings. Returns false if one has changed since it was indexed. */
   private boolean findMoving(int group, long generation, HeldListings held) {
     Share share = shareOf(group);
-    share.moving.clear();
     share.movingSinceNanos = loop.nowNanos();
     var buffer = new BytesRefBuilder();
     boolean[] current = {true};
@@ -424,13 +468,13 @@ public final class ShareCounter {
                   && concerns(role.owner()),
           slot -> {
             String id = live.segment().id(slot, buffer).utf8ToString();
-            Listing stored = records.get(group, indexId(), Hashes.of(id), id);
+            Listing stored = records.get(group, held.indexId(), Hashes.of(id), id);
             if (stored == null
                 || stored.deleted()
                 || Identity.stamp(stored) != live.segment().stamp(slot)) {
               current[0] = false;
             } else {
-              share.moving.put(id, stored);
+              share.moving.put(stored.fullId(), stored);
             }
           });
     }
@@ -438,10 +482,10 @@ public final class ShareCounter {
   }
 
   /** Goes on from counts that are as of that position, with the changes that came meanwhile. */
-  private void counted(int group, long position) {
+  private void catchUp(int group, long position) {
     Share share = shareOf(group);
     toRecount.remove(group);
-    share.countedAt = position;
+
     share.position = Math.max(share.position, position);
     share.waiting.forEach((at, committed) -> count(group, share, at, committed));
     share.waiting.clear();

@@ -8,12 +8,14 @@ import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.LongIntHashMap;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
+import io.evenkeel.schema.WordKeys;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.LongToIntFunction;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -112,6 +114,26 @@ public final class WordCounts {
     return listings;
   }
 
+  /** Forgets a deleted index's words. */
+  void clearSpace(int space) {
+    for (long word : numbers.keys().toArray()) {
+      if (word != SteeredWords.EVERY_LISTING && WordKeys.spaceOf(word) == space) {
+        int number = numbers.get(word);
+        for (var group : byGroup) {
+          int count = group.value.get(number);
+          if (count != 0) {
+            change(group.value, word, number, -count);
+          }
+        }
+      }
+    }
+  }
+
+  /** Changes the number of listings that are counted for a group. */
+  void addListings(int group, int amount) {
+    change(of(group), SteeredWords.EVERY_LISTING, numberOf(SteeredWords.EVERY_LISTING), amount);
+  }
+
   public int count(long word) {
     return totals[numbers.get(word)];
   }
@@ -126,12 +148,14 @@ public final class WordCounts {
     return counts;
   }
 
-  /** The words that the list lacks and that have reached the count, with their counts. */
-  Map<Long, Integer> unsteered(SteeredWords list, int fromCount) {
+  /** The words that the list lacks and that should be steered, with their counts. */
+  Map<Long, Integer> unsteered(SteeredWords list, LongToIntFunction fromCount) {
     follow(list);
     var found = new HashMap<Long, Integer>();
     for (int number = 0; number < totals.length; number++) {
-      if (totals[number] >= fromCount && !isListed.get(number)) {
+      if (totals[number] > 0
+          && !isListed.get(number)
+          && totals[number] >= fromCount.applyAsInt(wordsByNumber[number])) {
         found.put(wordsByNumber[number], totals[number]);
       }
     }

@@ -1,7 +1,9 @@
 package io.evenkeel.placement.moves;
 
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.ListingId;
 import io.evenkeel.store.Owner;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,7 +20,7 @@ public final class KnownListings {
   private static final int OVERHEAD = 24;
 
   /** One version of a listing. */
-  public record Known(String id, long seqNo, Owner placed, long[] words) implements Movable {
+  public record Known(ListingId id, long seqNo, Owner placed, long[] words) implements Movable {
     @Override
     public int owner() {
       return placed.server();
@@ -26,7 +28,7 @@ public final class KnownListings {
   }
 
   // Oldest first.
-  private final LinkedHashMap<String, Known> byId = new LinkedHashMap<>();
+  private final LinkedHashMap<ListingId, Known> byId = new LinkedHashMap<>();
   private long longs;
   private long mostLongs;
   private long evictions;
@@ -51,7 +53,7 @@ public final class KnownListings {
 
   /** The words of exactly this version, or null. */
   public synchronized long @Nullable [] wordsOf(Listing listing) {
-    Known known = byId.get(listing.id());
+    Known known = byId.get(listing.fullId());
     return known != null && known.seqNo() == listing.seqNo() ? known.words() : null;
   }
 
@@ -69,23 +71,31 @@ public final class KnownListings {
     }
   }
 
-  public synchronized void remove(String id) {
+  public synchronized void remove(ListingId id) {
     Known removed = byId.remove(id);
     longs -= removed == null ? 0 : OVERHEAD + removed.words().length;
+  }
+
+  /** Forgets the listings of indexes that have been deleted. */
+  synchronized void forgetDeleted(ClusterMap map) {
+    byId.keySet().stream()
+        .filter(id -> map.hasDeleted(id.indexId()))
+        .toList()
+        .forEach(this::remove);
   }
 
   /** Follows committed moves and deletes. */
   synchronized void follow(List<Change> changes) {
     for (Change change : changes) {
       Listing now = change.latest();
-      Known known = byId.get(now.id());
+      Known known = byId.get(now.fullId());
       if (known == null) {
         continue;
       }
       if (now.deleted() && known.seqNo() <= now.seqNo()) {
-        remove(now.id());
+        remove(now.fullId());
       } else if (now.owner().generation() > known.placed().generation()) {
-        byId.put(now.id(), new Known(now.id(), known.seqNo(), now.owner(), known.words()));
+        byId.put(now.fullId(), new Known(now.fullId(), known.seqNo(), now.owner(), known.words()));
       }
     }
   }

@@ -2,6 +2,7 @@ package io.evenkeel.placement.moves;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.placement.moves.KnownListings.Known;
 import io.evenkeel.placement.moves.Planner.Planned;
 import io.evenkeel.replication.Move;
@@ -13,17 +14,17 @@ import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
-/** One group of one index that this server leads: it gives the planner the group's listings. */
+/** One group that this server leads: it gives the planner the group's listings. */
 final class LedGroup {
   /** How many stored listings one batch may analyse in its search, and how many it may read. */
   private static final int MOST_ANALYSED = 600;
 
   private static final int MOST_READ = 4_000;
 
-  final long indexId;
   final KnownListings known;
   final Planner<Known> planner;
 
@@ -37,18 +38,18 @@ final class LedGroup {
 
   private long evictionsWhenAllKnown = -1;
 
-  LedGroup(int id, long indexId, MoveDriver.Tools tools, long knownBytes) {
+  LedGroup(int id, MoveDriver.Tools tools, long knownBytes) {
     this.id = id;
-    this.indexId = indexId;
+
     this.tools = tools;
     known = new KnownListings(knownBytes);
     planner = new Planner<>(tools.loads(), tools.gate(), id, tools.loop().nowNanos());
   }
 
-  /** Plans the next batch. The map must have this index. */
+  /** Plans the next batch. */
   List<Move> plan(ClusterMap map, int[] candidates, long settled, float headroom) {
     Group group = map.group(id);
-    Schema schema = Schema.parse(Objects.requireNonNull(map.index()).definition());
+
     List<Integer> leaving = group.leavingOwners();
     boolean lost = leaving.stream().anyMatch(server -> !map.serves(server, group));
     boolean evacuates = Planner.evacuates(lost, candidates.length, group.members().size());
@@ -58,47 +59,51 @@ final class LedGroup {
     long now = tools.loop().nowNanos();
     var batch = new ArrayList<Planned<Known>>();
     if (tools.steers()) {
-      batch.addAll(planner.level(situation, new Search(schema, settled), now));
+      batch.addAll(planner.level(situation, new Search(map, settled), now));
     }
     if (!situation.leaving().isEmpty()) {
       Planner.Replacer<Known> replacer =
           tools.steers()
               ? planner.byRule(situation)
-              : listing -> Placer.byHash(Hashes.of(listing.id()), candidates);
-      batch.addAll(planner.evacuate(situation, new Sweep(schema, settled), replacer, now));
+              : listing -> Placer.byHash(Hashes.of(listing.id().id()), candidates);
+      batch.addAll(planner.evacuate(situation, new Sweep(map, settled), replacer, now));
     }
     return batch.stream()
-        .map(move -> new Move(indexId, move.listing().id(), move.target()))
+        .map(
+            move ->
+                new Move(move.listing().id().indexId(), move.listing().id().id(), move.target()))
         .toList();
   }
 
   /** Reads and analyses these stored listings, as far as there is room to remember them. */
-  void learn(List<String> ids, Schema schema) {
+  void learn(List<String> ids, IndexInfo index) {
     long room = known.room();
     for (int i = 0; i < ids.size() && room > 0; i++) {
-      Listing listing = tools.records().get(id, indexId, Hashes.of(ids.get(i)), ids.get(i));
-      room -= listing == null || listing.deleted() ? 0 : learn(listing, schema).words().length;
+      Listing listing = tools.records().get(id, index.id(), Hashes.of(ids.get(i)), ids.get(i));
+      room -= listing == null || listing.deleted() ? 0 : learn(listing, index).words().length;
     }
   }
 
-  Known learn(Listing listing, Schema schema) {
+  Known learn(Listing listing, IndexInfo index) {
     long[] words = known.wordsOf(listing);
     if (words == null) {
-      words = schema.wordHashes(Objects.requireNonNull(listing.source()), listing.mappingVersion());
+      words =
+          Schema.parse(index.definition())
+              .wordHashes(Objects.requireNonNull(listing.source()), listing.mappingVersion());
     }
-    var learnt = new Known(listing.id(), listing.seqNo(), listing.owner(), words);
+    var learnt = new Known(listing.fullId(), listing.seqNo(), listing.owner(), words);
     known.add(learnt);
     return learnt;
   }
 
   /** The listings in memory, which are the likeliest cause of a new excess, and then the rest. */
   private final class Search implements Planner.Stock<Known> {
-    private final Schema schema;
+    private final ClusterMap map;
     private final long settled;
     private int analysed;
 
-    Search(Schema schema, long settled) {
-      this.schema = schema;
+    Search(ClusterMap map, long settled) {
+      this.map = map;
       this.settled = settled;
     }
 
@@ -110,11 +115,12 @@ final class LedGroup {
       }
       boolean passEnded =
           levelling.read(
-              listing -> {
+              map,
+              (listing, index) -> {
                 if (known.wordsOf(listing) != null) {
                   return true;
                 }
-                Known learnt = learn(listing, schema);
+                Known learnt = learn(listing, index);
                 boolean offered = isFree(listing, settled) && wantedFrom.test(learnt.owner());
                 return (!offered || visitor.test(learnt)) && ++analysed < MOST_ANALYSED;
               });
@@ -127,20 +133,21 @@ final class LedGroup {
 
   /** Every stored listing of the servers that are leaving. */
   private final class Sweep implements Planner.Stock<Known> {
-    private final Schema schema;
+    private final ClusterMap map;
     private final long settled;
 
-    Sweep(Schema schema, long settled) {
-      this.schema = schema;
+    Sweep(ClusterMap map, long settled) {
+      this.map = map;
       this.settled = settled;
     }
 
     @Override
     public void offer(IntPredicate wantedFrom, Predicate<Known> visitor) {
       evacuation.read(
-          listing ->
+          map,
+          (listing, index) ->
               !(isFree(listing, settled) && wantedFrom.test(listing.owner().server()))
-                  || visitor.test(learn(listing, schema)));
+                  || visitor.test(learn(listing, index)));
     }
   }
 
@@ -148,21 +155,35 @@ final class LedGroup {
     return listing.owner().generation() <= settled;
   }
 
-  /** A place in the group's stored listings. */
+  /** A place in the group's stored listings, which lie index after index. */
   private final class Cursor {
+    private long indexId;
     private long nextHash;
 
     /** Goes on until the reader returns false, and says whether it came to the group's end. */
-    boolean read(Predicate<Listing> reader) {
+    boolean read(ClusterMap map, BiPredicate<Listing, IndexInfo> reader) {
+      for (IndexInfo index : map.indexes()) {
+        if (index.id() > indexId) {
+          indexId = index.id();
+          nextHash = 0;
+        }
+        if (index.id() == indexId && !readToEnd(index, reader)) {
+          return false;
+        }
+      }
+      indexId = 0;
+      return true;
+    }
+
+    private boolean readToEnd(IndexInfo index, BiPredicate<Listing, IndexInfo> reader) {
       try (RecordReader.Scan scan = tools.records().scanFrom(id, indexId, nextHash)) {
         for (int read = 0; read < MOST_READ; read++) {
           Listing listing = scan.next();
           if (listing == null) {
-            nextHash = 0;
             return true;
           }
           nextHash = listing.hash() + 1;
-          if (!listing.deleted() && !reader.test(listing)) {
+          if (!listing.deleted() && !reader.test(listing, index)) {
             break;
           }
         }

@@ -9,7 +9,6 @@ import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.replication.Move;
 import io.evenkeel.replication.Mover;
 import io.evenkeel.runtime.Loop;
-import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.RecordReader;
@@ -55,6 +54,7 @@ public final class MoveDriver {
   private final Map<Integer, Long> epochs = new HashMap<>();
   private final Set<Integer> moving = new HashSet<>();
   private volatile @Nullable Mover mover;
+  private List<IndexInfo> indexes = List.of();
   private boolean queued;
   private boolean timed;
 
@@ -81,15 +81,19 @@ public final class MoveDriver {
             tools.loop().schedule(LANDING, tools.loads().abandoning(group));
           }
         });
-    IndexInfo index = maps.current().index();
-    led.keySet().retainAll(index == null ? Set.of() : epochs.keySet());
+    ClusterMap map = maps.current();
+    led.keySet().retainAll(epochs.keySet());
+    if (!indexes.equals(map.indexes())) {
+      indexes = map.indexes();
+      led.values().forEach(group -> group.known.forgetDeleted(map));
+    }
     led.values().forEach(group -> group.known.limitTo(KNOWN_BYTES / led.size()));
     planSoon();
   }
 
   /** The known listings of a group that this server leads. Any thread may ask. */
-  public KnownListings known(int group, IndexInfo index) {
-    return groupOf(group, index).known;
+  public KnownListings known(int group) {
+    return groupOf(group).known;
   }
 
   /**
@@ -100,11 +104,10 @@ public final class MoveDriver {
       int group, IndexInfo index, Listing first, List<String> following) {
     return CompletableFuture.runAsync(
         () -> {
-          Schema schema = Schema.parse(index.definition());
-          LedGroup ledGroup = groupOf(group, index);
-          ledGroup.learn(first, schema);
+          LedGroup ledGroup = groupOf(group);
+          ledGroup.learn(first, index);
           if (first.source() != null && first.source().length < ledGroup.known.room()) {
-            ledGroup.learn(following, schema);
+            ledGroup.learn(following, index);
           }
         },
         tools.loop());
@@ -142,26 +145,22 @@ public final class MoveDriver {
     }
   }
 
-  private LedGroup groupOf(int group, IndexInfo index) {
-    return led.compute(
-        group,
-        (_, old) ->
-            old != null && old.indexId == index.id()
-                ? old
-                : new LedGroup(group, index.id(), tools, KNOWN_BYTES / (led.size() + 1)));
+  private LedGroup groupOf(int group) {
+    return led.computeIfAbsent(
+        group, _ -> new LedGroup(group, tools, KNOWN_BYTES / (led.size() + 1)));
   }
 
   private void plan() {
     queued = false;
     ClusterMap map = maps.current();
-    IndexInfo index = map.index();
+
     Mover started = mover;
-    if (index == null || started == null) {
+    if (map.indexes().isEmpty() || started == null) {
       return;
     }
     boolean unfinished = false;
     for (int id : epochs.keySet()) {
-      LedGroup group = groupOf(id, index);
+      LedGroup group = groupOf(id);
       if (!moving.contains(id)) {
         try {
           plan(map, id, group, started);

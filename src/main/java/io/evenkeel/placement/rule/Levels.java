@@ -4,6 +4,8 @@ import static io.evenkeel.placement.steering.SteeredWords.TOTAL;
 
 import com.carrotsearch.hppc.IntArrayList;
 import io.evenkeel.placement.steering.Means;
+import io.evenkeel.placement.steering.SteeredWords;
+import io.evenkeel.schema.WordKeys;
 import java.util.Arrays;
 import java.util.List;
 
@@ -44,8 +46,11 @@ final class Levels {
   /** The slots of the few words that are well over their means on some watched server. */
   final IntArrayList warm = new IntArrayList();
 
-  /** The same floor for a word that is not steered. */
+  /** The floor of the largest index's words that are not pinned. */
   float usualFloor;
+
+  /** The same for each index, by word space. */
+  private final float[] spaceFloors = new float[WordKeys.SPACES];
 
   private final int[] sums;
 
@@ -87,9 +92,7 @@ final class Levels {
       sureMean[slot] = watchesAll ? seen : Math.min(mean[slot], counted[slot]);
     }
     perListing = 1 / Math.max(1, mean[TOTAL]);
-    float shrunk = Math.min(1, (mean[TOTAL] + 1) / (counted[TOTAL] + 1));
-    usualFloor = Gate.FLOOR_MARGIN * Math.max(Means.FLOOR, shrunk * census.trackedFrom());
-    Arrays.fill(floor, usualFloor);
+    setUsualFloors(census);
     setFloor(census, census.pinned(), Gate.FLOOR_MARGIN * Means.FLOOR);
     for (int slot = 0; slot < mean.length; slot++) {
       float scale = Math.max(mean[slot], Means.FLOOR);
@@ -103,6 +106,33 @@ final class Levels {
         warm.add(slot);
       }
     }
+  }
+
+  /** The floor of a word that is not steered. */
+  float floorOf(long word) {
+    return spaceFloors[WordKeys.spaceOf(word)];
+  }
+
+  /** An index's least tracked mean falls as the index shrinks, before a census says so. */
+  private void setUsualFloors(Means census) {
+    long[] words = census.words().hashes();
+    usualFloor = Gate.FLOOR_MARGIN * Means.FLOOR;
+    Arrays.fill(spaceFloors, usualFloor);
+    for (int from = 1, to; from < words.length; from = to) {
+      to = SteeredWords.endOfSpace(words, from);
+      float now = 1;
+      float counted = 1;
+      for (int slot = from; slot < to; slot++) {
+        now += mean[slot];
+        counted += census.bySlot()[slot];
+      }
+      float least = Math.min(1, now / counted) * census.floors().trackedFrom(words[from]);
+      float value = Gate.FLOOR_MARGIN * Math.max(Means.FLOOR, least);
+      Arrays.fill(floor, from, to, value);
+      spaceFloors[WordKeys.spaceOf(words[from])] = value;
+      usualFloor = Math.max(usualFloor, value);
+    }
+    floor[TOTAL] = usualFloor;
   }
 
   private void setFloor(Means census, Iterable<Long> words, float value) {

@@ -70,12 +70,6 @@ public final class Loads {
     ledPart = part;
   }
 
-  /** Forgets all reports, which were of another index. */
-  public synchronized void forgetReports() {
-    inFlight.removeIf(_ -> true);
-    watched.forEach(view -> view.known = false);
-  }
-
   /**
    * Forgets a server's report, which it no longer stands by. Its counts are taken to be the means,
    * so that nothing moves to or from it on the strength of a count that has yet to be taken.

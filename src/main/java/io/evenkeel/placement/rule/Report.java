@@ -1,5 +1,6 @@
 package io.evenkeel.placement.rule;
 
+import io.evenkeel.placement.steering.Floors;
 import java.util.List;
 import java.util.Map;
 
@@ -9,7 +10,7 @@ import java.util.Map;
  *
  * @param listId the steered list that the slots are of
  * @param counts by slot
- * @param unsteered the counts of the other words, from {@code unsteeredBelow} up
+ * @param unsteered the counts of the other words, from where {@code floors} would steer them
  * @param included for each group, how much of its log the counts include
  * @param leaders the leaders of the server's groups, in the order in which they may use its slack.
  *     The order changes with every report, so that each has its turn
@@ -20,7 +21,7 @@ public record Report(
     long listId,
     int[] counts,
     Map<Long, Integer> unsteered,
-    int unsteeredBelow,
+    Floors floors,
     Map<Integer, Progress> included,
     List<Integer> leaders,
     float shed) {

@@ -39,7 +39,7 @@ final class Slack {
   boolean mayGainUnsteered(long word) {
     // Two listings often share some rare word, so the first counts for less.
     float own = Math.max(0, view.unsteeredGains.get(word) - 0.5f);
-    return view.mostOf(word) + inBurst(own) <= Gate.limitAt(levels.usualFloor);
+    return view.mostOf(word) + inBurst(own) <= Gate.limitAt(levels.floorOf(word));
   }
 
   /** A loss here lowers the mean, and with it the limit on every other server. */

@@ -1,6 +1,7 @@
 package io.evenkeel.placement.rule;
 
 import com.carrotsearch.hppc.LongIntHashMap;
+import io.evenkeel.placement.steering.Floors;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import java.util.Map;
@@ -36,7 +37,7 @@ final class View {
   float shed;
 
   private Map<Long, Integer> unsteered = Map.of();
-  private int unsteeredBelow;
+  private Floors floors = Floors.NONE;
 
   View(int server, Means means) {
     this.server = server;
@@ -58,7 +59,7 @@ final class View {
     known = true;
     counts = report.counts();
     unsteered = report.unsteered();
-    unsteeredBelow = report.unsteeredBelow();
+    floors = report.floors();
     shed = report.shed();
     int at = report.leaders().indexOf(self);
     rank = at >= 0 ? at : report.leaders().size();
@@ -68,7 +69,8 @@ final class View {
 
   /** The most that the server can have had of a word that is not steered. */
   int mostOf(long word) {
-    return unsteered.isEmpty() ? unsteeredBelow : unsteered.getOrDefault(word, unsteeredBelow);
+    int below = floors.steeredFrom(word);
+    return unsteered.isEmpty() ? below : unsteered.getOrDefault(word, below);
   }
 
   /**
@@ -83,7 +85,9 @@ final class View {
           oldSlots[slot] >= 0
               ? before[oldSlots[slot]]
               : unsteered.getOrDefault(
-                  words.hashes()[slot], Math.min(unsteeredBelow, Math.round(next.bySlot()[slot])));
+                  words.hashes()[slot],
+                  Math.min(
+                      floors.steeredFrom(words.hashes()[slot]), Math.round(next.bySlot()[slot])));
     }
     gains = new int[counts.length];
     losses = new int[counts.length];

@@ -2,6 +2,7 @@ package io.evenkeel.placement.steering;
 
 import com.carrotsearch.hppc.LongIntHashMap;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.evenkeel.schema.WordKeys;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 
@@ -44,6 +45,15 @@ public final class SteeredWords {
   /** The hashes by slot. The array must not be changed. */
   public long[] hashes() {
     return hashes;
+  }
+
+  /**
+   * The slot after the last whose word is of the same index as this one's. The keys are ascending.
+   */
+  public static int endOfSpace(long[] keys, int slot) {
+    long last = WordKeys.of(WordKeys.spaceOf(keys[slot]), -1);
+    int found = Arrays.binarySearch(keys, slot, keys.length, last);
+    return found >= 0 ? found + 1 : -found - 1;
   }
 
   /** The word's slot, or -1 if it is not steered. */

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
  * @param busiest for each word, the server that has its {@code max}
  */
 public record Tally(int servers, long[] sums, int[] max, int[] busiest) {
-  /** How many of the commonest words carry the promise. */
+  /** How many of each index's commonest words carry the promise. */
   public static final int TRACKED_WORDS = 5_000;
 
   public static final Tally NONE = new Tally(0, new long[0], new int[0], new int[0]);
@@ -45,16 +45,22 @@ public record Tally(int servers, long[] sums, int[] max, int[] busiest) {
     return max[position] / mean(position);
   }
 
-  /** The positions of the {@code n} commonest words, in list order. The total is not a word. */
-  private int[] commonest(int n) {
-    if (sums.length - 1 <= n) {
-      return IntStream.range(1, sums.length).toArray();
+  /** The positions of each index's commonest words, in list order. The total is not a word. */
+  private IntStream commonest(long[] words) {
+    return IntStream.iterate(
+            1, from -> from < sums.length, from -> SteeredWords.endOfSpace(words, from))
+        .flatMap(from -> commonest(from, SteeredWords.endOfSpace(words, from)));
+  }
+
+  private IntStream commonest(int from, int to) {
+    if (to - from <= TRACKED_WORDS) {
+      return IntStream.range(from, to);
     }
     // The position in the low bits breaks ties the same way everywhere.
-    long[] keys = IntStream.range(1, sums.length).mapToLong(i -> sums[i] << 20 | i).toArray();
+    long[] keys = IntStream.range(from, to).mapToLong(i -> sums[i] << 20 | i).toArray();
     Arrays.sort(keys);
-    long least = keys[keys.length - n];
-    return IntStream.range(1, sums.length).filter(i -> (sums[i] << 20 | i) >= least).toArray();
+    long least = keys[keys.length - TRACKED_WORDS];
+    return IntStream.range(from, to).filter(i -> (sums[i] << 20 | i) >= least);
   }
 
   /** The positions of the tracked words. That depends on frequency alone, never on balance. */
@@ -63,7 +69,7 @@ public record Tally(int servers, long[] sums, int[] max, int[] busiest) {
         pinned.isEmpty()
             ? IntStream.empty()
             : IntStream.range(1, sums.length).filter(i -> pinned.contains(words[i]));
-    IntStream all = Arrays.stream(commonest(TRACKED_WORDS));
+    IntStream all = commonest(words);
     return (pinned.isEmpty() ? all : IntStream.concat(all, ofPinned).distinct())
         .filter(i -> mean(i) >= Means.FLOOR)
         .toArray();

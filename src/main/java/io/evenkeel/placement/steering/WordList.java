@@ -66,7 +66,7 @@ public final class WordList {
             .filter(
                 slot ->
                     slot == SteeredWords.TOTAL
-                        || tally.max()[slot] >= KEPT_PART * all.steeredFrom()
+                        || tally.max()[slot] >= KEPT_PART * all.floors().steeredFrom(words[slot])
                         || pinned.contains(words[slot])
                         || risers.words().contains(words[slot]))
             .toArray();

@@ -75,7 +75,7 @@ public final class Releases {
   /** Releases what the index can take. One that is being rebuilt holds nothing up: others cover. */
   public void update(long applied) {
     long now = host.now();
-    long searchable = host.index.searchablePosition(group);
+    long searchable = host.index.readyPosition(group);
     boolean free = searchable == IndexProgress.NOT_READY || host.index.keepsUp();
     long target = free ? applied : Math.min(applied, searchable);
     while (!deletes.isEmpty() && deletes.getFirst() <= target) {

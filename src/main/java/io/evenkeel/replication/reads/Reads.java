@@ -43,14 +43,14 @@ public final class Reads implements ShareGuard {
   }
 
   @Override
-  public boolean canAnswer(int group, long mapVersion) {
+  public boolean canAnswer(int group, long indexId, long mapVersion) {
     Standing standing = standing(group);
     if (standing == null) {
       return false;
     }
     long now = host.now();
     return standing.leased(now)
-        && standing.releases().debt().isMet(host.index.searchablePosition(group), now)
+        && standing.releases().debt().isMet(host.index.searchablePosition(group, indexId), now)
         && mapVersion >= standing.log().state().marks().oldestMapVersion();
   }
 

@@ -101,8 +101,8 @@ public final class Replication implements ShareGuard, Mover {
   }
 
   @Override
-  public boolean canAnswer(int group, long mapVersion) {
-    return reads.canAnswer(group, mapVersion);
+  public boolean canAnswer(int group, long indexId, long mapVersion) {
+    return reads.canAnswer(group, indexId, mapVersion);
   }
 
   @Override

@@ -12,6 +12,10 @@ import io.evenkeel.placement.Balance;
 import io.evenkeel.placement.BalanceClient;
 import io.evenkeel.placement.census.History;
 import io.evenkeel.placement.steering.Means;
+import io.evenkeel.rest.index.IndexExpression;
+import io.evenkeel.rest.index.Indexes;
+import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.schema.Schema;
 import java.util.List;
 
 /** The endpoints that show how level the words are. */
@@ -20,8 +24,10 @@ public final class Balances {
   private static final int MAX_HEAT_MAP_SIDE = 200;
 
   private final BalanceClient client;
+  private final Indexes indexes;
 
-  public Balances(BalanceClient client) {
+  public Balances(BalanceClient client, Indexes indexes) {
+    this.indexes = indexes;
     this.client = client;
   }
 
@@ -29,7 +35,7 @@ public final class Balances {
     return List.of(
         Route.blocking("balance", Role.READ, this::balance)
             .on("GET", "/_evenkeel/balance")
-            .params("size", "word"),
+            .params("size", "word", "index"),
         Route.blocking("heat_map", Role.READ, this::heatMap)
             .on("GET", "/_evenkeel/balance/heatmap")
             .params("words", "rows"));
@@ -52,10 +58,21 @@ public final class Balances {
   private RestResponse balance(RestRequest request) {
     Params params = request.params();
     if (params.has("word")) {
-      return RestResponse.ok(Json.MAPPER.valueToTree(client.word(params.require("word")).join()));
+      return RestResponse.ok(Json.MAPPER.valueToTree(client.word(keyOf(params)).join()));
     }
     int size = params.count("size", 10, MAX_WORDS);
     return RestResponse.ok(describe(client.balance(Math.max(1, size)).join(), size));
+  }
+
+  /** The index need not be named unless there are several. */
+  private long keyOf(Params params) {
+    Schema schema =
+        indexes
+            .select(IndexExpression.of(params))
+            .join()
+            .map(OpenIndex::schema)
+            .orElse(Indexes.NO_SCHEMA);
+    return schema.keyOf(params.require("word"));
   }
 
   private static ObjectNode describe(Balance balance, int size) {
@@ -86,6 +103,7 @@ public final class Balances {
 
   private static ObjectNode describe(Balance.Word word) {
     return Json.object()
+        .put("index", word.index())
         .put("word", word.word())
         .put("server", word.server())
         .put("mean", word.mean())

@@ -23,7 +23,6 @@ import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import io.evenkeel.store.RecordReader;
-import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -56,7 +55,12 @@ class ShareCounterTest {
   private final Store store = new Store();
   private final ShareCounter counter =
       new ShareCounter(
-          self, loop, maps, store, reading -> reading.accept(this.held), () -> SteeredWords.NONE);
+          self,
+          loop,
+          maps,
+          store,
+          reading -> reading.accept(Map.of(this.held.indexId(), this.held)),
+          () -> SteeredWords.NONE);
   private HeldListings held = new HeldListings(0, List.of(), new HashMap<>());
   private SplittableRandom random = new SplittableRandom(1);
 
@@ -208,13 +212,14 @@ class ShareCounterTest {
             .toList();
     assertThat(counter.exact()).isDone();
     assertThat(counter.counts().count(SteeredWords.EVERY_LISTING)).isEqualTo(served.size());
-    assertThat(counter.counts().count(Hashes.of("k=all"))).isEqualTo(served.size());
-    assertThat(counter.counts().name(Hashes.of("k=all")))
+    assertThat(counter.counts().count(Schema.parse(DEFINITION).keyOf("k=all")))
+        .isEqualTo(served.size());
+    assertThat(counter.counts().name(Schema.parse(DEFINITION).keyOf("k=all")))
         .isEqualTo(served.size() < Means.FLOOR ? null : "k=all");
-    assertThat(counter.counts().count(Hashes.of("b=true"))).isZero();
+    assertThat(counter.counts().count(Schema.parse(DEFINITION).keyOf("b=true"))).isZero();
     for (int n = 0; n < WORDS; n++) {
       String word = "w" + n;
-      assertThat(counter.counts().count(Hashes.of(word)))
+      assertThat(counter.counts().count(Schema.parse(DEFINITION).keyOf(word)))
           .as(word)
           .isEqualTo(served.stream().filter(text -> text.contains(word + " ")).count());
     }

@@ -43,7 +43,7 @@ class WordCountsTest {
                 random.longs(WORDS, 0, WORDS).distinct().toArray(), new long[0]);
       }
       int[] bySlot = counts.counts(list);
-      Map<Long, Integer> others = counts.unsteered(list, 1);
+      Map<Long, Integer> others = counts.unsteered(list, _ -> 1);
       for (int each = 0; each < WORDS; each++) {
         int slot = list.slotOf(each);
         int sum = Arrays.stream(plain[each]).sum();

@@ -88,7 +88,8 @@ class GateTest {
     int taken = editsTaken(0, NEW_WORD);
 
     assertThat(taken).isPositive();
-    assertThat(leader.loads.means().steeredFrom() + taken).isLessThanOrEqualTo((int) (1.3 * 32));
+    assertThat(leader.loads.means().floors().steeredFrom(0) + taken)
+        .isLessThanOrEqualTo((int) (1.3 * 32));
   }
 
   @Test
@@ -106,8 +107,9 @@ class GateTest {
   }
 
   @Test
-  void writesToANewIndexWaitForItsFirstReports() {
-    leader.loads.forgetReports();
+  void writesWaitForTheFirstReportsOfNewlyWatchedServers() {
+    leader.loads.watch(List.of(), 3, true);
+    leader.loads.watch(List.of(0, 1, 2), 3, true);
     assertThat(editsTaken(0, WORD)).isZero();
 
     leader.report(0, 0, counts(0, 0), counts(0, 0), counts(0, 0));

@@ -47,7 +47,7 @@ public final class Leaders {
                     loads.means().words().id(),
                     counts[server],
                     Map.of(),
-                    loads.means().steeredFrom(),
+                    loads.means().floors(),
                     Map.of(0, new Report.Progress(position, generation)),
                     turns,
                     shed[server]))

@@ -29,7 +29,7 @@ class WordListTest {
 
   @Test
   void theTrackedWordsAndThoseCloseBehindAreSteered() {
-    assertThat(means.trackedFrom()).isEqualTo(80);
+    assertThat(means.floors().trackedFrom(0)).isEqualTo(80);
     assertThat(LongStream.rangeClosed(1, 6_600)).allMatch(this::isSteered);
     assertThat(LongStream.rangeClosed(9_000, 20_000)).noneMatch(this::isSteered);
   }
@@ -80,7 +80,9 @@ class WordListTest {
     var written = Sketch.open();
     written.update(RARE, sightings);
     List<Long> common =
-        counts.keySet().stream().filter(word -> counts.get(word) >= means.steeredFrom()).toList();
+        counts.keySet().stream()
+            .filter(word -> counts.get(word) >= means.floors().steeredFrom(0))
+            .toList();
     var news = new News(writes, writes, Sketch.of(written), common);
     list.hear(news, pinned, Duration.ofSeconds(++seconds).toNanos());
     SteeredWords counted = list.withNewcomers(news, pinned);

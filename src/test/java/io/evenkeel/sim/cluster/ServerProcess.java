@@ -99,7 +99,7 @@ final class ServerProcess {
   boolean answers(Ledger ledger, int group, long mapVersion) {
     return run() != null
         && ledger.isCurrentIn(maps.current())
-        && run().replication().canAnswer(group, mapVersion)
+        && run().replication().canAnswer(group, 0, mapVersion)
         && maps.current().version() >= mapVersion;
   }
 
@@ -109,7 +109,7 @@ final class ServerProcess {
         && map.laidOut()
         && map.groupsOf(run.self().server()).stream()
             .filter(group -> group.members().contains(run.self().server()))
-            .allMatch(group -> run.replication().canAnswer(group.id(), map.version()));
+            .allMatch(group -> run.replication().canAnswer(group.id(), 0, map.version()));
   }
 
   /** The map's entry for the current run, if it has one. One that is gone may name any run. */

@@ -19,7 +19,7 @@ import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.replication.SimServer;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.statistics.Publisher;
-import io.evenkeel.statistics.StatisticsClient;
+import io.evenkeel.statistics.StatisticsClients;
 import io.evenkeel.tree.MapBarrier;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
@@ -81,7 +81,7 @@ final class WideSearches {
 
   boolean everyRouterHasStatistics(long indexId) {
     return routers.values().stream()
-        .allMatch(router -> router.statistics.newest(indexId).version() != 0);
+        .allMatch(router -> router.statistics.of(indexId).newest().version() != 0);
   }
 
   private void serveIfNew(ServerProcess server) {
@@ -99,7 +99,7 @@ final class WideSearches {
         node,
         node.calls(),
         server.maps,
-        (_, shares) -> new Shares(shares),
+        (_, _, shares) -> new Shares(shares),
         run.replication(),
         new ShareServer.Threads(node, node));
   }
@@ -117,7 +117,7 @@ final class WideSearches {
     return group.owners().stream().mapToLong(owner -> matches(group.id(), owner)).sum();
   }
 
-  private static <T> T read(Function<ServedListings, T> reading) {
+  private static <T> T read(long indexId, Function<ServedListings, T> reading) {
     return reading.apply(ONE_LISTING);
   }
 
@@ -139,14 +139,14 @@ final class WideSearches {
   private final class Router {
     private final SimNode node;
     private final FanOut fanOut;
-    private final StatisticsClient statistics;
+    private final StatisticsClients statistics;
     private ClusterMap settled = ClusterMap.EMPTY;
 
     Router(RouterProcess process) {
       node = process.node;
       fanOut = new FanOut(node, node.calls(), process.maps, Lane.CHEAP, directOwners);
       var tree = new Tree(node.self(), process.maps, node.calls());
-      statistics = new StatisticsClient(node, node.calls(), tree, process.maps, node);
+      statistics = new StatisticsClients(node, node.calls(), tree, process.maps, node);
       process.maps.subscribe(node, map -> node.schedule(SETTLING, () -> settled = map));
     }
 
@@ -161,7 +161,12 @@ final class WideSearches {
       node.execute(
           () ->
               fanOut
-                  .search(job, asOf, Scope.ALL, node.nowNanos() + FanOut.LONGEST_WAIT.toNanos())
+                  .search(
+                      job,
+                      asOf.indexes().getFirst().id(),
+                      asOf,
+                      Scope.ALL,
+                      node.nowNanos() + FanOut.LONGEST_WAIT.toNanos())
                   .thenAccept(result::complete));
       return result;
     }

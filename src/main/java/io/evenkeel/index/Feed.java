@@ -1,0 +1,85 @@
+package io.evenkeel.index;
+
+import io.evenkeel.runtime.Clock;
+import io.evenkeel.store.Change;
+import io.evenkeel.store.IndexProgress;
+import io.evenkeel.store.LogPoint;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/**
+ * Hands one index its own part of each log entry. Most entries have none if the server holds
+ * several indexes, and those count as searchable without waking its thread. One thread feeds it,
+ * and any may ask.
+ */
+final class Feed {
+  /**
+   * An idle index is told the position this often anyway, so that its checkpoints keep up with the
+   * log.
+   */
+  private static final long REMIND_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** No entry after {@code changed}, up to {@code seen}, concerns the index. */
+  private record Fed(long changed, long seen, long toldNanos) {}
+
+  final ServerIndex index;
+  final long startedNanos;
+  private final long id;
+  private final Clock clock;
+  private final Map<Integer, Fed> groups = new ConcurrentHashMap<>();
+
+  Feed(long id, Indexer.Parts parts) {
+    this.id = id;
+    index = new ServerIndex(id, parts);
+    clock = parts.clock();
+    startedNanos = clock.nowNanos();
+  }
+
+  void reset(int group) {
+    groups.put(group, new Fed(0, 0, clock.nowNanos()));
+    index.reset(group);
+  }
+
+  /** Returns whether the entry has anything for the index. */
+  boolean applied(int group, LogPoint point, List<Change> changes) {
+    List<Change> own = changes.stream().filter(change -> change.latest().indexId() == id).toList();
+    long now = clock.nowNanos();
+    Fed before = groups.get(group);
+    long position = point.position();
+    boolean tell = before == null || !own.isEmpty() || now - before.toldNanos >= REMIND_NANOS;
+    long changed = before == null || !own.isEmpty() ? position : before.changed;
+    groups.put(group, new Fed(changed, position, before == null || tell ? now : before.toldNanos));
+    if (tell) {
+      index.applied(group, point, own);
+    }
+    return !own.isEmpty();
+  }
+
+  long searchablePosition(int group) {
+    return reached(group, index.searchablePosition(group));
+  }
+
+  void readHeld(Consumer<HeldListings> reading) {
+    index.readHeld(
+        held -> {
+          var positions = new HashMap<>(held.positions());
+          positions.replaceAll(this::reached);
+          reading.accept(new HeldListings(id, held.segments(), positions));
+        });
+  }
+
+  /** How far the log shows in an index that has got to that position. */
+  private long reached(int group, long indexed) {
+    Fed fed = groups.get(group);
+    return fed == null || indexed < fed.changed ? indexed : Math.max(indexed, fed.seen);
+  }
+
+  boolean isReady() {
+    return groups.keySet().stream()
+        .allMatch(group -> index.searchablePosition(group) != IndexProgress.NOT_READY);
+  }
+}

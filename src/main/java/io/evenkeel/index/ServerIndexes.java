@@ -1,0 +1,292 @@
+package io.evenkeel.index;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.runtime.Headroom;
+import io.evenkeel.store.Change;
+import io.evenkeel.store.ChangeListener;
+import io.evenkeel.store.IndexProgress;
+import io.evenkeel.store.LogPoint;
+import io.evenkeel.store.RecordReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A server's search indexes, one for each index of the map. Each has its own thread and folder, so
+ * one that is being loaded or rebuilt does not keep the others from answering. Thread-safe.
+ */
+public final class ServerIndexes implements ChangeListener, IndexProgress, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerIndexes.class);
+  private static final long BACKLOG_BYTES = 48L << 20;
+
+  /** A new index is empty, so it is ready long before this unless something is wrong. */
+  private static final long NEW_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** While the cluster has no index, an empty one of this id keeps track of the logs' positions. */
+  private static final long NO_INDEX = 0;
+
+  private final Indexer.Parts parts;
+  private final List<Runnable> progressTasks = new CopyOnWriteArrayList<>();
+  private final Set<Integer> groups = new HashSet<>();
+  private final ExecutorService janitor =
+      Executors.newSingleThreadExecutor(Thread.ofVirtual().name("index-janitor").factory());
+  private volatile Map<Long, Feed> feeds = Map.of();
+
+  /** The indexes that {@link #feeds} is for, or null until a map with groups has come. */
+  private volatile @Nullable List<IndexInfo> followed;
+
+  /** The map had these when the server started. They are not new, and may take long to be ready. */
+  private volatile Set<Long> firstIds = Set.of();
+
+  private boolean closed;
+
+  private ServerIndexes(Indexer.Parts parts) {
+    this.parts = parts;
+  }
+
+  /**
+   * Starts indexing into the folder, which it may empty at any time, for the server {@code self}.
+   */
+  public static ServerIndexes start(
+      Path folder,
+      String clusterId,
+      int self,
+      RecordReader records,
+      MapSource maps,
+      Headroom headroom) {
+    var never = new AtomicLong(System.nanoTime() - Duration.ofDays(1).toNanos());
+    return start(
+        new Indexer.Parts(
+            folder,
+            clusterId,
+            self,
+            records,
+            maps,
+            BACKLOG_BYTES,
+            System::nanoTime,
+            headroom,
+            never));
+  }
+
+  static ServerIndexes start(Indexer.Parts parts) {
+    var indexes = new ServerIndexes(parts);
+    parts.maps().subscribe(Runnable::run, _ -> indexes.poke());
+    indexes.poke();
+    return indexes;
+  }
+
+  /**
+   * The wanted shares as of that map, with everything that is searchable now. Whether this server
+   * is in sync is not checked here. Opening the same shares again is cheap.
+   */
+  public View open(long indexId, ClusterMap asOf, List<Share> wanted) {
+    ServerIndex index = index(indexId);
+    return index == null ? View.refusing(wanted) : index.open(asOf, wanted);
+  }
+
+  /** Blocks for the moment that an index which has just been created takes to be ready. */
+  public void awaitNew(long indexId) {
+    Feed feed = current().get(indexId);
+    while (feed != null
+        && parts.clock().nowNanos() - feed.startedNanos < NEW_NANOS
+        && !firstIds.contains(indexId)
+        && !feed.isReady()) {
+      LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
+    }
+  }
+
+  /** Reads the listings of an index that this server serves. Their segments must not escape. */
+  public <T> T readServed(long indexId, Function<ServedListings, T> reading) {
+    ServerIndex index = index(indexId);
+    return index == null
+        ? reading.apply(new ServedListings(List.of(), 0))
+        : index.readServed(reading);
+  }
+
+  /** Reads all the listings that this server holds, by index id. Their segments must not escape. */
+  public void readHeld(Consumer<Map<Long, HeldListings>> reading) {
+    readHeld(current().values().iterator(), new HashMap<>(), reading);
+  }
+
+  private static void readHeld(
+      Iterator<Feed> rest,
+      Map<Long, HeldListings> lent,
+      Consumer<Map<Long, HeldListings>> reading) {
+    if (rest.hasNext()) {
+      rest.next()
+          .readHeld(
+              held -> {
+                lent.put(held.indexId(), held);
+                readHeld(rest, lent, reading);
+              });
+    } else {
+      reading.accept(lent);
+    }
+  }
+
+  @Nullable ServerIndex index(long indexId) {
+    Feed feed = current().get(indexId);
+    return feed == null ? null : feed.index;
+  }
+
+  @Override
+  public synchronized void applied(int group, LogPoint point, List<Change> changes) {
+    boolean awaited = false;
+    for (Feed feed : current().values()) {
+      awaited |= feed.applied(group, point, changes);
+    }
+    if (!awaited) {
+      progressed();
+    }
+  }
+
+  @Override
+  public synchronized void reset(int group) {
+    current().values().forEach(feed -> feed.reset(group));
+    groups.add(group);
+  }
+
+  @Override
+  public long searchablePosition(int group) {
+    return leastPosition(group, true);
+  }
+
+  @Override
+  public long readyPosition(int group) {
+    return leastPosition(group, false);
+  }
+
+  private long leastPosition(int group, boolean ofAll) {
+    long least = Long.MAX_VALUE;
+    for (Feed feed : feeds.values()) {
+      long position = feed.searchablePosition(group);
+      least = ofAll || position != NOT_READY ? Math.min(least, position) : least;
+    }
+    return least == Long.MAX_VALUE ? NOT_READY : least;
+  }
+
+  @Override
+  public long searchablePosition(int group, long indexId) {
+    Feed feed = feeds.get(indexId);
+    return feed == null ? NOT_READY : feed.searchablePosition(group);
+  }
+
+  @Override
+  public boolean keepsUp() {
+    return feeds.values().stream().allMatch(feed -> feed.index.keepsUp());
+  }
+
+  @Override
+  public boolean isFailing() {
+    return feeds.values().stream().anyMatch(feed -> feed.index.isFailing());
+  }
+
+  @Override
+  public void onProgress(Runnable task) {
+    progressTasks.add(task);
+  }
+
+  private void progressed() {
+    progressTasks.forEach(Runnable::run);
+  }
+
+  private void poke() {
+    current().values().forEach(feed -> feed.index.poke());
+  }
+
+  /** The feeds for the newest map, whose subscribers may not have been told of it yet. */
+  private Map<Long, Feed> current() {
+    if (!parts.maps().current().indexes().equals(followed)) {
+      follow();
+    }
+    return feeds;
+  }
+
+  private synchronized void follow() {
+    ClusterMap map = parts.maps().current();
+    // Until the map has arrived, nothing says which of the indexes on disk are out of date.
+    if (closed || !map.laidOut()) {
+      return;
+    }
+    Set<Long> ids =
+        map.indexes().isEmpty()
+            ? Set.of(NO_INDEX)
+            : IndexInfo.mappingVersions(map.indexes()).keySet();
+    Map<Long, Feed> before = feeds;
+    feeds =
+        ids.stream()
+            .collect(
+                Collectors.toUnmodifiableMap(
+                    id -> id, id -> before.containsKey(id) ? before.get(id) : begin(id)));
+    before.forEach(
+        (id, feed) -> {
+          if (!ids.contains(id)) {
+            janitor.execute(() -> discard(id, feed));
+          }
+        });
+    if (followed == null) {
+      firstIds = ids;
+      janitor.execute(this::sweep);
+    }
+    followed = map.indexes();
+    progressed();
+  }
+
+  /**
+   * It reads the store itself, which may hold listings of the index already if a group was copied.
+   */
+  private Feed begin(long id) {
+    var feed = new Feed(id, parts);
+    groups.forEach(feed::reset);
+    feed.index.onProgress(this::progressed);
+    // In the janitor's order, so that no folder is deleted under it.
+    janitor.execute(feed.index::start);
+    return feed;
+  }
+
+  private void discard(long id, Feed feed) {
+    feed.index.close();
+    try {
+      LocalIndex.delete(parts.folder(), id);
+    } catch (IOException e) {
+      LOG.warn("Could not delete the files of index {}; the next start will", id, e);
+    }
+  }
+
+  private void sweep() {
+    try {
+      LocalIndex.keepOnly(parts.folder(), firstIds);
+    } catch (IOException e) {
+      LOG.warn("Could not delete the files of earlier indexes", e);
+    }
+  }
+
+  /** Close it before the record store. */
+  @Override
+  public void close() {
+    synchronized (this) {
+      closed = true;
+    }
+    janitor.close();
+    feeds.values().forEach(feed -> feed.index.close());
+  }
+}

@@ -1,0 +1,41 @@
+package io.evenkeel.statistics;
+
+import io.evenkeel.map.MapSource;
+import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Futures;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.tree.Tree;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/** A router's statistics, for each index of the map. Thread-safe. */
+public final class StatisticsClients {
+  private final Map<Long, StatisticsClient> byIndex = new ConcurrentHashMap<>();
+  private final Function<Long, StatisticsClient> start;
+  private final MapSource maps;
+
+  /** A new version is unpacked on the executor, which takes too long for the loop. */
+  public StatisticsClients(Loop loop, Calls calls, Tree tree, MapSource maps, Executor unpacking) {
+    this.maps = maps;
+    start = id -> new StatisticsClient(id, loop, calls, tree, maps, unpacking);
+    maps.subscribe(
+        loop,
+        map -> {
+          byIndex.keySet().removeIf(map::hasDeleted);
+          map.indexes().forEach(index -> of(index.id()));
+        });
+  }
+
+  public StatisticsClient of(long indexId) {
+    return byIndex.computeIfAbsent(indexId, start);
+  }
+
+  /** As {@link StatisticsClient#refresh}, for every index. */
+  public CompletableFuture<?> refresh() {
+    return Futures.all(
+        maps.current().indexes().stream().map(index -> of(index.id()).refresh()).toList());
+  }
+}
