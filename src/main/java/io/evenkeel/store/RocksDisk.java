@@ -53,7 +53,7 @@ public final class RocksDisk implements Disk {
       mark.close();
       throw e;
     }
-    janitor = new RocksJanitor(db, tables, mark, this::failed);
+    janitor = new RocksJanitor(db, tables, folder.path(), mark, this::failed);
     writer = new RocksWriter(db, tables, mark, janitor::recordsDropped, this::failed);
     // Opening has synced all that it replayed. An empty write brings the mark up to that.
     writer.add(List::of, true, () -> {});
@@ -144,6 +144,15 @@ public final class RocksDisk implements Disk {
   /** Does now what is otherwise done every few seconds. */
   void tidy() throws RocksDBException {
     janitor.tidy();
+  }
+
+  /** Checks as much of the files now as is otherwise checked in a second. */
+  void checkFiles() {
+    try {
+      janitor.checkFiles();
+    } catch (RocksDBException | IOException e) {
+      failed(e);
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.evenkeel.store;
 
+import java.nio.file.Path;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Executors;
@@ -15,8 +16,8 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 /**
- * Gets back the space of replaced and deleted values, checks the table files, and keeps the {@link
- * SyncMark} on disk.
+ * Gets back the space of replaced and deleted values, drives the {@link FileRounds}, and keeps the
+ * {@link SyncMark} on disk.
  *
  * <p>RocksDB's own blob collection rewrites the oldest files at every compaction, garbage or not,
  * and never starts a compaction itself. So it is off, except for the compactions started here.
@@ -39,25 +40,26 @@ final class RocksJanitor implements AutoCloseable {
   private final RocksDB db;
   private final RocksTables tables;
   private final ColumnFamilyHandle records;
+  private final FileRounds rounds;
   private final Consumer<Exception> onFailure;
   private final AtomicBoolean recordsDropped = new AtomicBoolean();
 
-  /** Two, so that the mark never waits for a compaction. */
+  /** One for each chore, so that none waits for a compaction. */
   private final ScheduledExecutorService threads =
       Executors.newScheduledThreadPool(
-          2, Thread.ofPlatform().name("store-janitor").daemon().factory());
+          3, Thread.ofPlatform().name("store-janitor").daemon().factory());
 
   private int toleratedOneIn = START_ONE_IN;
 
-  RocksJanitor(RocksDB db, RocksTables tables, SyncMark mark, Consumer<Exception> onFailure) {
+  RocksJanitor(RocksDB db, RocksTables tables, Path folder, SyncMark mark, Consumer<Exception> onFailure) {
     this.db = db;
     this.tables = tables;
     this.onFailure = onFailure;
     records = tables.of(Disk.Table.RECORDS);
     every(Duration.ofSeconds(1), mark::force);
     every(Duration.ofSeconds(10), this::tidy);
-    // The scrub reads every listing, but no log entry or receipt.
-    every(Duration.ofHours(1), db::verifyChecksum);
+    rounds = new FileRounds(db, folder);
+    every(FileRounds.PERIOD, this::checkFiles);
   }
 
   private void every(Duration period, Chore chore) {
@@ -77,6 +79,12 @@ final class RocksJanitor implements AutoCloseable {
   /** Notes that a range of records was deleted, whose space must not wait for further writes. */
   void recordsDropped() {
     recordsDropped.set(true);
+  }
+
+  void checkFiles() throws RocksDBException, IOException {
+    synchronized (rounds) {
+      rounds.step();
+    }
   }
 
   synchronized void tidy() throws RocksDBException {

@@ -26,6 +26,7 @@ import org.rocksdb.WALRecoveryMode;
 final class RocksSettings implements AutoCloseable {
   private static final long MIB = 1 << 20;
   private static boolean loaded;
+  static final CompressionType BLOB_COMPRESSION = CompressionType.LZ4_COMPRESSION;
 
   private final LRUCache cache = new LRUCache(32 * MIB, 2);
   private final BloomFilter filter = new BloomFilter(10);
@@ -111,7 +112,7 @@ final class RocksSettings implements AutoCloseable {
     return table()
         .setEnableBlobFiles(true)
         .setMinBlobSize(256)
-        .setBlobCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setBlobCompressionType(BLOB_COMPRESSION)
 
         // Spares nearly every read a walk through the write buffer.
         .setMemtablePrefixBloomSizeRatio(0.005)

@@ -1,5 +1,7 @@
 package io.evenkeel.replication;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
@@ -57,6 +59,30 @@ class ScrubTest {
       lose(server, id);
       rig.until(() -> rig.stored(server, id) != null);
       rig.settle();
+    }
+  }
+
+  @Test
+  void aPassGoesOnWhereItWasWhenTheLeaderChanges() {
+    var slices = new ArrayList<Integer>();
+    var asked = Pattern.compile("ReadSlice.*number=(\\d+), of=8");
+    rig.world.filter(
+        (_, _, message) -> {
+          Matcher slice = asked.matcher(message.toString());
+          return slice.find() && !slices.add(Integer.valueOf(slice.group(1)));
+        });
+    for (int change = 0; change < 4; change++) {
+      rig.run(3);
+      int leader = rig.leader();
+      rig.kill(leader);
+      rig.run(5);
+      rig.start(leader);
+      rig.settle();
+    }
+
+    assertThat(slices).hasSizeGreaterThan(20);
+    for (int i = 1; i < slices.size(); i++) {
+      assertThat(Math.floorMod(slices.get(i) - slices.get(i - 1), 8)).isLessThanOrEqualTo(1);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.evenkeel.store;
 
+import java.nio.file.StandardOpenOption;
+import java.util.stream.IntStream;
 import static io.evenkeel.store.Disk.Table.RECORDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -154,6 +156,74 @@ class RocksDiskTest {
       assertThat(disk.failure()).isDone();
     }
     assertSetAsideAndEmpty();
+  }
+
+  /** Leaves a blob file whose first value has since been replaced, and whose second has not. */
+  private Path storeADeadAndALiveValue() throws IOException {
+    try (Disk disk = RocksDisk.open(folder())) {
+      sync(disk, List.of(RecordStore.put(key(1), noise(300)), RecordStore.put(key(2), noise(300))));
+    }
+    try (Disk disk = RocksDisk.open(folder())) {
+      sync(disk, List.of(RecordStore.put(key(1), noise(1))));
+    }
+    return fileEndingIn(".blob");
+  }
+
+  private static void flip(Path file, int at) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[at] ^= (byte) (1 << at % 8);
+    Files.write(file, bytes, StandardOpenOption.WRITE);
+  }
+
+  @Test
+  void everyByteOfABlobFileIsChecked() throws Exception {
+    Path blob = storeADeadAndALiveValue();
+    BlobFile.check(blob);
+    for (int at = 0; at < Files.size(blob); at++) {
+      flip(blob, at);
+      assertThatThrownBy(() -> BlobFile.check(blob), "byte %d", at).matches(RocksDiskTest::isDamage);
+      flip(blob, at);
+    }
+    byte[] whole = Files.readAllBytes(blob);
+    for (int length = 0; length < whole.length; length++) {
+      Files.write(blob, Arrays.copyOf(whole, length));
+      assertThatThrownBy(() -> BlobFile.check(blob), "%d long", length)
+          .matches(RocksDiskTest::isDamage);
+    }
+  }
+
+  private static boolean isDamage(Throwable thrown) {
+    return thrown instanceof Exception e && RocksFolder.isDamage(e);
+  }
+
+  /** The places are in the file's header, in the replaced value, and in the footer. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 200, -2})
+  void damageThatNoReadMeetsIsFoundWithinARound(int at) throws IOException {
+    Path blob = storeADeadAndALiveValue();
+    try (RocksDisk disk = RocksDisk.open(folder())) {
+      List<String> before = rows(disk, RECORDS);
+      IntStream.range(0, 11).forEach(_ -> disk.checkFiles());
+      assertThat(disk.failure()).isNotDone();
+
+      flip(blob, Math.floorMod(at, (int) Files.size(blob)));
+      assertThat(rows(disk, RECORDS)).isEqualTo(before);
+      IntStream.range(0, 11).forEach(_ -> disk.checkFiles());
+      assertThat(disk.failure()).isDone();
+    }
+    assertSetAsideAndEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".sst", ".blob"})
+  void aRoundFindsDamageToAFileThatWasReadBefore(String suffix) throws IOException {
+    storeALargeValue();
+    try (RocksDisk disk = RocksDisk.open(folder())) {
+      assertThat(disk.get(RECORDS, key(1))).isNotNull();
+      flip(fileEndingIn(suffix), 10);
+      IntStream.range(0, 11).forEach(_ -> disk.checkFiles());
+      assertThat(disk.failure()).isDone();
+    }
   }
 
   @ParameterizedTest

@@ -44,7 +44,10 @@ public final class Scrub {
   private final Map<Integer, Member> members;
   private final ArrayDeque<Integer> turns = new ArrayDeque<>();
 
-  /** How far through each group the scrub is, from 0 to 1. */
+  /**
+   * How far through each group the scrub is, from 0 to 1. Every member keeps it, so that a new
+   * leader goes on from there.
+   */
   private final Map<Integer, Double> reached = new HashMap<>();
 
   public Scrub(Host host, Map<Integer, Member> members) {
@@ -89,7 +92,7 @@ public final class Scrub {
                 host.loop);
   }
 
-  /** A leader starts at a random place, so that frequent restarts leave no part unread. */
+  /** With no place known it starts at a random one, so frequent restarts leave no part unread. */
   private GroupSlice.Part nextPart(Member member) {
     long listings = member.log().state().size();
     // With a power of two, the cuts stay where they are as the group grows.
@@ -114,6 +117,7 @@ public final class Scrub {
     if (member == null) {
       throw WriteErrors.unreadable(request.group());
     }
+    reached.put(member.id, (double) request.part().number() / request.part().of());
     GroupLog log = member.log();
     var opened = new CompletableFuture<GroupSlice>();
     log.whenAt(
