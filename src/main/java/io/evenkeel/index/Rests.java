@@ -12,8 +12,11 @@ import java.util.List;
  * Confined to the indexer's thread.
  */
 final class Rests {
-  /** After a minute's grace, this leaves two of the five minutes that a repair may take. */
-  private static final long FULL_PACE_AFTER_NANOS = Duration.ofMinutes(2).toNanos();
+  /**
+   * A repair may take five minutes, of which the grace period and the copy take two. The pace rises
+   * with the cube of the time, so only a repair that is about to be late takes much of a core.
+   */
+  private static final long FULL_PACE_AFTER_NANOS = Duration.ofMinutes(3).toNanos();
 
   /** The next group that comes within this time belongs to the same repair. */
   private static final long SAME_REPAIR_NANOS = Duration.ofSeconds(30).toNanos();
@@ -64,6 +67,6 @@ final class Rests {
       repairBeganNanos = nowNanos;
     }
     repairSeenNanos = nowNanos;
-    return Math.min(1, (double) (nowNanos - repairBeganNanos) / FULL_PACE_AFTER_NANOS);
+    return Math.min(1, Math.pow((double) (nowNanos - repairBeganNanos) / FULL_PACE_AFTER_NANOS, 3));
   }
 }

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
+import java.util.concurrent.ThreadFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,9 +17,22 @@ public final class Background {
   private static final Logger LOG = LoggerFactory.getLogger(Background.class);
 
   /** Such a thread gets a tenth of a core that it shares with one other. */
-  private static final int NICENESS = 10;
+  private static final int NICENESS = Integer.getInteger("evenkeel.niceness", 10);
 
   private Background() {}
+
+  /** Makes daemon threads of that name, which give way. */
+  public static ThreadFactory threads(String name) {
+    return task ->
+        Thread.ofPlatform()
+            .name(name)
+            .daemon()
+            .unstarted(
+                () -> {
+                  enter();
+                  task.run();
+                });
+  }
 
   /** Makes the calling thread give way, for the rest of its life. */
   @SuppressWarnings("restricted")

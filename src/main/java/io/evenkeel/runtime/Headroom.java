@@ -11,7 +11,7 @@ import java.time.Duration;
  */
 public final class Headroom {
   /** The part never falls below this, so all work ends. */
-  public static final float LEAST = 1 / 8f;
+  public static final float LEAST = 1 / 16f;
 
   /**
    * An idle core starts a thread in a twentieth of this. A search waits for one about six times.

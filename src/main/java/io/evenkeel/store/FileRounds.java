@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -28,7 +29,10 @@ final class FileRounds {
 
   private final RocksDB db;
   private final Path folder;
-  private final Queue<Path> unchecked = new ArrayDeque<>();
+
+  /** The blob files that are left, or null between rounds. The table files come last. */
+  private @Nullable Queue<Path> unchecked;
+
   private long aheadBytes = BYTES_A_ROUND;
 
   FileRounds(RocksDB db, Path folder) {
@@ -39,13 +43,20 @@ final class FileRounds {
   void step() throws RocksDBException, IOException {
     aheadBytes -= BYTES_A_STEP;
     while (aheadBytes <= 0) {
-      aheadBytes += unchecked.isEmpty() ? beginRound() : check(unchecked.remove());
+      aheadBytes += checkNext();
     }
   }
 
-  private long beginRound() throws RocksDBException {
+  /** Returns how many bytes that counts for. */
+  private long checkNext() throws RocksDBException, IOException {
+    if (unchecked == null) {
+      unchecked = new ArrayDeque<>(blobFiles());
+    }
+    if (!unchecked.isEmpty()) {
+      return check(unchecked.remove());
+    }
+    unchecked = null;
     db.verifyChecksum();
-    unchecked.addAll(blobFiles());
     return BYTES_A_ROUND
         + db.getLiveFilesMetaData().stream().mapToLong(LiveFileMetaData::size).sum();
   }

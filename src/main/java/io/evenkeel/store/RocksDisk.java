@@ -54,7 +54,7 @@ public final class RocksDisk implements Disk {
       throw e;
     }
     janitor = new RocksJanitor(db, tables, folder.path(), mark, this::failed);
-    writer = new RocksWriter(db, tables, mark, janitor::recordsDropped, this::failed);
+    writer = new RocksWriter(db, tables, mark, janitor, this::failed);
     // Opening has synced all that it replayed. An empty write brings the mark up to that.
     writer.add(List::of, true, () -> {});
   }

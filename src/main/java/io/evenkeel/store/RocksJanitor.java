@@ -1,19 +1,23 @@
 package io.evenkeel.store;
 
-import java.nio.file.Path;
+import io.evenkeel.runtime.Background;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
 
 /**
  * Gets back the space of replaced and deleted values, drives the {@link FileRounds}, and keeps the
@@ -42,33 +46,41 @@ final class RocksJanitor implements AutoCloseable {
   private final ColumnFamilyHandle records;
   private final FileRounds rounds;
   private final Consumer<Exception> onFailure;
-  private final AtomicBoolean recordsDropped = new AtomicBoolean();
+  private final AtomicLong droppedBytes = new AtomicLong();
 
-  /** One for each chore, so that none waits for a compaction. */
-  private final ScheduledExecutorService threads =
-      Executors.newScheduledThreadPool(
-          3, Thread.ofPlatform().name("store-janitor").daemon().factory());
+  /** One for each chore, so that checks never wait for a compaction. */
+  private final ScheduledExecutorService background =
+      Executors.newScheduledThreadPool(2, Background.threads("store-janitor"));
+
+  /**
+   * Syncs the mark, and passes failures on: they start threads, which must not inherit a low
+   * priority.
+   */
+  private final ScheduledExecutorService prompt =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("store-mark").daemon().factory());
 
   private int toleratedOneIn = START_ONE_IN;
 
-  RocksJanitor(RocksDB db, RocksTables tables, Path folder, SyncMark mark, Consumer<Exception> onFailure) {
+  RocksJanitor(
+      RocksDB db, RocksTables tables, Path folder, SyncMark mark, Consumer<Exception> onFailure) {
     this.db = db;
     this.tables = tables;
     this.onFailure = onFailure;
     records = tables.of(Disk.Table.RECORDS);
-    every(Duration.ofSeconds(1), mark::force);
-    every(Duration.ofSeconds(10), this::tidy);
+    every(prompt, Duration.ofSeconds(1), mark::force);
+    every(background, Duration.ofSeconds(10), this::tidy);
     rounds = new FileRounds(db, folder);
-    every(FileRounds.PERIOD, this::checkFiles);
+    every(background, FileRounds.PERIOD, this::checkFiles);
   }
 
-  private void every(Duration period, Chore chore) {
+  private void every(ScheduledExecutorService threads, Duration period, Chore chore) {
     Runnable task =
         () -> {
           try {
             chore.run();
           } catch (RocksDBException | IOException e) {
-            onFailure.accept(e);
+            prompt.execute(() -> onFailure.accept(e));
           }
         };
     var _ =
@@ -76,9 +88,25 @@ final class RocksJanitor implements AutoCloseable {
             task, period.toNanos(), period.toNanos(), TimeUnit.NANOSECONDS);
   }
 
-  /** Notes that a range of records was deleted, whose space must not wait for further writes. */
-  void recordsDropped() {
-    recordsDropped.set(true);
+  /**
+   * Roughly how much of a range of records is in use, counted only as far as it matters. Every copy
+   * begins by deleting its group's range, which mostly holds nothing and must set off no work.
+   */
+  long bytesIn(byte[] from, byte[] to) {
+    long bytes = 0;
+    try (var end = new Slice(to);
+        var options = new ReadOptions().setIterateUpperBound(end).setFillCache(false);
+        RocksIterator rows = db.newIterator(records, options)) {
+      for (rows.seek(from); rows.isValid() && bytes < WORTHWHILE_BYTES; rows.next()) {
+        bytes += rows.key().length + rows.value().length;
+      }
+    }
+    return bytes;
+  }
+
+  /** Notes that ranges of records were deleted, whose space must not wait for further writes. */
+  void recordsDropped(long bytes) {
+    droppedBytes.addAndGet(bytes);
   }
 
   void checkFiles() throws RocksDBException, IOException {
@@ -88,7 +116,8 @@ final class RocksJanitor implements AutoCloseable {
   }
 
   synchronized void tidy() throws RocksDBException {
-    if (recordsDropped.getAndSet(false) && blobBytes() > WORTHWHILE_BYTES) {
+    if (droppedBytes.get() >= WORTHWHILE_BYTES) {
+      droppedBytes.set(0);
       // Only a compaction finds out which blobs the deleted range held.
       for (ColumnFamilyHandle table : tables.handles()) {
         db.compactRange(table);
@@ -131,6 +160,7 @@ final class RocksJanitor implements AutoCloseable {
 
   @Override
   public void close() {
-    threads.close();
+    background.close();
+    prompt.close();
   }
 }

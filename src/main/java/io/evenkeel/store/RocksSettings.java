@@ -3,11 +3,14 @@ package io.evenkeel.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.evenkeel.runtime.Background;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Properties;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -16,9 +19,11 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.WALRecoveryMode;
 
@@ -82,6 +87,7 @@ final class RocksSettings implements AutoCloseable {
     try {
       NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
       RocksDB.loadLibrary();
+      startThreads();
       loaded = true;
     } finally {
       try (Stream<Path> files = Files.list(folder)) {
@@ -90,6 +96,18 @@ final class RocksSettings implements AutoCloseable {
         }
       }
       Files.delete(folder);
+    }
+  }
+
+  /** RocksDB's threads, one to flush and one to compact, inherit their starter's priority. */
+  private static void startThreads() {
+    try (ExecutorService starter =
+        Executors.newSingleThreadExecutor(Background.threads("rocksdb"))) {
+      starter.execute(
+          () ->
+              Env.getDefault()
+                  .setBackgroundThreads(1, Priority.HIGH)
+                  .setBackgroundThreads(1, Priority.LOW));
     }
   }
 

@@ -28,7 +28,7 @@ final class RocksWriter implements AutoCloseable {
   private final RocksTables tables;
   private final SyncMark mark;
   private final Consumer<Exception> onFailure;
-  private final Runnable onRecordsDropped;
+  private final RocksJanitor janitor;
   private final WriteOptions unsynced = new WriteOptions();
   private final Workers threads = new Workers("store", 2, Duration.ofMinutes(1));
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -48,12 +48,12 @@ final class RocksWriter implements AutoCloseable {
       RocksDB db,
       RocksTables tables,
       SyncMark mark,
-      Runnable onRecordsDropped,
+      RocksJanitor janitor,
       Consumer<Exception> onFailure) {
     this.db = db;
     this.tables = tables;
     this.mark = mark;
-    this.onRecordsDropped = onRecordsDropped;
+    this.janitor = janitor;
     this.onFailure = onFailure;
   }
 
@@ -120,21 +120,20 @@ final class RocksWriter implements AutoCloseable {
   /** Says whether it succeeded. */
   private boolean write(List<Job> jobs) {
     try {
-      boolean dropped = false;
+      long droppedBytes = 0;
       for (Job job : jobs) {
         for (Disk.Step step : job.steps.get()) {
           add(step);
-          dropped |=
-              step instanceof Disk.Step.DeleteRange range && range.table() == Disk.Table.RECORDS;
+          if (step instanceof Disk.Step.DeleteRange range && range.table() == Disk.Table.RECORDS) {
+            droppedBytes += janitor.bytesIn(range.from(), range.to());
+          }
         }
         if (batch.getDataSize() > BATCH_BYTES) {
           flushBatch();
         }
       }
       flushBatch();
-      if (dropped) {
-        onRecordsDropped.run();
-      }
+      janitor.recordsDropped(droppedBytes);
     } catch (RocksDBException | StoreException e) {
       fail(e);
       return false;

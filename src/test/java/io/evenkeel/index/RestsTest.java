@@ -28,19 +28,19 @@ class RestsTest {
   void aFourthCopyTakesTheLeastPartOfABusyMachineHoweverLongItWaits() {
     starve();
 
-    assertThat(partWorked(600, List.of(1, 2, 3))).isBetween(0.12, 0.13);
+    assertThat(partWorked(600, List.of(1, 2, 3))).isBetween(0.06, 0.07);
   }
 
   @Test
-  void aThirdCopyYieldsAtFirstAndNotAtAllAfterTwoMinutes() {
+  void aThirdCopyYieldsAtFirstAndNotAtAllAfterThreeMinutes() {
     starve();
 
-    assertThat(partWorked(15, List.of(1, 2))).isBetween(0.12, 0.13);
-    assertThat(partWorked(105, List.of(1, 2))).isBetween(0.5, 0.6);
+    assertThat(partWorked(60, List.of(1, 2))).isBetween(0.06, 0.07);
+    assertThat(partWorked(120, List.of(1, 2))).isBetween(0.35, 0.4);
     assertThat(partWorked(60, List.of(1, 2))).isEqualTo(1);
 
     now += Duration.ofMinutes(1).toNanos();
-    assertThat(partWorked(15, List.of(1, 2))).as("the next repair").isBetween(0.12, 0.13);
+    assertThat(partWorked(15, List.of(1, 2))).as("the next repair").isBetween(0.06, 0.07);
   }
 
   @Test

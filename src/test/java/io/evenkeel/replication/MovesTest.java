@@ -47,7 +47,7 @@ class MovesTest {
     assertThat(mover.headroom(0)).isEqualTo(Headroom.LEAST);
 
     rig.server(rig.follower(1)).node().delayTimers(Duration.ZERO);
-    rig.run(7);
+    rig.run(9);
     assertThat(mover.headroom(0)).isEqualTo(1);
   }
 

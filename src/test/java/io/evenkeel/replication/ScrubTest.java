@@ -1,7 +1,5 @@
 package io.evenkeel.replication;
 
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
@@ -9,6 +7,8 @@ import io.evenkeel.replication.PeerMessage.Differs;
 import io.evenkeel.store.Listing;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

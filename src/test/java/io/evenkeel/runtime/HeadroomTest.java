@@ -13,11 +13,11 @@ class HeadroomTest {
   private final Headroom headroom = new Headroom();
 
   @Test
-  void itFallsToItsFloorInASecondAndIsBackInSix() {
-    tick(TICKS_A_SECOND, LATE);
+  void itFallsToItsFloorInTwoSecondsAndIsBackInEight() {
+    tick(2 * TICKS_A_SECOND, LATE);
     assertThat(headroom.part()).isEqualTo(Headroom.LEAST);
 
-    tick(6 * TICKS_A_SECOND, 100_000);
+    tick(8 * TICKS_A_SECOND, 100_000);
     assertThat(headroom.part()).isEqualTo(1);
   }
 

@@ -1,17 +1,18 @@
 package io.evenkeel.store;
 
-import java.nio.file.StandardOpenOption;
-import java.util.stream.IntStream;
 import static io.evenkeel.store.Disk.Table.RECORDS;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.evenkeel.runtime.Address;
 import io.evenkeel.sim.SimWorld;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,8 +21,11 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -181,7 +185,8 @@ class RocksDiskTest {
     BlobFile.check(blob);
     for (int at = 0; at < Files.size(blob); at++) {
       flip(blob, at);
-      assertThatThrownBy(() -> BlobFile.check(blob), "byte %d", at).matches(RocksDiskTest::isDamage);
+      assertThatThrownBy(() -> BlobFile.check(blob), "byte %d", at)
+          .matches(RocksDiskTest::isDamage);
       flip(blob, at);
     }
     byte[] whole = Files.readAllBytes(blob);
@@ -263,6 +268,46 @@ class RocksDiskTest {
     long blobBytes =
         filesEndingIn(".blob").stream().mapToLong(file -> file.toFile().length()).sum();
     assertThat(blobBytes >> 20).isLessThanOrEqualTo(12 * (8 - dropped) + 4);
+  }
+
+  @Test
+  void makingRoomForACopyOfAGroupThatWasNeverHereRewritesNothing() throws Exception {
+    try (RocksDisk disk = RocksDisk.open(folder())) {
+      for (int i = 0; i < 46; i++) {
+        sync(disk, List.of(RecordStore.put(Keys.of(0, Keys.LISTING, i % 40), noise(1 << 20))));
+      }
+    }
+    try (RocksDisk disk = RocksDisk.open(folder())) {
+      List<Path> before = filesEndingIn(".blob");
+      sync(disk, RecordStore.wipe(1));
+      disk.tidy();
+
+      assertThat(filesEndingIn(".blob")).isEqualTo(before);
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void flushesAndCompactionsGiveWayToOtherThreads() throws IOException {
+    RocksDisk.open(folder()).close();
+
+    var nicenesses = new ArrayList<Integer>();
+    for (File thread : requireNonNull(new File("/proc/self/task").listFiles())) {
+      try {
+        String stat = Files.readString(thread.toPath().resolve("stat"));
+        if (stat.matches("(?s).*\\(rocksdb:(low|high).*")) {
+          nicenesses.add(nicenessIn(stat));
+        }
+      } catch (IOException _) {
+        // That thread has ended.
+      }
+    }
+    int own = nicenessIn(Files.readString(Path.of("/proc/thread-self/stat")));
+    assertThat(nicenesses).containsExactly(Math.min(19, own + 10), Math.min(19, own + 10));
+  }
+
+  private static int nicenessIn(String stat) {
+    return Integer.parseInt(stat.substring(stat.lastIndexOf(')')).split(" ", -1)[17]);
   }
 
   private static byte[] noise(int length) {

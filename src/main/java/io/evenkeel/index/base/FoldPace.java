@@ -7,6 +7,12 @@ import java.util.function.BooleanSupplier;
 
 /** Has a fold rest often, so that a search that shares its core never waits long. */
 public final class FoldPace {
+  /**
+   * Rests keep a fold from holding a core for long. They are off while they are compared with a low
+   * priority alone; turn them on where threads have no priorities. See journal/yielding.md.
+   */
+  private static final boolean RESTS = Boolean.getBoolean("evenkeel.foldsRest");
+
   private static final long WORK_NANOS = Duration.ofMillis(1).toNanos();
   private static final long REST_NANOS = 5 * WORK_NANOS;
 
@@ -50,7 +56,7 @@ public final class FoldPace {
     if (cancelled) {
       throw new CancellationException();
     } else if (System.nanoTime() - workingSinceNanos >= WORK_NANOS) {
-      if (mayRest.getAsBoolean()) {
+      if (RESTS && mayRest.getAsBoolean()) {
         LockSupport.parkNanos(REST_NANOS);
       }
       workingSinceNanos = System.nanoTime();

@@ -1,6 +1,5 @@
 package io.evenkeel.index.shelf;
 
-import io.evenkeel.index.base.Base;
 import io.evenkeel.index.base.Fold;
 import io.evenkeel.index.base.FoldPace;
 import io.evenkeel.index.base.Seating;
@@ -20,20 +19,7 @@ import java.util.function.Function;
 /** A fold on a thread of its own. Its sources go on being searched, and losing listings. */
 @SuppressWarnings("ReferenceEquality") // Identity is what is meant.
 final class FoldJob {
-  private static final Executor THREADS =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("fold-", 0).daemon().factory());
-
-  /** For folds of bases alone, which no write waits for. A thread cannot get its priority back. */
-  private static final Executor BACKGROUND_THREADS =
-      task ->
-          Thread.ofPlatform()
-              .name("fold-bases")
-              .daemon()
-              .start(
-                  () -> {
-                    Background.enter();
-                    task.run();
-                  });
+  private static final Executor THREADS = Executors.newCachedThreadPool(Background.threads("fold"));
 
   private static final Counter LISTINGS =
       Counter.builder()
@@ -50,17 +36,15 @@ final class FoldJob {
   FoldJob(List<LiveSegment> sources, Path file, FoldPace pace, Runnable whenDone) {
     this.sources = List.copyOf(sources);
     this.pace = pace;
-    boolean basesAlone = sources.stream().allMatch(source -> source.segment() instanceof Base);
-    (basesAlone ? BACKGROUND_THREADS : THREADS)
-        .execute(
-            () -> {
-              try {
-                result.complete(Fold.write(this.sources, file, pace));
-              } catch (IOException | RuntimeException | InternalError e) {
-                result.completeExceptionally(e);
-              }
-              whenDone.run();
-            });
+    THREADS.execute(
+        () -> {
+          try {
+            result.complete(Fold.write(this.sources, file, pace));
+          } catch (IOException | RuntimeException | InternalError e) {
+            result.completeExceptionally(e);
+          }
+          whenDone.run();
+        });
   }
 
   boolean reads(Segment segment) {

@@ -3,7 +3,6 @@ package io.evenkeel.placement.moves;
 import io.evenkeel.placement.rule.Gate;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.rule.Relief;
-import io.evenkeel.runtime.Headroom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +20,7 @@ public final class Planner<M extends Movable> {
   private static final int PACE = 600;
 
   /** Until a lost server's listings have moved, every search needs a cover for them. */
-  private static final float LEAST_HEADROOM_IF_LOST = 1 / 3f;
+  private static final float LEAST_HEADROOM_IF_LOST = 1 / 8f;
 
   /**
    * A lost server's listings go to the survivors of its groups at first. They must not pile up
@@ -157,7 +156,8 @@ public final class Planner<M extends Movable> {
     float part = Math.max(now.headroom(), now.lost() ? LEAST_HEADROOM_IF_LOST : 0);
     float most = now.lost() ? LOST_PART_A_SECOND * loads.meanListings() : PACE;
     return (int)
-        Math.round(saved / 1e9 * Math.min(PACE * part, Math.max(most, PACE * Headroom.LEAST)));
+        Math.round(
+            saved / 1e9 * Math.min(PACE * part, Math.max(most, PACE * LEAST_HEADROOM_IF_LOST)));
   }
 
   private void add(List<Planned<M>> batch, M listing, int target) {

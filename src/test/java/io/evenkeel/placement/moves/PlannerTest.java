@@ -103,8 +103,8 @@ class PlannerTest {
     stock(0, 500);
     stock(7, 500);
 
-    assertThat(evacuated(false)).hasSize(38).allMatch(move -> move.listing().owner() == 7);
-    assertThat(evacuated(true)).hasSize(100);
+    assertThat(evacuated(false)).hasSize(19).allMatch(move -> move.listing().owner() == 7);
+    assertThat(evacuated(true)).hasSize(38);
   }
 
   @Test
@@ -132,7 +132,7 @@ class PlannerTest {
 
   private List<Planned<Listing>> evacuated(boolean lost) {
     Planner<Listing> planner = planner(new Leaders(counts(90_000), counts(90_000), counts(90_000)));
-    var situation = new Situation(1, SERVERS, List.of(7), lost, 1 / 8f);
+    var situation = new Situation(1, SERVERS, List.of(7), lost, 1 / 16f);
     return planner.evacuate(situation, this::offer, planner.byRule(situation), 0);
   }
 
