@@ -11,7 +11,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +31,12 @@ final class Connection extends ByteToMessageDecoder {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final Codec<Message> MESSAGES = Codec.of(Message.class);
 
+  private static final int REUSED_BYTES = 1 << 20;
+
+  /** The frame that is being read. A message copies whatever it keeps. */
+  private static final ThreadLocal<byte[]> FRAME =
+      ThreadLocal.withInitial(() -> new byte[REUSED_BYTES]);
+
   /** One of the two connections to a peer. */
   record Lane(Address peer, boolean bulky) {}
 
@@ -42,7 +47,7 @@ final class Connection extends ByteToMessageDecoder {
   private @Nullable Lane lane;
 
   // Guarded by this. While frames wait and the connection is open, a flush is on its way.
-  private List<ByteBuffer> waiting = new ArrayList<>();
+  private List<byte[]> waiting = new ArrayList<>();
   private long waitingBytes;
   private @Nullable ChannelHandlerContext open;
 
@@ -59,15 +64,13 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   void send(Message message) {
-    var out = new ByteWriter();
-    out.writeInt(0);
-    MESSAGES.write(out, message);
-    if (out.size() > MAX_BYTES) {
-      LOG.warn("Dropped a {} of {} bytes", message.getClass().getSimpleName(), out.size());
+    byte[] frame = MESSAGES.encode(message);
+    if (frame.length > MAX_BYTES) {
+      LOG.warn("Dropped a {} of {} bytes", message.getClass().getSimpleName(), frame.length);
       return;
     }
     usedNanos = System.nanoTime();
-    ChannelHandlerContext idle = queue(out.view().putInt(0, out.size() - Integer.BYTES));
+    ChannelHandlerContext idle = queue(frame);
     if (idle != null) {
       try {
         idle.executor().execute(() -> flush(idle));
@@ -78,18 +81,18 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   /** Returns the context to flush, unless a flush is on its way or there is none yet. */
-  private synchronized @Nullable ChannelHandlerContext queue(ByteBuffer frame) {
+  private synchronized @Nullable ChannelHandlerContext queue(byte[] frame) {
     if (waitingBytes >= MAX_BYTES || (open != null && !open.channel().isWritable())) {
       return null;
     }
-    waitingBytes += frame.remaining();
+    waitingBytes += Integer.BYTES + frame.length;
     waiting.add(frame);
     return waiting.size() == 1 ? open : null;
   }
 
   /** What was sent together shares a buffer, a TLS record and a system call. */
   private void flush(ChannelHandlerContext context) {
-    List<ByteBuffer> frames;
+    List<byte[]> frames;
     long bytes;
     synchronized (this) {
       open = context;
@@ -99,10 +102,13 @@ final class Connection extends ByteToMessageDecoder {
       waitingBytes = 0;
     }
     if (bytes > JOINED_BYTES) {
-      frames.forEach(frame -> context.write(Unpooled.wrappedBuffer(frame), context.voidPromise()));
+      for (byte[] frame : frames) {
+        context.write(Unpooled.copyInt(frame.length), context.voidPromise());
+        context.write(Unpooled.wrappedBuffer(frame), context.voidPromise());
+      }
     } else if (bytes > 0) {
       ByteBuf joined = context.alloc().directBuffer((int) bytes);
-      frames.forEach(joined::writeBytes);
+      frames.forEach(frame -> joined.writeInt(frame.length).writeBytes(frame));
       context.write(joined, context.voidPromise());
     }
     context.flush();
@@ -131,9 +137,9 @@ final class Connection extends ByteToMessageDecoder {
       throw new MalformedException("it sent a frame of " + length + " bytes");
     }
     if (in.readableBytes() - Integer.BYTES >= length) {
-      byte[] bytes = new byte[length];
-      in.skipBytes(Integer.BYTES).readBytes(bytes);
-      var frame = new ByteReader(bytes);
+      byte[] bytes = length <= REUSED_BYTES ? FRAME.get() : new byte[length];
+      in.skipBytes(Integer.BYTES).readBytes(bytes, 0, length);
+      var frame = new ByteReader(bytes, length);
       if (lane == null) {
         Hello hello = Hello.read(frame, network.clusterId());
         lane = new Lane(hello.sender(), hello.bulky());

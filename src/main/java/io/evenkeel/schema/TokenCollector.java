@@ -20,10 +20,10 @@ final class TokenCollector {
   private byte[] spellings;
   private int spelled;
 
-  /** An open-addressed table. A cell is 0, or half of a term's hash above its index plus one. */
-  private long[] cells;
+  /** An open-addressed table. A cell is 0, or a term's index plus one. */
+  private int[] cells;
 
-  /** For each term, where its bytes start above how many they are. */
+  /** For each term, where its bytes start, above 16 bits of its hash and 16 of its length. */
   private long[] places;
 
   private int terms;
@@ -38,7 +38,7 @@ final class TokenCollector {
         text ? Math.min(MOST_EXPECTED_TERMS, firstValue.length() / CHARS_PER_DISTINCT_TERM + 1) : 1;
     order = new ByteWriter(text ? 3 * expected + 16 : 0);
     spellings = new byte[text ? CHARS_PER_DISTINCT_TERM * expected : firstValue.length() + 4];
-    cells = new long[4 * Integer.highestOneBit(expected)];
+    cells = new int[4 * Integer.highestOneBit(expected)];
     places = new long[expected];
   }
 
@@ -60,15 +60,16 @@ final class TokenCollector {
   }
 
   private int indexOf(BytesRef term) {
-    int hash = (int) Hashes.of(term.bytes, term.offset, term.length);
-    int at = hash & (cells.length - 1);
-    for (long cell; (cell = cells[at]) != 0; at = (at + 1) & (cells.length - 1)) {
-      if ((int) (cell >>> 32) == hash && spells((int) cell - 1, term)) {
-        return (int) cell - 1;
+    long hash = Hashes.of(term.bytes, term.offset, term.length);
+    int mark = (int) (hash >>> 48) << 16 | term.length;
+    int at = (int) hash & (cells.length - 1);
+    for (int cell; (cell = cells[at]) != 0; at = (at + 1) & (cells.length - 1)) {
+      if ((int) places[cell - 1] == mark && spells(cell - 1, term)) {
+        return cell - 1;
       }
     }
-    spell(term);
-    cells[at] = (long) hash << 32 | terms;
+    spell(term, mark);
+    cells[at] = terms;
     if (2 * terms > cells.length) {
       growCells();
     }
@@ -77,12 +78,12 @@ final class TokenCollector {
 
   private boolean spells(int index, BytesRef term) {
     int start = (int) (places[index] >>> 32);
-    int end = start + (int) places[index];
-    return Arrays.equals(spellings, start, end, term.bytes, term.offset, term.offset + term.length);
+    return Arrays.equals(
+        spellings, start, start + term.length, term.bytes, term.offset, term.offset + term.length);
   }
 
   /** Appends the term as {@link ByteWriter#writeBytes} would. */
-  private void spell(BytesRef term) {
+  private void spell(BytesRef term, int mark) {
     if (terms == places.length || spelled + LENGTH_BYTES + term.length > spellings.length) {
       places = ArrayUtil.grow(places, 2 * terms + 1);
       spellings = ArrayUtil.grow(spellings, 2 * spelled + LENGTH_BYTES + term.length);
@@ -93,22 +94,20 @@ final class TokenCollector {
     }
     spellings[spelled++] = (byte) rest;
     System.arraycopy(term.bytes, term.offset, spellings, spelled, term.length);
-    places[terms++] = (long) spelled << 32 | term.length;
+    places[terms++] = (long) spelled << 32 | Integer.toUnsignedLong(mark);
     spelled += term.length;
   }
 
   private void growCells() {
-    long[] larger = new long[4 * cells.length];
-    for (long cell : cells) {
-      if (cell != 0) {
-        int at = (int) (cell >>> 32) & (larger.length - 1);
-        while (larger[at] != 0) {
-          at = (at + 1) & (larger.length - 1);
-        }
-        larger[at] = cell;
+    cells = new int[4 * cells.length];
+    for (int index = 0; index < terms; index++) {
+      long hash = Hashes.of(spellings, (int) (places[index] >>> 32), (char) places[index]);
+      int at = (int) hash & (cells.length - 1);
+      while (cells[at] != 0) {
+        at = (at + 1) & (cells.length - 1);
       }
+      cells[at] = index + 1;
     }
-    cells = larger;
   }
 
   FieldTokens finish() {

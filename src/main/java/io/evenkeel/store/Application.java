@@ -99,8 +99,7 @@ final class Application {
       steps.add(RecordStore.delete(key));
     } else {
       count(after, 1);
-      steps.add(
-          RecordStore.put(key, RecordStore.encode(RecordStore.LISTING, after, after.bytes())));
+      steps.add(RecordStore.put(key, RecordStore.LISTING.encode(after)));
       if (after.deleted()) {
         steps.add(RecordStore.put(Keys.tombstone(group, after), edit.id().getBytes(UTF_8)));
       } else if (edit instanceof Edit.Reown) {

@@ -222,9 +222,7 @@ public final class GroupLog {
 
   private List<Disk.Step> batchFor(Entry entry, boolean replaces) {
     byte[] key = Keys.entry(group, entry.position());
-    var put =
-        new Disk.Step.Put(
-            Disk.Table.LOG, key, RecordStore.encode(RecordStore.ENTRY, entry, entry.bytes()));
+    var put = new Disk.Step.Put(Disk.Table.LOG, key, RecordStore.ENTRY.encode(entry));
     return replaces
         ? List.of(new Disk.Step.DeleteRange(Disk.Table.LOG, key, Keys.group(group + 1)), put)
         : List.of(put);

@@ -200,12 +200,6 @@ public final class RecordStore implements RecordReader, AutoCloseable {
   }
 
   /** Encodes into a buffer that starts large enough, which saves copying as it grows. */
-  static <T> byte[] encode(Codec<T> codec, T value, long aboutBytes) {
-    var out = new ByteWriter((int) aboutBytes + 128);
-    codec.write(out, value);
-    return out.toByteArray();
-  }
-
   static Disk.Step put(byte[] key, byte[] value) {
     return new Disk.Step.Put(Disk.Table.RECORDS, key, value);
   }

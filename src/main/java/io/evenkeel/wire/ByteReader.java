@@ -13,11 +13,18 @@ public final class ByteReader {
   private static final int MAX_DEPTH = 256;
 
   private final byte[] bytes;
+  private final int end;
   private int position;
   private int depth;
 
   public ByteReader(byte[] bytes) {
+    this(bytes, bytes.length);
+  }
+
+  /** Reads only that many bytes of the array. */
+  public ByteReader(byte[] bytes, int length) {
     this.bytes = bytes;
+    end = length;
   }
 
   public byte readByte() {
@@ -37,7 +44,7 @@ public final class ByteReader {
   }
 
   public long readUnsigned() {
-    if (position < bytes.length && bytes[position] >= 0) {
+    if (position < end && bytes[position] >= 0) {
       return bytes[position++];
     }
     return readLongerUnsigned();
@@ -112,7 +119,7 @@ public final class ByteReader {
   }
 
   public int remaining() {
-    return bytes.length - position;
+    return end - position;
   }
 
   void enter() {

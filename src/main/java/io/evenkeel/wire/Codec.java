@@ -6,6 +6,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes and reads one type. It handles records, sealed interfaces, enums, strings, numbers, arrays
@@ -13,6 +15,11 @@ import java.util.List;
  * {@code @Nullable}. Lists and maps come back unmodifiable.
  */
 public final class Codec<T> {
+  private static final int MOST_KEPT_BYTES = 1 << 20;
+
+  /** Growing a new writer for each value would allocate four times the value's size. */
+  private static final ThreadLocal<@Nullable ByteWriter> SPARE = new ThreadLocal<>();
+
   private final Class<T> type;
   private final Layout layout;
 
@@ -43,8 +50,11 @@ public final class Codec<T> {
   }
 
   public byte[] encode(T value) {
-    var out = new ByteWriter();
+    ByteWriter out = Objects.requireNonNullElseGet(SPARE.get(), ByteWriter::new);
+    SPARE.set(null); // A record's accessor may encode another value.
+    out.clear();
     write(out, value);
+    SPARE.set(out.size() <= MOST_KEPT_BYTES ? out : null);
     return out.toByteArray();
   }
 

@@ -94,6 +94,9 @@ public final class IndexBenchmark implements Callable<Integer> {
   @Option(names = "--edits", description = "before the first round, to fill the small segments")
   int edits = 3_000;
 
+  @Option(names = "--upkeep", description = "after loading, time the folds of so many writes")
+  int upkeep;
+
   @Option(names = "--check-every", description = "compare one search in so many with Lucene")
   int checkEvery;
 
@@ -165,10 +168,10 @@ public final class IndexBenchmark implements Callable<Integer> {
     long started = system.getProcessCpuTime();
     for (int i = 0; i < copies * listings; i++) {
       long before = THREADS.getCurrentThreadCpuTime();
-      int server = i % copies == 0 ? 0 : 1 + i / copies % (SERVERS - 1);
-      Listing listing = listing((long) SERVERS * (i / copies) + i % copies, server);
+      Listing listing = loaded(i, copies);
+      byte[] analysis = schema.check(listing.source()).analysis();
       generating += THREADS.getCurrentThreadCpuTime() - before;
-      index.add(0, listing, schema);
+      index.add(0, listing, schema, analysis);
       clockNanos += 100_000;
       if (i % 500 == 0) {
         index.maintain();
@@ -187,6 +190,19 @@ public final class IndexBenchmark implements Callable<Integer> {
         loading,
         settled,
         segments(index).mapToLong(s -> s.segment().bytes()).sum() >> 20);
+    if (upkeep > 0) {
+      long others = system.getProcessCpuTime() - THREADS.getCurrentThreadCpuTime();
+      for (int write = 0; write < copies * upkeep; write++) {
+        rewrite(index, loaded(write, copies), Duration.ofMillis(50).dividedBy(copies));
+      }
+      others = system.getProcessCpuTime() - THREADS.getCurrentThreadCpuTime() - others;
+      print("us of folds and GC for each edit, with its copies: %.0f", others / 1e3 / upkeep);
+    }
+  }
+
+  private Listing loaded(int order, int copies) {
+    int server = order % copies == 0 ? 0 : 1 + order / copies % (SERVERS - 1);
+    return listing((long) SERVERS * (order / copies) + order % copies, server);
   }
 
   /** As a server does at a start: the files lack the last run's delta, and its dead slots. */
@@ -201,10 +217,13 @@ public final class IndexBenchmark implements Callable<Integer> {
 
   /** One write of twenty a second, and whatever folding follows it. */
   private void rewrite(LocalIndex index, int which) throws IOException {
-    Listing listing = listing((long) SERVERS * which, 0);
+    rewrite(index, listing((long) SERVERS * which, 0), Duration.ofMillis(50));
+  }
+
+  private void rewrite(LocalIndex index, Listing listing, Duration gap) throws IOException {
     index.remove(listing);
     index.add(0, listing, schema);
-    clockNanos += Duration.ofMillis(50).toNanos();
+    clockNanos += gap.toNanos();
     for (index.maintain(); index.isFolding(); index.maintain()) {
       LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
     }

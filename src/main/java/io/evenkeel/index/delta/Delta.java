@@ -35,6 +35,7 @@ public final class Delta {
   private final Map<String, GrowingNumbers> numbers = new HashMap<>();
   private final Map<String, GrowingChildren> children = new HashMap<>();
   private final Map<Role, Integer> rolePlaces = new HashMap<>();
+  private final Map<String, GrowingTerms.Room> rooms = new HashMap<>();
   private Role[] roles = {};
   private long[] rows = {};
   private int size;
@@ -71,7 +72,12 @@ public final class Delta {
   private void add(int slot, FieldTokens tokens) {
     bytes +=
         terms
-            .computeIfAbsent(tokens.field(), _ -> new GrowingTerms(tokens.isText()))
+            .computeIfAbsent(
+                tokens.field(),
+                _ ->
+                    new GrowingTerms(
+                        tokens.isText(),
+                        rooms.getOrDefault(tokens.field(), GrowingTerms.Room.NONE)))
             .add(slot, tokens);
   }
 
@@ -84,6 +90,21 @@ public final class Delta {
       roles[place] = role;
     }
     return place;
+  }
+
+  /**
+   * An empty delta that takes as much room as this one at its first listing. Growing to that size
+   * would allocate four times as much, and keep the collector marking.
+   */
+  public Delta nextAsLarge() {
+    var next = new Delta();
+    terms.forEach((name, field) -> next.rooms.put(name, field.room()));
+    return next;
+  }
+
+  /** Whether it holds more room than its listings need. */
+  public boolean isRoomy() {
+    return size > 0 && !rooms.isEmpty();
   }
 
   public int size() {

@@ -11,12 +11,16 @@ import org.apache.lucene.util.BytesRefBuilder;
  * that had come when it was made. That is safe without a lock: later terms only fill cells that
  * were empty, and an array that grows is replaced.
  *
- * <p>A cell is two longs. The first is the term itself if it is short, and otherwise its hash. The
- * second is its number plus one, and above that a <em>note</em> for the writer's own use. So most
- * tokens cost the writer one cache miss.
+ * <p>A cell is two longs. The first is the term itself if that has up to seven bytes or twelve
+ * small letters, and otherwise its hash. The second is its number plus one, and above that a
+ * <em>note</em> for the writer's own use. So most tokens cost the writer one cache miss.
  */
 final class Dictionary {
   private static final int LONGEST_IN_CELL = Long.BYTES - 1;
+  private static final int MOST_LETTERS = 12;
+
+  /** Repeats a byte in each byte of a long. */
+  private static final long EACH = 0x0101_0101_0101_0101L;
 
   private long[] cells;
   private byte[] bytes;
@@ -24,8 +28,14 @@ final class Dictionary {
   private long[] hashes;
   private int size;
 
-  Dictionary() {
-    this(new long[2 * 8], new byte[0], new int[1], new long[0], 0);
+  /** With room for that many terms and bytes of them. */
+  Dictionary(int terms, int termBytes) {
+    this(new long[cellsFor(terms)], new byte[termBytes], new int[terms + 1], new long[terms], 0);
+  }
+
+  /** At most two cells in three are used. */
+  private static int cellsFor(int terms) {
+    return 4 * Integer.highestOneBit(terms + terms / 2 + 4);
   }
 
   private Dictionary(long[] cells, byte[] bytes, int[] starts, long[] hashes, int size) {
@@ -63,18 +73,40 @@ final class Dictionary {
     return (int) (hash >>> 32) & (cells.length - 2);
   }
 
+  /** Lengths are as good as random, so the three forms are all made, and chosen by masks. */
   private static long key(byte[] term, int from, int to, long hash) {
-    int length = to - from;
-    long key = 0;
-    if (from + Long.BYTES <= term.length) {
-      key = eight(term, from) & ~(-1L << (Byte.SIZE * length));
-    } else {
-      for (int at = to - 1; at >= from; at--) {
-        key = key << Byte.SIZE | (term[at] & 0xFF);
-      }
+    long length = (long) to - from;
+    long first = eightOrFewer(term, from);
+    long beyond = Math.min(MOST_LETTERS, length) - Long.BYTES;
+    long restMask = ~(-1L << (Byte.SIZE * beyond));
+    long rest = eightOrFewer(term, from + Long.BYTES) & restMask;
+    // The bytes 0x60 to 0x7F, which include the small letters, differ only in five bits.
+    long others = ((first ^ 0x60 * EACH) | ((rest ^ 0x60 * EACH) & restMask)) & ~(0x1F * EACH);
+    long isHashed = (others | -others | (MOST_LETTERS - length)) >> 63;
+    long letters = (beyond + 1) << 60 | lowFives(rest) << 40 | lowFives(first);
+    long longKey = (letters & ~isHashed) | ((hash | Long.MIN_VALUE) & isHashed);
+    long shortKey = (first & ~(-1L << (Byte.SIZE * length))) | length << 56;
+    long isLong = (LONGEST_IN_CELL - length) >> 63;
+    return (shortKey & ~isLong) | (longKey & isLong);
+  }
+
+  /** The low five bits of each byte, side by side. */
+  private static long lowFives(long bytes) {
+    long twos = (bytes & 0x001F_001F_001F_001FL) | (bytes >>> 3 & 0x03E0_03E0_03E0_03E0L);
+    long fours = (twos & 0x0000_03FF_0000_03FFL) | (twos >>> 6 & 0x000F_FC00_000F_FC00L);
+    return (fours & 0xF_FFFFL) | (fours >>> 12 & 0xFF_FFF0_0000L);
+  }
+
+  /** Has zeros for the bytes past the array's end. */
+  private static long eightOrFewer(byte[] bytes, int from) {
+    if (from + Long.BYTES <= bytes.length) {
+      return eight(bytes, from);
     }
-    long isLong = (LONGEST_IN_CELL - (long) length) >> 63;
-    return ((key | (long) length << 56) & ~isLong) | ((hash | Long.MIN_VALUE) & isLong);
+    long fewer = 0;
+    for (int at = bytes.length - 1; at >= from; at--) {
+      fewer = fewer << Byte.SIZE | (bytes[at] & 0xFF);
+    }
+    return fewer;
   }
 
   /** For a term of eight bytes or more. It is quicker than {@code Arrays.equals} for short ones. */
@@ -126,8 +158,8 @@ final class Dictionary {
 
   /** Makes room for that many more terms, which may move the others to new cells. */
   void reserve(int more) {
-    if (4 * (size + more) >= cells.length) {
-      long[] larger = new long[8 * Integer.highestOneBit(size + more)];
+    if (cellsFor(size + more) > cells.length) {
+      long[] larger = new long[cellsFor(size + more)];
       for (int old = 0; old < cells.length; old += 2) {
         if (cells[old + 1] != 0) {
           int cell = firstCell(hashes[numberIn(old)], larger);

@@ -19,26 +19,47 @@ final class GrowingTerms {
   private static final int TERMS_AT_ONCE = 512;
 
   private final boolean text;
-  private final Dictionary dictionary = new Dictionary();
+  private final Dictionary dictionary;
   private final TermOrder order = new TermOrder();
   private final KeywordNotes notes = new KeywordNotes();
 
-  private final Links links = new Links();
+  private final Links links;
   private final DistinctTerms given = new DistinctTerms();
 
   /** The number of each of the given terms. */
   private int[] numbers = {};
 
   private int presentTail;
-  private int[] tokens = {};
+  private int[] tokens;
   private int[] starts = {0};
   private byte[] norms = {};
   private int slots;
   private TermField.Totals totals = new TermField.Totals(0, 0);
   private @Nullable TermField view;
 
-  GrowingTerms(boolean text) {
+  /** The sizes that a field starts with. */
+  record Room(int terms, int termBytes, int links, int tokens) {
+    static final Room NONE = new Room(0, 0, 0, 0);
+  }
+
+  GrowingTerms(boolean text, Room room) {
     this.text = text;
+    dictionary = new Dictionary(room.terms, room.termBytes);
+    links = new Links(room.terms, room.links);
+    tokens = new int[room.tokens];
+  }
+
+  /** A little more than this field has used. */
+  Room room() {
+    return new Room(
+        ample(dictionary.size()),
+        ample(dictionary.termBytes()),
+        ample(links.count()),
+        ample(starts[slots]));
+  }
+
+  private static int ample(int used) {
+    return used + used / 8;
   }
 
   /** Takes the terms of a slot that is above all earlier ones, and returns the bytes they take. */
@@ -78,13 +99,7 @@ final class GrowingTerms {
     links.reserve(dictionary.size() + to - from + 2, to - from);
     int sum = 0;
     for (int i = from; i < to; i++) {
-      numbers[i] = dictionary.likelyNumber(given.hash(i));
-    }
-    for (int i = from; i < to; i++) {
-      sum += dictionary.start(numbers[i]);
-    }
-    for (int i = from; i < to; i++) {
-      sum += dictionary.touch(numbers[i]);
+      sum += dictionary.likelyNumber(given.hash(i));
     }
     numbers[to] = sum; // This keeps the compiler from dropping the reads.
   }

@@ -25,8 +25,15 @@ final class Links {
   /** No slot from this one on is shown. */
   private final int end;
 
-  Links() {
-    this(new int[2], new long[1], new int[1], new int[1], 1, Slots.RUN);
+  /** With room for that many chains and links. */
+  Links(int chains, int links) {
+    this(
+        new int[chains + 2],
+        new long[links + 1],
+        new int[links + 1],
+        new int[links + 1],
+        1,
+        Slots.RUN);
   }
 
   private Links(int[] firsts, long[] slots, int[] places, int[] nexts, int count, int end) {

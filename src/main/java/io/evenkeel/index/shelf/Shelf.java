@@ -31,7 +31,10 @@ public final class Shelf implements AutoCloseable {
   /** The test that spares {@link #removeIf} looking at a segment's slots. */
   public static final IntPredicate NO_SLOT = _ -> false;
 
-  /** A delta that fills faster than this is left to fill right up, as in a bulk load. */
+  /** At this many changes a second, as in a bulk load, a delta is left to fill right up. */
+  private static final double POURING_RATE = 400;
+
+  /** A delta is open for this long at least, unless it is full. */
   private static final long LEAST_DELTA_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** The rate of writes is a mean over about this long, so a pause does not end a bulk load. */
@@ -194,15 +197,16 @@ public final class Shelf implements AutoCloseable {
   /** Takes in finished folds, and starts those that are due. Returns whether segments changed. */
   public boolean maintain(long nowNanos) throws IOException {
     double seconds = (nowNanos - rateAtNanos) / 1e9;
-    changesPerSecond =
-        changesPerSecond * Math.exp(-seconds / RATE_SECONDS) + changesSinceRate / RATE_SECONDS;
+    double halfDecay = Math.exp(-seconds / 2 / RATE_SECONDS);
+    changesPerSecond = (changesPerSecond * halfDecay + changesSinceRate / RATE_SECONDS) * halfDecay;
     changesSinceRate = 0;
     rateAtNanos = nowNanos;
     List<FoldJob> done = folds.stream().filter(FoldJob::isDone).toList();
     for (FoldJob fold : done) {
       finish(fold);
     }
-    if (delta.size() >= policy.deltaListings()
+    if ((delta.size() >= policy.deltaListings() || delta.isRoomy())
+        && changesPerSecond < POURING_RATE
         && nowNanos - openSinceNanos >= LEAST_DELTA_NANOS
         && sealedDeltas().isEmpty()) {
       seal(nowNanos);
@@ -212,7 +216,7 @@ public final class Shelf implements AutoCloseable {
 
   private void seal(long nowNanos) {
     sealed.add(open());
-    delta = new Delta();
+    delta = delta.fullness() >= 1 ? delta.nextAsLarge() : new Delta();
     open = new Held(LiveSegment.of(delta.view()));
     openSinceNanos = nowNanos;
   }
