@@ -22,12 +22,14 @@ import io.evenkeel.runtime.Network;
 import io.evenkeel.runtime.ThreadLoop;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
+import io.evenkeel.store.Listing;
 import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -134,6 +136,13 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   }
 
   @Override
+  public void foresee(int group, Listing replaced) {
+    if (steers) {
+      moves.learnHere(group, replaced);
+    }
+  }
+
+  @Override
   public void onRoom(Runnable task) {
     admitter.onRoom(task);
   }
@@ -143,7 +152,9 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     moves.applied(group, changes);
     List<Change> served = changes.stream().filter(counter::concerns).toList();
     if (!served.isEmpty()) {
-      counting.execute(() -> counter.apply(group, point.position(), served));
+      Executor when =
+          served.size() == 1 && reporter.canWait() ? counting::executeUnhurried : counting;
+      when.execute(() -> counter.apply(group, point.position(), served));
     }
   }
 

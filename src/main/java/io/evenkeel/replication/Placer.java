@@ -46,6 +46,9 @@ public interface Placer {
   /** Returns the write's server, or {@link #WAIT}. */
   int admit(Write write);
 
+  /** Hears, off the loop, of a live listing that a write is about to replace. */
+  default void foresee(int group, Listing replaced) {}
+
   /** Takes a task to run, from any thread, whenever a write that had to wait may be admitted. */
   default void onRoom(Runnable task) {}
 

@@ -13,6 +13,15 @@ public interface Loop extends Clock, Executor {
     void cancel();
   }
 
+  /**
+   * As {@link #execute}, but if the loop is idle the caller may run the task at once, and the tasks
+   * that it adds. That spares waking a thread, which costs more than most tasks do. So they must
+   * all be brief, and the caller must hold no lock.
+   */
+  default void executeHere(Runnable task) {
+    execute(task);
+  }
+
   /** Runs the task once, no sooner than the delay. */
   Timer schedule(Duration delay, Runnable task);
 

@@ -353,7 +353,7 @@ public final class GroupLog {
 
   private Runnable onLoop(Runnable task) {
     return () ->
-        loop.execute(
+        loop.executeHere(
             () -> {
               if (!closed) {
                 task.run();

@@ -20,6 +20,11 @@ public final class VitalsMeter {
   /** A stall is time by which a tick came late. Less than a tick's worth is ordinary waiting. */
   private static final Duration TICK = Duration.ofMillis(50);
 
+  /**
+   * Without searches a short stall harms nobody, and ticks would be a tenth of the server's CPU.
+   */
+  private static final Duration IDLE_TICK = Duration.ofMillis(500);
+
   private static final Duration READING_PERIOD = Duration.ofSeconds(1);
 
   /** Where the figures come from. {@code peers} are those that this server asks as a relay. */
@@ -45,13 +50,15 @@ public final class VitalsMeter {
   private final Sources sources;
   private final Window<Counters> own;
   private final Window<Map<Integer, PeerFigures>> peers;
-  private long tickedNanos;
+  private long dueNanos;
+  private long searches;
+  private boolean searched = true;
   private long stalledNanos;
 
   private VitalsMeter(Loop loop, Sources sources) {
     this.loop = loop;
     this.sources = sources;
-    tickedNanos = loop.nowNanos();
+    dueNanos = loop.nowNanos();
     own = new Window<>(loop, counters());
     peers = new Window<>(loop, Map.of());
   }
@@ -59,7 +66,7 @@ public final class VitalsMeter {
   /** The loop must have little else to do, or its own backlog would count as a stall. */
   public static void start(int self, Loop loop, Tree tree, Sources sources) {
     var meter = new VitalsMeter(loop, sources);
-    loop.every(TICK, meter::tick);
+    meter.keepTicking();
     loop.every(READING_PERIOD, meter::read);
     tree.register(
         Ask.class,
@@ -68,16 +75,27 @@ public final class VitalsMeter {
         Answer::plus);
   }
 
+  private void keepTicking() {
+    tick();
+    Duration pause = searched ? TICK : IDLE_TICK;
+    dueNanos = loop.nowNanos() + pause.toNanos();
+    loop.schedule(pause, this::keepTicking);
+  }
+
   private void tick() {
-    long now = loop.nowNanos();
-    long lateNanos = now - tickedNanos - TICK.toNanos();
-    stalledNanos += lateNanos > TICK.toNanos() ? lateNanos : 0;
-    tickedNanos = now;
+    long lateNanos = loop.nowNanos() - dueNanos;
+    if (lateNanos > TICK.toNanos()) {
+      stalledNanos += lateNanos;
+      dueNanos += lateNanos;
+    }
   }
 
   private void read() {
     tick(); // A stall that has just ended belongs to this reading.
-    own.add(counters());
+    Counters now = counters();
+    searched = now.cheap.searches() + now.costly.searches() > searches;
+    searches = now.cheap.searches() + now.costly.searches();
+    own.add(now);
     peers.add(Delay.byServer(sources.peers().get()));
   }
 

@@ -24,6 +24,8 @@ public final class Reporter {
   /** A report goes out once one listing in this many has changed. */
   private static final int CHANGED_ONE_IN = 500;
 
+  private static final int FEW_CHANGES = 20;
+
   private static final long LEAST_GAP_NANOS = Duration.ofMillis(10).toNanos();
   private static final long USUAL_GAP_NANOS = Duration.ofMillis(100).toNanos();
   private static final long PRESSED_NANOS = Duration.ofSeconds(1).toNanos();
@@ -65,6 +67,7 @@ public final class Reporter {
   private long pressedAtNanos;
   private long changesSent;
   private boolean sentCounts;
+  private volatile boolean canWait;
   private int sent;
   private Loop.@Nullable Timer timer;
   private long dueNanos;
@@ -92,6 +95,7 @@ public final class Reporter {
         loop,
         (_, _) -> {
           pressedAtNanos = loop.nowNanos();
+          canWait = false;
           sendSoon();
         });
     counter.onChange(this::countsChanged);
@@ -112,8 +116,14 @@ public final class Reporter {
     sendAfter(LEAST_GAP_NANOS);
   }
 
+  /** Whether a few more changes would not bring a report forward. Any thread may ask. */
+  public boolean canWait() {
+    return canWait;
+  }
+
   private void countsChanged() {
     long enough = counter.counts().count(SteeredWords.EVERY_LISTING) / CHANGED_ONE_IN;
+    canWait = !isPressed() && counter.changes() - changesSent + FEW_CHANGES < enough;
     if (!counter.exact().isDone()) {
       return;
     }

@@ -113,6 +113,14 @@ public final class MoveDriver {
         tools.loop());
   }
 
+  /** Learns the words of one listing on the caller's thread, which may be any. */
+  public void learnHere(int group, Listing listing) {
+    IndexInfo index = maps.current().index(listing.indexId());
+    if (index != null && listing.mappingVersion() <= index.mappingVersion()) {
+      groupOf(group).learn(listing, index);
+    }
+  }
+
   /** Any thread may call it. */
   public void applied(int group, List<Change> changes) {
     LedGroup ledGroup = led.get(group);

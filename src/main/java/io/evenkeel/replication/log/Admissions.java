@@ -12,6 +12,7 @@ import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
 import io.evenkeel.replication.member.ReadAhead;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.store.Listing;
 import io.evenkeel.store.Receipt;
 import io.evenkeel.store.RequestId;
 import java.util.ArrayList;
@@ -27,6 +28,9 @@ public final class Admissions {
 
   private static final long GROUP_BACKLOG_BYTES = 16 << 20;
 
+  /** The thread that reads for so few writes can do the rest too, and keep no search waiting. */
+  private static final int FEW_WRITES = 8;
+
   private final Host host;
   private final IntFunction<@Nullable Leader> leaders;
   private final Parked parked;
@@ -41,14 +45,20 @@ public final class Admissions {
 
   /** Any thread may call. */
   public void receive(Address from, WriteAttempt attempt) {
-    host.offLoop(() -> readAhead(attempt), read -> consider(from, read));
+    boolean few = attempt.parts().stream().mapToInt(part -> part.ops().size()).sum() <= FEW_WRITES;
+    host.offLoop(() -> readAhead(attempt, few), read -> consider(from, read), few);
   }
 
-  private WriteAttempt readAhead(WriteAttempt attempt) {
+  private WriteAttempt readAhead(WriteAttempt attempt, boolean few) {
     if (host.now() - attempt.expiresNanos() < 0) {
       for (Part part : attempt.parts()) {
         List<String> ids = part.ops().stream().map(WriteOp::id).toList();
-        ReadAhead.of(host.store, part.group(), part.indexId(), ids, Sequencer.MOST_REPLACED_BYTES);
+        List<Listing> replaced =
+            ReadAhead.of(
+                host.store, part.group(), part.indexId(), ids, Sequencer.MOST_REPLACED_BYTES);
+        if (few && leaders.apply(part.group()) != null) {
+          replaced.forEach(listing -> host.parts.placer().foresee(part.group(), listing));
+        }
       }
     }
     return attempt;

@@ -10,6 +10,7 @@ import io.evenkeel.runtime.Message;
 import io.evenkeel.store.IndexProgress;
 import io.evenkeel.store.RecordStore;
 import io.evenkeel.store.StoreException;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -46,13 +47,19 @@ public final class Host {
    * the store, which ends this run, so nothing then follows.
    */
   public <T> void offLoop(Supplier<T> reading, Consumer<T> then) {
+    offLoop(reading, then, false);
+  }
+
+  /** The same. If what follows is {@code brief}, the reading thread may do that too. */
+  public <T> void offLoop(Supplier<T> reading, Consumer<T> then, boolean brief) {
+    Executor back = brief ? loop::executeHere : loop;
     parts
         .readers()
         .execute(
             () -> {
               try {
                 T result = reading.get();
-                loop.execute(() -> then.accept(result));
+                back.execute(() -> then.accept(result));
               } catch (StoreException e) {
                 LOG.debug("A read failed", e);
               }

@@ -1,9 +1,9 @@
 package io.evenkeel.replication.member;
 
+import io.evenkeel.runtime.Loop;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -12,13 +12,13 @@ import java.util.concurrent.atomic.AtomicLong;
  * seldom waited for, so a step wakes the loop only if it is.
  */
 public final class IndexWaits {
-  private final Executor loop;
+  private final Loop loop;
   private final Set<Runnable> waiting = new LinkedHashSet<>();
   private final AtomicLong steps = new AtomicLong();
   private final AtomicBoolean armed = new AtomicBoolean();
   private long stepsSeen;
 
-  IndexWaits(Executor loop) {
+  IndexWaits(Loop loop) {
     this.loop = loop;
   }
 
@@ -47,7 +47,7 @@ public final class IndexWaits {
 
   private void fire() {
     if (armed.compareAndSet(true, false)) {
-      loop.execute(
+      loop.executeHere(
           () -> {
             stepsSeen = steps.get();
             List<Runnable> due = List.copyOf(waiting);

@@ -3,6 +3,7 @@ package io.evenkeel.replication.member;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.wire.Hashes;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -13,18 +14,23 @@ import java.util.List;
 public final class ReadAhead {
   private ReadAhead() {}
 
-  /** Stops once it has read that many bytes. */
-  public static void of(
+  /** Returns the live ones. It stops once it has read that many bytes. */
+  public static List<Listing> of(
       RecordReader store, int group, long indexId, List<String> ids, long mostBytes) {
+    var found = new ArrayList<Listing>();
     long bytes = 0;
     for (int i = 0; i < ids.size() && bytes < mostBytes; i++) {
       String id = ids.get(i);
       Listing stored = store.get(group, indexId, Hashes.of(id), id);
-      bytes += stored == null || stored.source() == null ? 0 : stored.source().length;
+      if (stored != null && stored.source() != null) {
+        bytes += stored.source().length;
+        found.add(stored);
+      }
     }
+    return found;
   }
 
   public static void of(RecordReader store, int group, long indexId, List<String> ids) {
-    of(store, group, indexId, ids, Long.MAX_VALUE);
+    ids.forEach(id -> store.get(group, indexId, Hashes.of(id), id));
   }
 }

@@ -38,6 +38,11 @@ final class GuardedLoop implements Loop {
   }
 
   @Override
+  public void executeHere(Runnable task) {
+    loop.executeHere(() -> run(task));
+  }
+
+  @Override
   public Timer schedule(Duration delay, Runnable task) {
     return loop.schedule(delay, () -> run(task));
   }

@@ -13,6 +13,7 @@ import io.evenkeel.replication.PeerMessage.Append;
 import io.evenkeel.replication.PeerMessage.AskCommit;
 import io.evenkeel.replication.PeerMessage.GroupMessage;
 import io.evenkeel.replication.PeerMessage.Heartbeat;
+import io.evenkeel.replication.PeerMessage.Progress;
 import io.evenkeel.replication.ReplicationParts;
 import io.evenkeel.replication.ShareGuard;
 import io.evenkeel.replication.Timing;
@@ -74,7 +75,7 @@ public final class Replication implements ShareGuard, Mover {
     parts.maps().subscribe(loop, groups::adopt);
     parts.network().listen(Heartbeat.class, Runnable::run, this::queue);
     parts.network().onUnreachable(loop, host.neighbours::unreachable);
-    parts.network().listen(GroupMessage.class, loop, this::receive);
+    parts.network().listen(GroupMessage.class, Runnable::run, this::receive);
     parts.network().listen(WriteAttempt.class, Runnable::run, admissions::receive);
     Codec.accept(Excerpt.Whole.class);
     parts.network().listen(ReadIds.class, Runnable::run, reads::receive);
@@ -165,10 +166,30 @@ public final class Replication implements ShareGuard, Mover {
   }
 
   private void receive(Address from, GroupMessage message) {
-    if (message instanceof Append append) {
-      parts.maps().heard(from, append.mapVersion());
+    Runnable task =
+        () -> {
+          if (message instanceof Append append) {
+            parts.maps().heard(from, append.mapVersion());
+          }
+          groups.receive(message);
+        };
+    if (isBrief(message)) {
+      loop.executeHere(task);
+    } else {
+      loop.execute(task);
     }
-    groups.receive(message);
+  }
+
+  /**
+   * Whether the network's thread can afford to act on it. Among members that are in sync, that
+   * reads nothing from the disk.
+   */
+  private boolean isBrief(GroupMessage message) {
+    Member member = members.get(message.group());
+    return (message instanceof Append || message instanceof Progress)
+        && member != null
+        && member.standing() != null
+        && host.map.group(member.id).inSync().contains(message.from());
   }
 
   private void tick() {
