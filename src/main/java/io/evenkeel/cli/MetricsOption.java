@@ -5,6 +5,7 @@ import io.evenkeel.http.HttpServer;
 import io.evenkeel.http.HttpSettings;
 import io.evenkeel.local.SettingsFolder;
 import io.evenkeel.rest.cluster.Monitoring;
+import io.evenkeel.runtime.MemoryBudget;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,11 @@ final class MetricsOption {
     if (port != null) {
       Monitoring.watchProcess(node.data());
       var http = new HttpSettings(node.bindHost(), port, settings.httpSecurity());
-      HttpServer.start(http, List.of(Monitoring.metricsRoute()), Thread::startVirtualThread);
+      HttpServer.start(
+          http,
+          List.of(Monitoring.metricsRoute()),
+          Thread::startVirtualThread,
+          MemoryBudget.ofHeap());
     }
   }
 }

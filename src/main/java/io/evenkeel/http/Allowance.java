@@ -1,6 +1,7 @@
 package io.evenkeel.http;
 
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.MemoryBudget;
 import java.time.Duration;
 
 /**

@@ -1,6 +1,7 @@
 package io.evenkeel.http;
 
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.MemoryBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpHeaderNames;

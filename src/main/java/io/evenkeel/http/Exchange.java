@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Futures;
+import io.evenkeel.runtime.MemoryBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpMethod;
@@ -183,7 +184,7 @@ final class Exchange {
                   request.params(),
                   request.body().take(),
                   startNanos,
-                  claim::add,
+                  claim,
                   home,
                   threads.workers()));
     } catch (Error e) {

@@ -1,5 +1,6 @@
 package io.evenkeel.http;
 
+import io.evenkeel.runtime.MemoryBudget;
 import java.time.Duration;
 
 /**
@@ -23,10 +24,10 @@ record HttpLimits(
   /** About twice what the buffers of a connection can hold outside the memory budget. */
   private static final int HEAP_BYTES_PER_CONNECTION = 256 * 1024;
 
-  static HttpLimits forHeap(long heapBytes) {
+  static HttpLimits of(MemoryBudget memory) {
     return new HttpLimits(
-        new MemoryBudget(heapBytes / 4),
-        (int) (heapBytes / HEAP_BYTES_PER_CONNECTION),
+        memory,
+        (int) (Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION),
         Duration.ofSeconds(30),
         Duration.ofMinutes(5),
         Duration.ofMinutes(10),

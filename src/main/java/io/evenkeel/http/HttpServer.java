@@ -1,6 +1,7 @@
 package io.evenkeel.http;
 
 import io.evenkeel.net.Sockets;
+import io.evenkeel.runtime.MemoryBudget;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -40,9 +41,10 @@ public final class HttpServer implements AutoCloseable {
   }
 
   /** Starts listening, within limits that suit the heap. {@code workers} are virtual threads. */
-  public static HttpServer start(HttpSettings settings, List<Route> routes, Executor workers)
+  public static HttpServer start(
+      HttpSettings settings, List<Route> routes, Executor workers, MemoryBudget memory)
       throws IOException {
-    return start(settings, routes, workers, HttpLimits.forHeap(Runtime.getRuntime().maxMemory()));
+    return start(settings, routes, workers, HttpLimits.of(memory));
   }
 
   static HttpServer start(
@@ -64,7 +66,7 @@ public final class HttpServer implements AutoCloseable {
   /** For a {@link Rehearsal}: on a free port of loopback, and without credentials. */
   static HttpServer startPrivate(@Nullable HttpSecurity security, Route route) throws IOException {
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    HttpLimits limits = HttpLimits.forHeap(Runtime.getRuntime().maxMemory());
+    HttpLimits limits = HttpLimits.of(MemoryBudget.ofHeap());
     return start(address, security, null, List.of(route), Thread::startVirtualThread, limits);
   }
 

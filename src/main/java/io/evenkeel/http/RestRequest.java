@@ -2,8 +2,8 @@ package io.evenkeel.http;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.MemoryBudget;
 import java.util.concurrent.Executor;
-import java.util.function.LongConsumer;
 
 /**
  * A request that passed every check of its route.
@@ -11,8 +11,7 @@ import java.util.function.LongConsumer;
  * @param params the URL's parameters and the path's placeholders
  * @param body whole and decompressed; empty if there was none
  * @param startNanos when its first line was read, on {@link System#nanoTime}
- * @param memory charges more bytes to the memory budget until the response is sent, or gives some
- *     back if the number is negative. It throws a 429 or 413, which must end the request
+ * @param memory what it holds of the budget until the response is sent. A refusal must end it
  * @param home where to go on after waiting, which is never a network thread
  * @param workers for work that may take long
  */
@@ -20,7 +19,7 @@ public record RestRequest(
     Params params,
     byte[] body,
     long startNanos,
-    LongConsumer memory,
+    MemoryBudget.Claim memory,
     Executor home,
     Executor workers) {
   /** The body as an object, which is empty if there is no body. */

@@ -4,7 +4,8 @@
  *
  * <p>A <b>route</b> is one endpoint: its paths, the parameters it takes, the role it needs and its
  * handler. An <b>exchange</b> is one request and its response on a connection. The <b>memory
- * budget</b> bounds the bytes of all requests in flight, from their bodies to their responses.
+ * budget</b>, which reads share, bounds the bytes of all requests in flight, from their bodies to
+ * their responses.
  *
  * <p>A connection and its exchanges are confined to one I/O thread. Handlers start there too and
  * must not block, unless the body is large or compressed or the route is a blocking one: then they

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** What routers and servers send each other about listings. */
 public sealed interface ClientMessage extends Message {
   /** A reply with listings takes no more once it is this large. */
-  long REPLY_BYTES = 4 << 20;
+  long REPLY_BYTES = 1 << 20;
 
   @Override
   default boolean forwardable() {
@@ -76,8 +76,13 @@ public sealed interface ClientMessage extends Message {
     }
   }
 
-  /** Asks for listings by id. */
-  record ReadIds(long number, long indexId, Excerpt excerpt, List<Wanted> ids, boolean bulky)
+  /**
+   * Asks for listings by id.
+   *
+   * @param mostBytes what the router has made room for. The reply takes no more once it has that
+   */
+  record ReadIds(
+      long number, long indexId, Excerpt excerpt, List<Wanted> ids, long mostBytes, boolean bulky)
       implements ClientMessage {}
 
   /**
@@ -94,8 +99,8 @@ public sealed interface ClientMessage extends Message {
     public static final Finding UNCONFIRMED = new Finding(ReadResult.UNCONFIRMED, 0, 0);
   }
 
-  /** One finding for each id asked for. */
-  record ReadReply(long number, long mapVersion, List<Finding> findings, boolean bulky)
+  /** One finding for each id asked for, or null for an id that the reply had no room for. */
+  record ReadReply(long number, long mapVersion, List<@Nullable Finding> findings, boolean bulky)
       implements ClientMessage {}
 
   /** Asks for a page of a range of unsigned hashes within one group. */

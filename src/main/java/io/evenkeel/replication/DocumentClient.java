@@ -1,10 +1,12 @@
 package io.evenkeel.replication;
 
+import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.store.Excerpt;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A router's way to the listings. It finds the servers, batches, and retries through changes of
@@ -16,15 +18,22 @@ public interface DocumentClient {
   CompletableFuture<List<WriteResult>> write(List<WriteOp> ops);
 
   /**
-   * Reads, and gives one result per id, in order, by the timeout at the latest. It fails with a 400
-   * if the listings together are too large to hold, and with a 429 if they and other reads' are.
+   * Reads, and gives one result per id, in order, by the timeout at the latest. It fails with a 413
+   * if the listings could never fit the router's memory, and with a 429 if they do not fit now.
+   *
+   * @param payer the request that holds the listings' memory meanwhile, and that a refusal ends, or
+   *     null if the read stands alone
    */
   CompletableFuture<List<ReadResult>> read(
-      long indexId, List<String> ids, Excerpt excerpt, Duration timeout);
+      long indexId,
+      List<String> ids,
+      Excerpt excerpt,
+      Duration timeout,
+      MemoryBudget.@Nullable Claim payer);
 
   default CompletableFuture<List<ReadResult>> read(
       long indexId, List<String> ids, Duration timeout) {
-    return read(indexId, ids, Excerpt.WHOLE, timeout);
+    return read(indexId, ids, Excerpt.WHOLE, timeout, null);
   }
 
   /**

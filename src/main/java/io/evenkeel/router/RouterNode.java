@@ -40,6 +40,7 @@ import io.evenkeel.rest.search.Searcher;
 import io.evenkeel.rest.search.Searches;
 import io.evenkeel.rest.search.TrialSearches;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.ThreadLoop;
 import io.evenkeel.search.SearchService;
 import io.evenkeel.tasks.Tasks;
@@ -102,9 +103,10 @@ public final class RouterNode implements AutoCloseable {
         new Loops(
             new ThreadLoop("router"), new ThreadLoop("search"), new ThreadLoop("costly-search"));
     Executor workers = Thread::startVirtualThread;
+    MemoryBudget memory = MemoryBudget.ofHeap();
     try {
-      List<Route> routes = routes(cluster, node, loops, network, settings);
-      return new RouterNode(network, loops, HttpServer.start(settings, routes, workers));
+      List<Route> routes = routes(cluster, node, loops, network, settings, memory);
+      return new RouterNode(network, loops, HttpServer.start(settings, routes, workers, memory));
     } catch (IOException | RuntimeException e) {
       network.close();
       loops.close();
@@ -126,7 +128,8 @@ public final class RouterNode implements AutoCloseable {
       NodeConfig node,
       Loops loops,
       NettyNetwork direct,
-      HttpSettings settings)
+      HttpSettings settings,
+      MemoryBudget memory)
       throws IOException {
     ThreadLoop loop = loops.main;
     var network = new ForwardingNetwork(direct);
@@ -136,13 +139,13 @@ public final class RouterNode implements AutoCloseable {
     var coordinators = new RemoteCoordinators(cluster, maps, loop, calls);
     var tree = new Tree(network.self(), maps, calls);
     var balance = new TreeBalanceClient(tree, maps);
-    var documents = new RemoteDocuments(loop, loops.search, network, calls, maps);
+    var documents = new RemoteDocuments(loop, loops.search, network, calls, maps, memory);
     var searchService =
         new SearchService(loops.search, loops.costlySearch, calls, maps, tree, documents);
 
     var coordination = new Coordination(cluster, maps, coordinators, tree);
     var indexes = new Indexes(coordination, InstantSource.system());
-    var searcher = new Searcher(indexes, searchService, coordination, InstantSource.system());
+    var searcher = new Searcher(indexes, searchService, coordination, InstantSource.system(), null);
     var refresher = new Refresher(documents, searchService, coordination);
     var tasks = new Tasks(node.name(), loop, calls, tree, InstantSource.system());
     var searches = new Traffic("search");

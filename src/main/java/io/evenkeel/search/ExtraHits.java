@@ -11,6 +11,7 @@ import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.search.SearchResult.Shown;
+import io.evenkeel.store.Excerpt;
 import io.evenkeel.store.Listing;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -124,7 +125,7 @@ final class ExtraHits {
     CompletableFuture<List<ReadResult>> reads =
         ids.isEmpty()
             ? completedFuture(List.of())
-            : parts.documents().read(index.id(), ids, CONFIRM_TIMEOUT);
+            : parts.read(index, ids, Excerpt.WHOLE, CONFIRM_TIMEOUT);
     return reads.thenCompose(
         results -> {
           Map<String, ReadResult> byId = new HashMap<>();

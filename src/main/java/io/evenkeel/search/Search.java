@@ -207,8 +207,7 @@ final class Search {
     List<String> ids = new ArrayList<>(hits.size());
     hits.forEach(hit -> ids.add(hit.id()));
     return parts
-        .documents()
-        .read(index.id(), ids, whole ? Excerpt.WHOLE : request.source(), atMost(timeout))
+        .read(index, ids, whole ? Excerpt.WHOLE : request.source(), atMost(timeout))
         .thenCompose(
             reads ->
                 whole && hasAnEdit(hits, reads)

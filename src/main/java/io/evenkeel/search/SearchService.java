@@ -12,12 +12,15 @@ import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.replication.DocumentClient;
+import io.evenkeel.replication.ReadResult;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.statistics.Statistics;
 import io.evenkeel.statistics.StatisticsClients;
+import io.evenkeel.store.Excerpt;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.List;
@@ -32,9 +35,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a router's searches. Thread-safe. */
 public final class SearchService {
-  /** What the searches of one lane use. The loop is the fan-out's. */
+  /**
+   * What a search uses. The loop is its lane's fan-out's.
+   *
+   * @param payer the request whose memory its reads take, if it has one
+   */
   record Parts(
-      Loop loop, MapSource maps, SettledMap settled, FanOut fanOut, DocumentClient documents) {}
+      Loop loop,
+      MapSource maps,
+      SettledMap settled,
+      FanOut fanOut,
+      DocumentClient documents,
+      MemoryBudget.@Nullable Claim payer) {
+    Parts paidBy(MemoryBudget.@Nullable Claim other) {
+      return new Parts(loop, maps, settled, fanOut, documents, other);
+    }
+
+    CompletableFuture<List<ReadResult>> read(
+        IndexInfo index, List<String> ids, Excerpt excerpt, Duration timeout) {
+      return documents.read(index.id(), ids, excerpt, timeout, payer);
+    }
+  }
 
   /** Wrapped once, or every refusal would fill in a wrapper's stack trace. */
   @SuppressWarnings("StaticAssignmentOfThrowable") // Nobody reads its stack trace.
@@ -61,7 +82,8 @@ public final class SearchService {
         (own, lane) -> {
           var fanOut = new FanOut(own, calls, maps, lane, FanOut.DIRECT_OWNERS);
           return new Track(
-              new Parts(own, maps, settled, fanOut, documents), new Admission(own.nowNanos()));
+              new Parts(own, maps, settled, fanOut, documents, null),
+              new Admission(own.nowNanos()));
         };
     cheap = track.apply(loop, Lane.CHEAP);
     costly = track.apply(costlyLoop, Lane.COSTLY);
@@ -86,18 +108,20 @@ public final class SearchService {
       IndexInfo index,
       Function<TermStatistics, SearchRequest> parse,
       @Nullable Set<Integer> onlyServers,
-      Executor caller) {
+      Executor caller,
+      MemoryBudget.@Nullable Claim payer) {
     if (cheap.admission.shedsAny(cheap.parts.loop.nowNanos())) {
       return CompletableFuture.failedFuture(SHED);
     }
-    return Futures.attempt(() -> admit(index, parse, onlyServers, caller));
+    return Futures.attempt(() -> admit(index, parse, onlyServers, caller, payer));
   }
 
   private CompletableFuture<SearchResult> admit(
       IndexInfo index,
       Function<TermStatistics, SearchRequest> parse,
       @Nullable Set<Integer> onlyServers,
-      Executor caller) {
+      Executor caller,
+      MemoryBudget.@Nullable Claim payer) {
     Statistics newest = statistics.of(index.id()).newest();
     var none = new NoStatistics();
     SearchRequest request = parse.apply(newest.version() == 0 ? none : newest);
@@ -106,12 +130,12 @@ public final class SearchService {
     if (!track.admission.tryEnter(track.parts.loop.nowNanos(), timeout.toNanos())) {
       return CompletableFuture.failedFuture(SHED);
     }
+    Parts parts = track.parts.paidBy(payer);
     BiFunction<SearchRequest, Statistics, CompletableFuture<SearchResult>> start =
         (parsed, used) -> {
           Function<SearchRequest, CompletableFuture<SearchResult>> plain =
-              each ->
-                  new Search(track.parts, index, each, used.version(), onlyServers, caller).start();
-          return ExtraHits.search(track.parts, index, parsed, plain, caller);
+              each -> new Search(parts, index, each, used.version(), onlyServers, caller).start();
+          return ExtraHits.search(parts, index, parsed, plain, caller);
         };
     return Futures.attempt(
             () -> {

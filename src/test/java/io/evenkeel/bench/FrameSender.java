@@ -26,6 +26,7 @@ import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.client.RemoteDocuments;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.ThreadLoop;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
@@ -115,7 +116,7 @@ final class FrameSender {
             .id();
     scope = Scope.of(Set.of(server));
     fanOut = new FanOut(loop, calls, maps, Lane.CHEAP, FanOut.DIRECT_OWNERS);
-    documents = new RemoteDocuments(loop, loop, network, calls, maps);
+    documents = new RemoteDocuments(loop, loop, network, calls, maps, MemoryBudget.ofHeap());
     var statistics =
         new StatisticsClients(loop, calls, new Tree(address, maps, calls), maps, Runnable::run);
     parser =
@@ -172,7 +173,7 @@ final class FrameSender {
   private CompletableFuture<Found> read(
       SearchRequest request, Answer answer, List<Hit> hits, boolean full) {
     return documents
-        .read(index.id(), hits.stream().map(Hit::id).toList(), request.source(), TIMEOUT)
+        .read(index.id(), hits.stream().map(Hit::id).toList(), request.source(), TIMEOUT, null)
         .thenApply(
             reads -> {
               List<Shown> shown = new ArrayList<>();

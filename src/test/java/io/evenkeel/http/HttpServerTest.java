@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.http.RawClient.Reply;
 import io.evenkeel.rest.RawJson;
+import io.evenkeel.runtime.MemoryBudget;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -423,7 +424,9 @@ class HttpServerTest {
   void refusesToListenBeyondLoopbackWithoutCredentials() {
     // This is no address of this machine, so the test could not open a port even if it failed.
     assertThatThrownBy(
-            () -> HttpServer.start(new HttpSettings("192.0.2.1", 0, null), List.of(), workers))
+            () ->
+                HttpServer.start(
+                    new HttpSettings("192.0.2.1", 0, null), List.of(), workers, budget))
         .hasMessageContaining("only with a certificate and credentials");
   }
 

@@ -69,7 +69,8 @@ class CachedReadsTest {
 
   private String excerpt(int bytes) {
     var read =
-        rig.router.read(rig.indexId(), List.of("a"), new FirstBytes(bytes), Duration.ofSeconds(1));
+        rig.router.read(
+            rig.indexId(), List.of("a"), new FirstBytes(bytes), Duration.ofSeconds(1), null);
     return new String(((ReadResult.Found) rig.await(read).getFirst()).listing().source(), UTF_8);
   }
 

@@ -11,6 +11,7 @@ import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.replication.client.RemoteDocuments;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
 import io.evenkeel.store.Listing;
@@ -56,15 +57,15 @@ final class Rig {
     for (int server = 0; server < serverCount; server++) {
       boot(server);
     }
-    router = router("router-0");
-    otherRouter = router("router-1");
+    router = router("router-0", MemoryBudget.ofHeap());
+    otherRouter = router("router-1", MemoryBudget.ofHeap());
     createIndex();
     settle();
   }
 
-  private DocumentClient router(String name) {
+  DocumentClient router(String name, MemoryBudget memory) {
     SimNode node = world.boot(new Address(name, 1));
-    return new RemoteDocuments(node, node, node, node.calls(), maps(node));
+    return new RemoteDocuments(node, node, node, node.calls(), maps(node), memory);
   }
 
   private SimMaps maps(SimNode node) {

@@ -16,6 +16,7 @@ import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.replication.client.RemoteDocuments;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
@@ -101,7 +102,8 @@ final class LoadRig {
     }
     for (int i = 0; i < 2; i++) {
       SimNode node = world.boot(new Address("router", i));
-      var documents = new RemoteDocuments(node, node, node, node.calls(), maps);
+      var documents =
+          new RemoteDocuments(node, node, node, node.calls(), maps, MemoryBudget.ofHeap());
       var tree = new Tree(node.self(), maps, node.calls());
       routerNodes.add(node);
       routers.add(new SearchService(node, node, node.calls(), maps, tree, documents));
@@ -138,7 +140,9 @@ final class LoadRig {
     for (int i = 0; i < count; i++) {
       byte[] body = ("{\"size\":" + (1000 + i % 9000) + "}").getBytes(UTF_8);
       var result =
-          routers.getFirst().search(INDEX, _ -> parser.search(body, Map.of()), null, Runnable::run);
+          routers
+              .getFirst()
+              .search(INDEX, _ -> parser.search(body, Map.of()), null, Runnable::run, null);
       refused += result.isCompletedExceptionally() ? 1 : 0;
     }
     return refused;
@@ -154,7 +158,7 @@ final class LoadRig {
     outcomes.offered++;
     routers
         .get(router)
-        .search(INDEX, _ -> parser.search(body, options), null, routerNodes.get(router))
+        .search(INDEX, _ -> parser.search(body, options), null, routerNodes.get(router), null)
         .whenComplete(
             (result, failure) -> {
               if (failure != null) {

@@ -30,6 +30,7 @@ import io.evenkeel.replication.ShareGuard;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
@@ -129,7 +130,7 @@ class SearchTest {
     assertThat(world.runUntil(first::isDone, FanOut.LONGEST_WAIT)).isTrue();
     var parts =
         new SearchService.Parts(
-            router, maps, new SettledMap(router, maps), fanOut, new Records(deleted));
+            router, maps, new SettledMap(router, maps), fanOut, new Records(deleted), null);
     var request =
         new SearchParser("jobs", Schema.parse(INDEX.definition()), new NoStatistics(), 0)
             .search("{}".getBytes(UTF_8), Map.of());
@@ -161,7 +162,11 @@ class SearchTest {
   private record Records(Predicate<String> deleted) implements DocumentClient {
     @Override
     public CompletableFuture<List<ReadResult>> read(
-        long indexId, List<String> ids, Excerpt excerpt, Duration timeout) {
+        long indexId,
+        List<String> ids,
+        Excerpt excerpt,
+        Duration timeout,
+        MemoryBudget.Claim payer) {
       return completedFuture(ids.stream().map(this::find).toList());
     }
 

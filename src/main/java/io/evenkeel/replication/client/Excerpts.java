@@ -12,15 +12,43 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Excerpts {
   private static final int KEPT = 32;
 
+  /** One excerpt, and how large it makes listings. The size belongs to the reads' loop. */
+  static final class Known {
+    private static final int LISTINGS_AVERAGED = 32;
+
+    /** Room for twice the usual size, so that few replies have to be cut short. */
+    private static final int MARGIN = 2;
+
+    final Excerpt excerpt;
+
+    /** Excerpts that differ never share it. */
+    final long number;
+
+    private long usualBytes = 8 << 10;
+
+    Known(Excerpt excerpt, long number) {
+      this.excerpt = excerpt;
+      this.number = number;
+    }
+
+    void saw(long listingBytes) {
+      usualBytes += (listingBytes - usualBytes) / LISTINGS_AVERAGED;
+    }
+
+    /** The room to allow for that many listings. */
+    long likelyBytes(int listings) {
+      return MARGIN * usualBytes * listings;
+    }
+  }
+
   private final AtomicLong numbers = new AtomicLong();
-  private final LoadingCache<Excerpt, Long> byExcerpt =
+  private final LoadingCache<Excerpt, Known> known =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumSize(KEPT)
-          .build(_ -> numbers.incrementAndGet());
+          .build(excerpt -> new Known(excerpt, numbers.incrementAndGet()));
 
-  /** Excerpts that differ never share a number. */
-  long numberOf(Excerpt excerpt) {
-    return byExcerpt.get(excerpt);
+  Known of(Excerpt excerpt) {
+    return known.get(excerpt);
   }
 }

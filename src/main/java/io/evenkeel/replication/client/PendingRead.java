@@ -6,36 +6,20 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.replication.ClientMessage.Wanted;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.runtime.ApiException;
-import io.evenkeel.store.Excerpt;
+import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.store.Listing;
 import io.evenkeel.wire.Hashes;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One call to read listings. It is built on the caller's thread, and then belongs to the loop. */
-public final class PendingRead {
-  /** The most source that one call may gather. */
-  public static final long MAX_BYTES = Math.min(200L << 20, Runtime.getRuntime().maxMemory() / 8);
-
-  /** The most that all open calls together may gather. */
-  private static final long MAX_BYTES_OF_ALL = 2 * MAX_BYTES;
-
-  /** Calls this small always go through: the limit on waiting requests bounds them. */
-  private static final long SMALL_BYTES = MAX_BYTES_OF_ALL / 8192;
-
+final class PendingRead {
   private static final int MOST_URGENT_IDS = 200;
-
-  private static final int LISTINGS_AVERAGED = 32;
-
-  /** What all of a router's open calls have gathered, and what they expect to. */
-  public static final class Gathered {
-    private long bytes;
-    private long expectedBytes;
-    private long usualListingBytes = 16 << 10;
-  }
 
   /** One id, and how far the asking has got. */
   static final class Lookup {
@@ -45,6 +29,8 @@ public final class PendingRead {
     final long hash;
     final int group;
     ListingCache.@Nullable Kept kept;
+    boolean asked;
+    long gatheredBytes;
     int tries;
     int lastServer = -1;
     long dueNanos;
@@ -66,31 +52,32 @@ public final class PendingRead {
     }
   }
 
-  public final CompletableFuture<List<ReadResult>> done = new CompletableFuture<>();
+  final CompletableFuture<List<ReadResult>> done = new CompletableFuture<>();
   final long indexId;
-  final Excerpt excerpt;
-  final long excerptNumber;
+  final Excerpts.Known excerpt;
   final long deadlineNanos;
-  final List<Lookup> lookups;
-  private final Gathered gathered;
+  final MemoryBudget.Claim payer;
+
+  private final List<Lookup> lookups;
+  private final Queue<Lookup> unasked;
   private final ReadResult[] results;
   private int unanswered;
+  private int asked;
   private long bytes;
-  private long expectedOfEach;
-  private boolean started;
 
-  public PendingRead(
-      Gathered gathered,
+  /** Null while it waits for room. */
+  private ReadRoom.@Nullable Place place;
+
+  PendingRead(
       ClusterMap map,
       long indexId,
       List<String> ids,
-      Excerpt excerpt,
-      long excerptNumber,
-      long deadlineNanos) {
-    this.gathered = gathered;
+      Excerpts.Known excerpt,
+      long deadlineNanos,
+      MemoryBudget.Claim payer) {
+    this.payer = payer;
     this.indexId = indexId;
     this.excerpt = excerpt;
-    this.excerptNumber = excerptNumber;
     this.deadlineNanos = deadlineNanos;
     unanswered = ids.size();
     results = new ReadResult[unanswered];
@@ -99,6 +86,7 @@ public final class PendingRead {
     for (String id : ids) {
       lookups.add(new Lookup(this, lookups.size(), id, map));
     }
+    unasked = new ArrayDeque<>(lookups);
   }
 
   /** Whether its messages keep off the urgent connection. */
@@ -106,75 +94,92 @@ public final class PendingRead {
     return results.length > MOST_URGENT_IDS;
   }
 
-  /** Whether it is likely to be so small that it need not wait for room. */
-  boolean looksSmall() {
-    return results.length * gathered.usualListingBytes <= SMALL_BYTES;
+  long likelyBytes() {
+    return excerpt.likelyBytes(results.length);
   }
 
-  /** Whether its likely bytes fit beside those that other calls have asked for and not yet got. */
-  boolean hasRoom() {
-    return gathered.expectedBytes == 0
-        || gathered.expectedBytes + results.length * gathered.usualListingBytes <= MAX_BYTES;
+  /** It fails here if the guess does not fit. */
+  void start(ReadRoom.Place given, long guessedBytes) {
+    place = given;
+    charge(guessedBytes);
   }
 
-  /** Notes that its ids are being asked for. */
-  void start() {
-    started = true;
-    expectedOfEach = gathered.usualListingBytes;
-    gathered.expectedBytes += unanswered * expectedOfEach;
+  /**
+   * The next id to ask for, once its likely bytes are charged. Null if there is none, or if a large
+   * read must first get some of what it has asked for.
+   */
+  @Nullable Lookup nextToAsk() {
+    while (!unasked.isEmpty() && !unasked.element().open()) {
+      unasked.remove();
+    }
+    long expected = excerpt.likelyBytes(asked + 1);
+    if (unasked.isEmpty() || (asked > 0 && !requireNonNull(place).mayExpect(expected))) {
+      return null;
+    }
+    charge(bytes + expected);
+    asked++;
+    unasked.element().asked = true;
+    return done.isDone() ? null : unasked.remove();
   }
 
-  /** Holds a cached listing until a member confirms it. It counts as gathered. */
+  /** Takes back an id that a reply had no room for. */
+  void askAgain(Lookup lookup) {
+    settle(lookup);
+    lookup.tries = 0;
+    lookup.lastServer = -1;
+    unasked.add(lookup);
+  }
+
+  private void settle(Lookup lookup) {
+    asked -= lookup.asked ? 1 : 0;
+    lookup.asked = false;
+  }
+
+  /** Holds a cached listing until a member confirms it. */
   void keep(Lookup lookup, ListingCache.Kept kept) {
     lookup.kept = kept;
-    gather(length(kept.found()));
+    long beyondLikely = bytesOf(kept.found()) - excerpt.likelyBytes(1);
+    gather(lookup, Math.max(0, beyondLikely));
   }
 
-  public void accept(int slot, ReadResult result) {
-    results[slot] = result;
+  void accept(Lookup lookup, ReadResult result) {
+    results[lookup.slot] = result;
     unanswered--;
-    gathered.expectedBytes -= expectedOfEach;
-    int length = length(result);
-    gathered.usualListingBytes += (length - gathered.usualListingBytes) / LISTINGS_AVERAGED;
-    ListingCache.Kept kept = lookups.get(slot).kept;
-    gather(length - (kept == null ? 0 : length(kept.found())));
-    if (unanswered == 0 && !done.isDone()) {
+    settle(lookup);
+    if (result instanceof ReadResult.Found) {
+      excerpt.saw(bytesOf(result));
+    }
+    gather(lookup, bytesOf(result));
+    if (unanswered == 0) {
       finish();
     }
   }
 
-  private static int length(ReadResult result) {
-    return result instanceof ReadResult.Found(Listing listing)
-        ? requireNonNull(listing.source()).length
-        : 0;
+  private static long bytesOf(ReadResult result) {
+    return result instanceof ReadResult.Found(Listing listing) ? listing.bytes() : 0;
   }
 
-  /** Gives up if this call is too large, or if it is not small and all together are too large. */
-  private void gather(int length) {
-    bytes += length;
-    gathered.bytes += length;
-    if (bytes > MAX_BYTES) {
-      fail(
-          ApiException.badRequest(
-              "the listings asked for exceed the limit of "
-                  + (MAX_BYTES >> 20)
-                  + " MiB for one request; ask for fewer at a time"));
-    } else if (bytes > SMALL_BYTES && gathered.bytes > MAX_BYTES_OF_ALL) {
-      failForRoom();
+  private void gather(Lookup lookup, long itsBytes) {
+    bytes += itsBytes - lookup.gatheredBytes;
+    lookup.gatheredBytes = itsBytes;
+    charge(bytes);
+  }
+
+  private void charge(long atLeast) {
+    try {
+      requireNonNull(place).hold(atLeast);
+    } catch (ApiException refusal) {
+      fail(refusal);
     }
   }
 
   /** Ends it with what it has, unless it never got its turn. */
   void expire() {
-    if (started) {
-      finish();
+    if (place == null) {
+      fail(MemoryBudget.full());
     } else {
-      failForRoom();
+      finish();
     }
-  }
-
-  private void failForRoom() {
-    fail(ApiException.overloaded("too many large reads are under way"));
   }
 
   void finish() {
@@ -183,16 +188,17 @@ public final class PendingRead {
   }
 
   private void fail(ApiException refusal) {
-    Arrays.fill(results, ReadResult.UNCONFIRMED);
-    release();
-    done.completeExceptionally(refusal);
+    if (!done.isDone()) {
+      Arrays.fill(results, ReadResult.UNCONFIRMED);
+      release();
+      done.completeExceptionally(refusal);
+    }
   }
 
   private void release() {
-    gathered.bytes -= bytes;
-    gathered.expectedBytes -= unanswered * expectedOfEach;
-    bytes = 0;
-    expectedOfEach = 0;
+    if (place != null) {
+      place.leave();
+    }
     lookups.forEach(lookup -> lookup.kept = null);
   }
 }

@@ -3,6 +3,8 @@ package io.evenkeel.replication.client;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.replication.ClientMessage;
+import io.evenkeel.replication.ClientMessage.Finding;
 import io.evenkeel.replication.ClientMessage.ReadIds;
 import io.evenkeel.replication.ClientMessage.ReadReply;
 import io.evenkeel.replication.ClientMessage.Wanted;
@@ -15,7 +17,6 @@ import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
 import io.evenkeel.runtime.WatchedClock;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,7 +48,7 @@ final class ReadSender {
   /** Slower replies come from some fault, and must not make the next fault harder to see. */
   private static final long SLOWEST_USUAL = 40 * Timing.MILLI;
 
-  private record Destination(int server, long indexId, long excerptNumber, boolean bulky) {}
+  private record Destination(int server, long indexId, Excerpts.Known excerpt, boolean bulky) {}
 
   /** A message that has no reply yet. */
   private static final class Sent {
@@ -70,14 +71,12 @@ final class ReadSender {
   private final Lateness lateness;
   private final MapSource maps;
   private final ListingCache cache;
+  private final ReadRoom room;
   private final Queue<PendingRead> arrivals = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean flushDue = new AtomicBoolean();
   private final Map<Destination, List<Lookup>> outbox = new LinkedHashMap<>();
   private final LinkedHashMap<Long, Sent> sent = new LinkedHashMap<>();
   private final List<PendingRead> reads = new ArrayList<>();
-
-  /** The reads that wait for room, so that replies never come faster than they can be held. */
-  private final Queue<PendingRead> waitingForRoom = new ArrayDeque<>();
 
   /** The ids that every member has refused, which wait for the next sweep. */
   private final List<Lookup> postponed = new ArrayList<>();
@@ -86,7 +85,14 @@ final class ReadSender {
   private long nextNumber;
   private boolean sweeping;
 
-  ReadSender(Loop loop, Network network, Lateness lateness, MapSource maps, ListingCache cache) {
+  ReadSender(
+      Loop loop,
+      Network network,
+      Lateness lateness,
+      MapSource maps,
+      ListingCache cache,
+      ReadRoom room) {
+    this.room = room;
     this.cache = cache;
     this.loop = loop;
     this.network = network;
@@ -110,16 +116,11 @@ final class ReadSender {
   private void takeArrivals() {
     flushDue.set(false);
     ClusterMap map = maps.current();
-    var cached = new ArrayList<Lookup>();
     for (PendingRead read; (read = arrivals.poll()) != null; ) {
       reads.add(read);
-      if (read.looksSmall()) {
-        start(map, read, cached);
-      } else {
-        waitingForRoom.add(read);
-      }
+      room.enqueue(read);
     }
-    startThoseThatFit(map, cached);
+    startThoseThatFit(map, new ArrayList<>());
     flush(map);
     if (!sweeping) {
       sweeping = true;
@@ -128,14 +129,7 @@ final class ReadSender {
   }
 
   private void startThoseThatFit(ClusterMap map, List<Lookup> cached) {
-    for (PendingRead read; (read = waitingForRoom.peek()) != null; waitingForRoom.remove()) {
-      if (!read.done.isDone()) {
-        if (!read.hasRoom()) {
-          break;
-        }
-        start(map, read, cached);
-      }
-    }
+    room.admit().forEach(read -> ask(map, read, cached));
     for (Lookup lookup : cached) {
       if (lookup.open()) {
         route(map, lookup);
@@ -143,14 +137,10 @@ final class ReadSender {
     }
   }
 
-  /** Leaves the cached ids for the caller to route, after all the others. */
-  private void start(ClusterMap map, PendingRead read, List<Lookup> cached) {
-    read.start();
-    for (Lookup lookup : read.lookups) {
-      if (!lookup.open()) {
-        return;
-      }
-      var kept = cache.find(read.indexId, lookup.id, lookup.hash, read.excerptNumber);
+  /** Asks for what the read has room for. Leaves the cached ids to the caller, to route last. */
+  private void ask(ClusterMap map, PendingRead read, List<Lookup> cached) {
+    for (Lookup lookup; (lookup = read.nextToAsk()) != null; ) {
+      var kept = cache.find(read.indexId, lookup.id, lookup.hash, read.excerpt.number);
       if (kept == null) {
         route(map, lookup);
       } else {
@@ -169,7 +159,7 @@ final class ReadSender {
   }
 
   private static Destination destination(int server, PendingRead read) {
-    return new Destination(server, read.indexId, read.excerptNumber, read.isLarge());
+    return new Destination(server, read.indexId, read.excerpt, read.isLarge());
   }
 
   /**
@@ -206,8 +196,10 @@ final class ReadSender {
   private void flush(ClusterMap map) {
     outbox.forEach(
         (to, all) -> {
-          for (int from = 0; from < all.size(); from += IDS_PER_MESSAGE) {
-            send(map, to, all.subList(from, Math.min(all.size(), from + IDS_PER_MESSAGE)));
+          int most =
+              Math.clamp(ClientMessage.REPLY_BYTES / to.excerpt.likelyBytes(1), 1, IDS_PER_MESSAGE);
+          for (int from = 0; from < all.size(); from += most) {
+            send(map, to, all.subList(from, Math.min(all.size(), from + most)));
           }
         });
     outbox.clear();
@@ -218,9 +210,10 @@ final class ReadSender {
     lookups.forEach(lookup -> ids.add(lookup.wanted()));
     sent.put(nextNumber, new Sent(to, watched.nowNanos(), lookups));
     lateness.budget().earn(WEIGHT);
+    long mostBytes = to.excerpt.likelyBytes(ids.size());
     network.send(
         map.server(to.server).address(),
-        new ReadIds(nextNumber++, to.indexId, lookups.getFirst().read.excerpt, ids, to.bulky));
+        new ReadIds(nextNumber++, to.indexId, to.excerpt.excerpt, ids, mostBytes, to.bulky));
   }
 
   private void receive(Address from, ReadReply reply) {
@@ -239,19 +232,23 @@ final class ReadSender {
     ClusterMap map = maps.current();
     for (int i = 0; i < message.lookups.size(); i++) {
       Lookup lookup = message.lookups.get(i);
-      if (lookup.open()) {
-        ReadResult result =
-            cache.resolve(lookup.read.excerptNumber, lookup.kept, reply.findings().get(i));
+      Finding finding = reply.findings().get(i);
+      if (lookup.open() && finding != null) {
+        ReadResult result = cache.resolve(lookup.read.excerpt.number, lookup.kept, finding);
         answer(map, lookup, message.to.server, result);
+      } else if (lookup.open() && lookup.lastServer == message.to.server) {
+        lookup.read.askAgain(lookup);
       }
     }
-    startThoseThatFit(map, new ArrayList<>());
+    var cached = new ArrayList<Lookup>();
+    message.lookups.forEach(lookup -> ask(map, lookup.read, cached));
+    startThoseThatFit(map, cached);
     flush(map);
   }
 
   private void answer(ClusterMap map, Lookup lookup, int server, ReadResult result) {
     if (!(result instanceof ReadResult.Unconfirmed)) {
-      lookup.read.accept(lookup.slot, result);
+      lookup.read.accept(lookup, result);
     } else if (server == lookup.lastServer) {
       if (lookup.tries < map.group(lookup.group).inSync().size()) {
         route(map, lookup);

@@ -15,6 +15,7 @@ import io.evenkeel.replication.WriteResult;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Network;
 import io.evenkeel.store.Excerpt;
 import io.evenkeel.wire.Hashes;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link DocumentClient} that talks to the servers. A node has at most one. */
 public final class RemoteDocuments implements DocumentClient {
@@ -37,20 +39,28 @@ public final class RemoteDocuments implements DocumentClient {
   private final Loop loop;
   private final Calls calls;
   private final MapSource maps;
+  private final MemoryBudget memory;
   private final WriteSender writes;
   private final ReadSender reads;
   private final RefreshSender refreshes;
-  private final PendingRead.Gathered gathered = new PendingRead.Gathered();
   private final Excerpts excerpts = new Excerpts();
 
   /** Reads by id run on {@code readLoop}, where writes and the map do not hold them up. */
-  public RemoteDocuments(Loop loop, Loop readLoop, Network network, Calls calls, MapSource maps) {
+  public RemoteDocuments(
+      Loop loop, Loop readLoop, Network network, Calls calls, MapSource maps, MemoryBudget memory) {
     this.loop = loop;
     this.calls = calls;
     this.maps = maps;
+    this.memory = memory;
     writes = new WriteSender(loop, network, maps);
     reads =
-        new ReadSender(readLoop, network, calls.lateness(), maps, new ListingCache(CACHE_BYTES));
+        new ReadSender(
+            readLoop,
+            network,
+            calls.lateness(),
+            maps,
+            new ListingCache(CACHE_BYTES),
+            new ReadRoom(memory));
     refreshes = new RefreshSender(loop, calls, maps);
   }
 
@@ -68,20 +78,23 @@ public final class RemoteDocuments implements DocumentClient {
 
   @Override
   public CompletableFuture<List<ReadResult>> read(
-      long indexId, List<String> ids, Excerpt excerpt, Duration timeout) {
+      long indexId,
+      List<String> ids,
+      Excerpt excerpt,
+      Duration timeout,
+      MemoryBudget.@Nullable Claim payer) {
     ClusterMap map = maps.current();
     if (ids.isEmpty() || !map.laidOut()) {
       return completedFuture(Collections.nCopies(ids.size(), ReadResult.UNCONFIRMED));
     }
     var read =
         new PendingRead(
-            gathered,
             map,
             indexId,
             ids,
-            excerpt,
-            excerpts.numberOf(excerpt),
-            loop.nowNanos() + timeout.toNanos());
+            excerpts.of(excerpt),
+            loop.nowNanos() + timeout.toNanos(),
+            payer == null ? memory.new Claim() : payer);
     reads.submit(read);
     return read.done;
   }

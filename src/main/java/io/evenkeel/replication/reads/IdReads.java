@@ -1,9 +1,6 @@
 package io.evenkeel.replication.reads;
 
-import static java.util.Objects.requireNonNull;
-
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.replication.ClientMessage;
 import io.evenkeel.replication.ClientMessage.Finding;
 import io.evenkeel.replication.ClientMessage.ReadIds;
 import io.evenkeel.replication.ClientMessage.ReadReply;
@@ -17,7 +14,7 @@ import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.StoreException;
 import io.evenkeel.wire.Hashes;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,12 +32,6 @@ import org.slf4j.LoggerFactory;
  */
 final class IdReads {
   private static final Logger LOG = LoggerFactory.getLogger(IdReads.class);
-
-  /** A large read goes to the back of the queue this often, so that it holds up no small one. */
-  private static final int IDS_PER_TURN = 16;
-
-  /** Past this, a read replies with what it has, and the router asks again for the rest. */
-  private static final long MOST_UNSENT_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
   private final Reads reads;
   private final Host host;
@@ -68,7 +59,7 @@ final class IdReads {
     if (complete) {
       reply();
     } else {
-      host.parts.readers().execute(() -> readRest(Map.of()));
+      reads.queue(request.bulky(), () -> readRest(Map.of()));
     }
   }
 
@@ -100,20 +91,15 @@ final class IdReads {
   /** Reads the ids that have no finding yet. The polls say, by group, whether each settled. */
   private void readRest(Map<Integer, CompletableFuture<Boolean>> polls) {
     var doubted = new TreeSet<Integer>();
-    int left = IDS_PER_TURN;
     try {
-      for (int i = 0; i < findings.length; i++) {
-        if (findings[i] == null && request.bulky() && doubted.isEmpty() && left-- == 0) {
-          host.parts.readers().execute(() -> readRest(polls));
-          return;
-        } else if (findings[i] == null) {
+      for (int i = 0; i < findings.length && (bytes == 0 || bytes < request.mostBytes()); i++) {
+        if (findings[i] == null) {
           findings[i] = read(request.ids().get(i).id(), polls, doubted);
         }
       }
     } catch (StoreException e) {
       // The store reports its own failure, and the router asks another member.
       LOG.debug("A read failed", e);
-      reads.unsentBytes.addAndGet(-bytes);
       return;
     }
     if (doubted.isEmpty()) {
@@ -128,7 +114,7 @@ final class IdReads {
     groups.forEach(group -> polls.put(group, reads.poll(group)));
     var _ =
         Futures.all(List.copyOf(polls.values()))
-            .thenRun(() -> host.parts.readers().execute(() -> readRest(polls)));
+            .thenRun(() -> reads.queue(request.bulky(), () -> readRest(polls)));
   }
 
   /** Returns null, and adds the id's group to the doubted ones, if a poll must come first. */
@@ -138,7 +124,7 @@ final class IdReads {
     int group = host.map.groupOf(hash).id();
     Standing before = reads.standing(group);
     CompletableFuture<Boolean> poll = polls.get(group);
-    if (before == null || isFull() || (poll != null && !poll.join())) {
+    if (before == null || (poll != null && !poll.join())) {
       return Finding.UNCONFIRMED;
     }
     long committed = before.log().committed();
@@ -155,21 +141,11 @@ final class IdReads {
     }
     Listing wanted = listing.cutTo(request.excerpt());
     bytes += wanted.bytes();
-    reads.unsentBytes.addAndGet(wanted.bytes());
     return new Finding(new ReadResult.Found(wanted), before.epoch(), committed);
   }
 
-  private boolean isFull() {
-    return bytes >= ClientMessage.REPLY_BYTES
-        || (bytes > 0 && reads.unsentBytes.get() >= MOST_UNSENT_BYTES);
-  }
-
   private void reply() {
-    reads.unsentBytes.addAndGet(-bytes);
-    var all = new ArrayList<Finding>(findings.length);
-    for (Finding finding : findings) {
-      all.add(requireNonNull(finding));
-    }
+    List<@Nullable Finding> all = Arrays.asList(findings);
     host.parts
         .network()
         .send(from, new ReadReply(request.number(), host.map.version(), all, request.bulky()));

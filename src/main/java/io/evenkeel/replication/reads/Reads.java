@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Answers reads by id, scans and the share guard from any thread, under this server's leases. */
@@ -31,11 +30,11 @@ public final class Reads implements ShareGuard {
   private static final int SCAN_TRIES = 20;
   private static final Duration SCAN_PAUSE = Duration.ofMillis(10);
 
-  /** The listings that reads by id have taken from the store, and not yet sent. */
-  final AtomicLong unsentBytes = new AtomicLong();
-
   private final Host host;
   private final Map<Integer, Member> members;
+
+  /** Ends when the large reads so far have. Guarded by this. */
+  private CompletableFuture<Void> largeReads = completedFuture(null);
 
   public Reads(Host host, Map<Integer, Member> members) {
     this.host = host;
@@ -56,6 +55,26 @@ public final class Reads implements ShareGuard {
 
   public void receive(Address from, ReadIds request) {
     new IdReads(this, host, from, request).start();
+  }
+
+  /** Large reads run one at a time, so that they leave the other threads to small ones. */
+  void queue(boolean large, Runnable read) {
+    if (!large) {
+      host.parts.readers().execute(read);
+      return;
+    }
+    var ended = new CompletableFuture<Void>();
+    CompletableFuture<Void> earlier;
+    synchronized (this) {
+      earlier = largeReads;
+      largeReads = ended;
+    }
+    Runnable turn =
+        () -> {
+          read.run();
+          ended.complete(null);
+        };
+    var _ = earlier.thenRun(() -> host.parts.readers().execute(turn));
   }
 
   /** As {@link Witnesses#poll}. Call it on the loop. */

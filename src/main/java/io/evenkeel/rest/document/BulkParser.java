@@ -53,7 +53,7 @@ final class BulkParser {
         throw ApiException.tooLarge("a bulk may have at most " + Limits.BULK_ITEMS + " items");
       }
       if ((actions.size() + 1) % ITEMS_PER_CHARGE == 0) {
-        request.memory().accept(ITEMS_PER_CHARGE * BYTES_PER_ITEM);
+        request.memory().add(ITEMS_PER_CHARGE * BYTES_PER_ITEM);
       }
       actions.add(action(line, lines, request.params().get("index")));
     }

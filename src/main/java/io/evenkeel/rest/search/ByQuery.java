@@ -62,8 +62,8 @@ public final class ByQuery implements Operation {
   }
 
   private ByQuery(boolean deletes, RestRequest http, Searcher searcher, Refresher refresher) {
-    http.memory().accept((long) Searches.PARSED_BYTES_PER_BYTE * http.body().length);
-    http.memory().accept(deletes ? 0 : Rewrites.HELD_BYTES);
+    http.memory().add((long) Searches.PARSED_BYTES_PER_BYTE * http.body().length);
+    http.memory().add(deletes ? 0 : Rewrites.HELD_BYTES);
     this.refresher = refresher;
     request = ByQueryRequest.parse(deletes, http);
     tally = new ByQueryTally(request);

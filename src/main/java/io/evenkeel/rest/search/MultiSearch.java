@@ -92,7 +92,7 @@ final class MultiSearch {
 
   private void start(Item item) {
     var bytes = new AtomicLong((long) Searches.PARSED_BYTES_PER_BYTE * item.body().length());
-    request.memory().accept(bytes.get());
+    request.memory().add(bytes.get());
     byte[] body = item.body().toArray();
     var entry = log.new Entry(System.nanoTime(), item.params(), body);
     var size = new AtomicInteger();
@@ -119,17 +119,17 @@ final class MultiSearch {
     } catch (CompletionException failure) {
       Errors.write(json, Errors.explain(failure));
     }
-    request.memory().accept(-oldest.bytes().get());
+    request.memory().add(-oldest.bytes().get());
     json.flush(); // This is where the response's limits are checked.
   }
 
   private void write(JsonGenerator json, Answer answer) throws IOException {
-    request.memory().accept(answer.sourceBytes());
+    request.memory().add(answer.sourceBytes());
     json.writeStartObject();
     answer.writeSearch(json, request.elapsedMillis(), style);
     json.writeNumberField("status", 200);
     json.writeEndObject();
-    request.memory().accept(-answer.sourceBytes());
+    request.memory().add(-answer.sourceBytes());
   }
 
   private static List<Item> parse(RestRequest request) {

@@ -69,7 +69,8 @@ public record Scrolls(Searcher searcher) {
     var parameters = new HashMap<>(params.values());
     parameters.keySet().retainAll(SearchParser.PARAMETERS);
     ObjectNode body = request.json();
-    var matches = new Matches(searcher, index, searcher.clock().millis(), body, parameters);
+    var matches =
+        new Matches(searcher.paidBy(request), index, searcher.clock().millis(), body, parameters);
     List<SortField> sort = Searches.reserved(request, check(matches)).sortFields();
     if (sort.stream().noneMatch(field -> field.key() instanceof SortKey.Id)) {
       breakTiesById(body, parameters, sort.isEmpty());
@@ -122,9 +123,14 @@ public record Scrolls(Searcher searcher) {
       throw Invalid.request("scrollId is missing");
     }
     ScrollId id = ScrollId.decode(text);
-    request.memory().accept((long) Searches.PARSED_BYTES_PER_BYTE * id.body().length());
+    request.memory().add((long) Searches.PARSED_BYTES_PER_BYTE * id.body().length());
     var matches =
-        new Matches(searcher, indexOf(id), id.nowMillis(), parse(id.body()), id.parameters());
+        new Matches(
+            searcher.paidBy(request),
+            indexOf(id),
+            id.nowMillis(),
+            parse(id.body()),
+            id.parameters());
     JsonNode after = id.after() == null ? null : parse(id.after()).get("sort");
     Searches.reserved(request, matches.check());
     return answer(request, id, matches.page(after));
@@ -148,7 +154,7 @@ public record Scrolls(Searcher searcher) {
     Answer.Style style = Answer.Style.of(request.params());
     String nextId = (page.page().isEmpty() ? id : id.next(id.total(), cursor(page))).encode();
     var answer = new Answer(id.index(), page, new Answer.Scrolled(id.total(), id.shownSorts()));
-    request.memory().accept(answer.sourceBytes());
+    request.memory().add(answer.sourceBytes());
     return RestResponse.object(
         200,
         json -> {

@@ -3,6 +3,7 @@ package io.evenkeel.rest.search;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.http.Params;
+import io.evenkeel.http.RestRequest;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.SearchParser;
@@ -13,6 +14,7 @@ import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.search.SearchService;
 import java.time.InstantSource;
@@ -26,9 +28,17 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs one search, with the parameters that say where it looks and whether it may be partial. */
+/**
+ * Runs one search, with the parameters that say where it looks and whether it may be partial.
+ *
+ * @param payer the request whose memory the reads of hits take, if there is one
+ */
 public record Searcher(
-    Indexes indexes, SearchService service, Coordination coordination, InstantSource clock) {
+    Indexes indexes,
+    SearchService service,
+    Coordination coordination,
+    InstantSource clock,
+    MemoryBudget.@Nullable Claim payer) {
   /** The URL parameters read here. */
   static final List<String> PARAMETERS =
       Stream.concat(
@@ -36,6 +46,10 @@ public record Searcher(
               Stream.of(
                   "preference", "allow_partial_search_results", "search_type", "request_cache"))
           .toList();
+
+  Searcher paidBy(RestRequest request) {
+    return new Searcher(indexes, service, coordination, clock, request.memory());
+  }
 
   CompletableFuture<Answer> search(
       Params params, Function<SearchParser, SearchRequest> parse, Executor caller) {
@@ -87,7 +101,8 @@ public record Searcher(
         statistics ->
             parse.apply(new SearchParser(index.name(), index.schema(), statistics, nowMillis)),
         only,
-        caller);
+        caller,
+        payer);
   }
 
   /** There is nothing to find, but a search that could never work is still refused. */

@@ -60,7 +60,7 @@ public final class Searches {
   private CompletableFuture<RestResponse> search(RestRequest request) {
     Params params = request.params();
     Answer.Style style = Answer.Style.of(params);
-    request.memory().accept((long) PARSED_BYTES_PER_BYTE * request.body().length);
+    request.memory().add((long) PARSED_BYTES_PER_BYTE * request.body().length);
     if (params.has("scroll")) {
       return CompletableFuture.supplyAsync(
           () -> new Scrolls(searcher).first(request), request.workers());
@@ -72,7 +72,7 @@ public final class Searches {
             parser -> reserved(request, parser.search(request.body(), params.values())))
         .thenApply(
             answer -> {
-              request.memory().accept(answer.sourceBytes());
+              request.memory().add(answer.sourceBytes());
               JsonBody fields = json -> answer.writeSearch(json, request.elapsedMillis(), style);
               return RestResponse.object(
                   200, answer.isQuickToWrite(), json -> entry.write(answer, fields, json));
@@ -81,7 +81,7 @@ public final class Searches {
 
   /** Charges for a search before it runs: by the time its answer can be weighed, it is held. */
   static SearchRequest reserved(RestRequest request, SearchRequest search) {
-    request.memory().accept(runningBytes(search));
+    request.memory().add(runningBytes(search));
     return search;
   }
 
@@ -93,7 +93,7 @@ public final class Searches {
 
   private CompletableFuture<RestResponse> count(RestRequest request) {
     Params params = request.params();
-    request.memory().accept((long) PARSED_BYTES_PER_BYTE * request.body().length);
+    request.memory().add((long) PARSED_BYTES_PER_BYTE * request.body().length);
     var entry = log.new Entry(request.startNanos(), params, request.body());
     return run(request, entry, parser -> parser.count(request.body(), params.values()))
         .thenApply(
@@ -113,10 +113,12 @@ public final class Searches {
     Runnable pause = Thread.currentThread().isVirtual() ? Searches::giveWay : SlowToParse::raise;
     return Futures.attempt(
             () ->
-                searcher.search(
-                    entry.params(),
-                    parser -> entry.parsed(parse.apply(parser.beforeEachAutomaton(pause))),
-                    request.home()))
+                searcher
+                    .paidBy(request)
+                    .search(
+                        entry.params(),
+                        parser -> entry.parsed(parse.apply(parser.beforeEachAutomaton(pause))),
+                        request.home()))
         .exceptionallyCompose(
             failure -> {
               if (!(Futures.cause(failure) instanceof SlowToParse)) {

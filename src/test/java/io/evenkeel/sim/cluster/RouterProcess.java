@@ -5,6 +5,7 @@ import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.client.RemoteDocuments;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.sim.SimNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +37,8 @@ final class RouterProcess {
         .useForwarders(node, node.calls().lateness(), maps::current, cluster.world.directServers());
     maps.subscribe(Runnable::run, cluster.maps::saw);
     coordinators = new RemoteCoordinators(cluster.config, maps, node, node.calls());
-    documents = new RemoteDocuments(node, node, node.network(), node.calls(), maps);
+    documents =
+        new RemoteDocuments(node, node, node.network(), node.calls(), maps, MemoryBudget.ofHeap());
   }
 
   void startIfDown() {
