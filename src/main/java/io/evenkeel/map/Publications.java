@@ -13,4 +13,20 @@ public final class Publications {
   public static Duration gap(int servers) {
     return Duration.ofMillis(Math.clamp(2L * servers, 10, 500));
   }
+
+  /**
+   * How long a router has a map version before its searches name it, so that every server has it by
+   * then and none keeps a search waiting.
+   */
+  public static Duration namedAfter(int servers) {
+    return gap(servers);
+  }
+
+  /**
+   * How long after one node has a version every router that is keeping up names it. A router can
+   * get it as much later as any server can.
+   */
+  public static Duration namedWithin(int servers) {
+    return namedAfter(servers).multipliedBy(2);
+  }
 }

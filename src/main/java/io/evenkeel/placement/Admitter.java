@@ -2,9 +2,12 @@ package io.evenkeel.placement;
 
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.placement.claims.Desk;
+import io.evenkeel.placement.limits.Claim;
 import io.evenkeel.placement.moves.KnownListings;
 import io.evenkeel.placement.moves.MoveDriver;
-import io.evenkeel.placement.rule.Gate;
+import io.evenkeel.placement.rule.Choice;
+import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.rule.Report.Progress;
 import io.evenkeel.placement.rule.WordChange;
 import io.evenkeel.replication.Placer;
@@ -12,135 +15,147 @@ import io.evenkeel.replication.WriteOp;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.ListingId;
 import io.evenkeel.store.Owner;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts each write that this server sequences to the gate. It runs on the replication loop, which
- * also sends heartbeats, so it neither reads nor analyses a listing: if the words of the one that a
- * write replaces are not known, the write waits while another thread finds them.
+ * Places each write that this server sequences, and lets it be logged once its server has granted
+ * the room. The first write of a request waits while the room is claimed for it and for those that
+ * follow.
+ *
+ * <p>It runs on the replication loop, which also sends heartbeats, so it does not analyse a
+ * listing: if the words of the one that a write replaces are not known, the write waits while
+ * another thread finds them.
  */
 final class Admitter implements Placer {
   private static final long[] NO_WORDS = {};
 
   private final MapSource maps;
-  private final Gate gate;
+  private final Loads loads;
+  private final Choice choice;
   private final MoveDriver moves;
-  private final Waits waits;
-  private final Runnable hurry;
+  private final Desk desk;
+  private final Intents intents;
   private final Set<Long> learning = ConcurrentHashMap.newKeySet();
-  private volatile Runnable retry = () -> {};
 
-  /** It runs {@code hurry} whenever a write has to wait for balance. */
-  Admitter(MapSource maps, Gate gate, MoveDriver moves, Waits waits, Runnable hurry) {
+  Admitter(MapSource maps, Loads loads, MoveDriver moves, Desk desk, Intents intents) {
     this.maps = maps;
-    this.gate = gate;
+    this.loads = loads;
     this.moves = moves;
-    this.waits = waits;
-    this.hurry = hurry;
+    this.desk = desk;
+    this.intents = intents;
+    choice = new Choice(loads);
   }
 
   @Override
   public void onRoom(Runnable task) {
-    retry = task;
-  }
-
-  /** Says that writes which were waiting may now fit. Any thread may call it. */
-  void roomMayHaveCome() {
-    retry.run();
+    intents.onRoom(task);
   }
 
   @Override
   public int admit(Write write) {
-    IndexInfo index = maps.current().index(write.op().indexId());
+    WriteOp op = write.step().op();
+    IndexInfo index = maps.current().index(op.indexId());
     if (index == null) {
       return BY_HASH.admit(write);
     }
+    if (loads.isPromised() && intents.isAsking(write.step())) {
+      return WAIT;
+    }
     KnownListings known = moves.known(write.group());
-    Listing before = write.before();
-    long[] replaced = before == null || before.deleted() ? NO_WORDS : replacedWords(write, known);
-    if (replaced == null) {
-      learn(write, index);
-      return WAIT;
+    Intent intent = intents.takeGranted(write.step(), write.candidates());
+    if (intent == null) {
+      boolean firstTry = !intents.hasWaited(write.step());
+      intent = intend(write, write.step(), known, firstTry);
+      if (intent == null) {
+        learn(write, index);
+        return WAIT;
+      }
+      if (!intent.claims().isEmpty()) {
+        intents.ask(write.group(), withFollowing(intent, write, known, firstTry));
+        return WAIT;
+      }
     }
-    int server = before == null ? place(write) : keep(write, before, replaced);
-    if (server == WAIT) {
-      hurry.run();
-      return WAIT;
-    }
-    waits.admitted(write.idHash());
-    WriteOp op = write.op();
+    Listing before = write.step().before();
+    Owner owner = before == null ? Owner.of(intent.server()) : before.owner();
+    loads.logged(intent.charge(), new Progress(write.position(), owner.generation()));
     var id = new ListingId(op.indexId(), op.id());
     if (op.source() == null) {
       known.remove(id);
     } else {
-      Owner owner = before == null ? Owner.of(server) : before.owner();
       known.add(new KnownListings.Known(id, write.seqNo(), owner, op.words()));
     }
-    return server;
+    return owner.server();
   }
 
-  private static long @Nullable [] replacedWords(Write write, KnownListings known) {
-    Listing before = write.before();
-    WriteOp op = write.op();
-    if (before == null
-        || (before.mappingVersion() == op.mappingVersion()
-            && Arrays.equals(before.source(), op.source()))) {
-      return op.words();
+  private List<Intent> withFollowing(
+      Intent first, Write write, KnownListings known, boolean firstTry) {
+    var all = new ArrayList<>(List.of(first));
+    for (Step step : write.preview().apply(intents.window(write.group()) - 1)) {
+      Intent next = intents.has(step) ? null : intend(write, step, known, firstTry);
+      if (next == null) {
+        break;
+      }
+      all.add(next);
     }
-    return known.wordsOf(before);
+    return all;
+  }
+
+  /** Returns null if the words of the listing that it replaces are not known. */
+  private @Nullable Intent intend(Write write, Step step, KnownListings known, boolean firstTry) {
+    WordChange change = changeOf(step, known);
+    if (change == null) {
+      return null;
+    }
+    Listing before = step.before();
+    Owner owner =
+        before == null ? Owner.of(choice.best(write.candidates(), change)) : before.owner();
+    Map<Integer, Claim> claims =
+        change.claims(owner, desk.hasPassed(write.group(), owner.generation()));
+    claims.keySet().removeIf(server -> !loads.binds(server));
+    if (firstTry) {
+      loads.note(change);
+    }
+    return new Intent(
+        step, owner.server(), claims, loads.charge(write.group(), owner.server(), change));
+  }
+
+  private static @Nullable WordChange changeOf(Step step, KnownListings known) {
+    WriteOp op = step.op();
+    Listing before = step.before();
+    if (before == null || before.deleted()) {
+      return WordChange.adding(op.words());
+    }
+    if (before.mappingVersion() == op.mappingVersion()
+        && Arrays.equals(before.source(), op.source())) {
+      return WordChange.editing(NO_WORDS, NO_WORDS);
+    }
+    long[] replaced = known.wordsOf(before);
+    if (replaced == null) {
+      return null;
+    }
+    return op.source() == null
+        ? WordChange.removing(replaced)
+        : WordChange.between(replaced, op.words());
   }
 
   private void learn(Write write, IndexInfo index) {
-    Listing before = write.before();
-    if (before != null && learning.add(write.idHash())) {
+    Listing before = write.step().before();
+    if (before != null && learning.add(before.hash())) {
+      List<String> following = write.following().stream().map(WriteOp::id).toList();
       var _ =
           moves
-              .learn(
-                  write.group(),
-                  index,
-                  before,
-                  write.following().stream().map(WriteOp::id).toList())
+              .learn(write.group(), index, before, following)
               .whenComplete(
                   (_, _) -> {
-                    learning.remove(write.idHash());
-                    roomMayHaveCome();
+                    learning.remove(before.hash());
+                    intents.roomMayHaveCome();
                   });
     }
-  }
-
-  private int place(Write write) {
-    var listing = WordChange.adding(write.op().words());
-    int[] candidates = write.candidates();
-    int server = gate.place(write.group(), new Progress(write.position(), 0), candidates, listing);
-    return server == Gate.WAIT ? hold(write, () -> gate.obstacles(candidates, listing)) : server;
-  }
-
-  /** An edit or a delete stays where its listing is, and so does a listing that comes back. */
-  private int keep(Write write, Listing before, long[] replaced) {
-    WriteOp op = write.op();
-    WordChange change;
-    if (op.source() == null) {
-      change = WordChange.removing(replaced);
-    } else {
-      change =
-          before.deleted()
-              ? WordChange.adding(op.words())
-              : WordChange.between(replaced, op.words());
-    }
-    Owner owner = before.owner();
-    int seen = owner.at(write.generation());
-    var at = new Progress(write.position(), owner.generation());
-    return gate.admit(write.group(), at, seen, owner.server(), change)
-        ? owner.server()
-        : hold(write, () -> gate.obstacles(new int[] {seen, owner.server()}, change));
-  }
-
-  private int hold(Write write, Supplier<Set<Long>> obstacles) {
-    waits.held(write.idHash(), obstacles);
-    return WAIT;
   }
 }

@@ -9,15 +9,16 @@ import io.evenkeel.map.OwnGroups;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.placement.census.Answers;
 import io.evenkeel.placement.census.CensusTaker;
+import io.evenkeel.placement.claims.Desk;
+import io.evenkeel.placement.claims.Tickets;
 import io.evenkeel.placement.counts.Reporter;
 import io.evenkeel.placement.counts.ShareCounter;
-import io.evenkeel.placement.counts.Shedding;
 import io.evenkeel.placement.moves.MoveDriver;
-import io.evenkeel.placement.rule.Gate;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.rule.Watch;
 import io.evenkeel.replication.Mover;
 import io.evenkeel.replication.Placer;
+import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Network;
 import io.evenkeel.runtime.ThreadLoop;
 import io.evenkeel.store.Change;
@@ -26,12 +27,10 @@ import io.evenkeel.store.Listing;
 import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.tree.Tree;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A server's part in placement, on two threads: one counts words and answers the census, and one
@@ -39,7 +38,6 @@ import org.slf4j.LoggerFactory;
  * handed to {@link #moveWith}. Thread-safe. Close it before the record store.
  */
 public final class PlacementService implements Placer, ChangeListener, AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(PlacementService.class);
   private static final Duration WAITS_LOGGED_EVERY = Duration.ofSeconds(10);
 
   /** The parts of a server that placement works with. */
@@ -48,10 +46,10 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
       MapSource maps,
       CoordinatorClient coordinators,
       Network network,
+      Calls calls,
       Tree tree,
       RecordReader records,
-      ShareCounter.Holdings holdings,
-      Shedding.Work searchWork) {}
+      ShareCounter.Holdings holdings) {}
 
   private final Host host;
   private final boolean steers;
@@ -59,7 +57,8 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private final ThreadLoop planning = new ThreadLoop("move-plans");
   private final Loads loads;
   private final ShareCounter counter;
-  private final Shedding shedding;
+  private final Desk desk;
+  private final Intents intents;
   private final Reporter reporter;
   private final Watcher watcher;
   private final MoveDriver moves;
@@ -81,7 +80,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     steers = cluster.placement() == ClusterConfig.Placement.TWO_CHOICE;
     ownGroups = new OwnGroups(host.server());
     loads = new Loads(host.server());
-    var gate = new Gate(loads);
+
     counter =
         new ShareCounter(
             host.server(),
@@ -90,17 +89,19 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
             host.records(),
             host.holdings(),
             () -> loads.means().words());
-    shedding = new Shedding(host.searchWork());
-    reporter =
-        new Reporter(host.server(), counting, host.network(), counter, loads::means, shedding);
+    var tickets =
+        new Tickets(host.calls(), host.network(), host.maps(), new SecureRandom().nextLong());
+    reporter = new Reporter(host.server(), counting, host.network(), counter, loads::means);
     watcher = new Watcher(planning, host.network(), loads);
     moves =
         new MoveDriver(
-            host.maps(), new MoveDriver.Tools(planning, host.records(), loads, gate, steers));
+            host.maps(), new MoveDriver.Tools(planning, host.records(), loads, tickets, steers));
     census =
         new CensusTaker(counting, host.tree(), host.maps(), host.coordinators(), host.network());
-    waits = new Waits(counting);
-    admitter = new Admitter(host.maps(), gate, moves, waits, this::hurry);
+    desk = new Desk(counting, counter.ledger(), () -> counter.exact().isDone(), census::hurry);
+    waits = new Waits(counting, watcher::hurry);
+    intents = new Intents(planning, tickets, loads, waits);
+    admitter = new Admitter(host.maps(), loads, moves, desk, intents);
   }
 
   public static PlacementService start(ClusterConfig cluster, Host host) {
@@ -111,15 +112,13 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
 
   private void begin() {
     var leading = new Answers.Leading(moves::moved, waits::count, waits::takeStuckWords);
-    new Answers(host.server(), counting, host.maps(), loads, counter, leading, this::steered)
+    new Answers(host.server(), counting, host.maps(), loads, counter, desk, leading, this::steered)
         .registerWith(host.tree());
     census.start();
     if (steers) {
       reporter.start();
       host.network().listen(Reporter.Update.class, planning, (_, update) -> reported(update));
-      if (Shedding.ENABLED) {
-        counting.every(Shedding.PERIOD, this::compareSpeed);
-      }
+      desk.serve(host.calls(), host.network());
       counting.every(WAITS_LOGGED_EVERY, () -> waits.log(counter.counts()::nameOrHash));
     }
     host.maps().subscribe(counting, this::mapChanged);
@@ -154,7 +153,11 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     if (!served.isEmpty()) {
       Executor when =
           served.size() == 1 && reporter.canWait() ? counting::executeUnhurried : counting;
-      when.execute(() -> counter.apply(group, point.position(), served));
+      when.execute(
+          () -> {
+            counter.apply(group, point.position(), served);
+            desk.landed(group, served);
+          });
     }
   }
 
@@ -162,31 +165,6 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   public void reset(int group) {
     moves.reset(group);
     counting.execute(() -> counter.recount(group));
-  }
-
-  private void compareSpeed() {
-    shedding.measure();
-    var _ =
-        CompletableFuture.supplyAsync(watcher::usualNanosPerSearch, planning)
-            .thenAcceptAsync(
-                usualNanos -> {
-                  float before = shedding.part();
-                  shedding.compareWith(usualNanos);
-                  if (shedding.part() != before) {
-                    LOG.info(
-                        "A search takes {} us here and {} us nearby, so this server sheds {}% of its share",
-                        Math.round(shedding.nanosPerSearch() / 1e3),
-                        Math.round(usualNanos / 1e3),
-                        Math.round(100 * shedding.part()));
-                    reporter.sendSoon();
-                  }
-                },
-                counting);
-  }
-
-  private void hurry() {
-    watcher.hurry();
-    census.hurry();
   }
 
   private void reported(Reporter.Update update) {
@@ -216,7 +194,6 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
           () -> {
             reconsidering = false;
             loads.digest();
-            admitter.roomMayHaveCome();
             moves.planSoon();
           });
     }
@@ -236,6 +213,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     counter.mapChanged(map);
     List<Group> own = ownGroups.in(map);
     Watch watch = Watch.of(map, host.server(), own, up, filling);
+    desk.bounded(watch.healthy());
     if (steers) {
       reporter.mapChanged(map, watch);
     }
@@ -243,7 +221,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
         () -> {
           watcher.mapChanged(map, watch);
           moves.lead(own.stream().filter(group -> group.leader() == host.server()).toList());
-          admitter.roomMayHaveCome();
+          intents.roomMayHaveCome();
         });
   }
 

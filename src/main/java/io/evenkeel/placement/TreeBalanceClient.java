@@ -157,7 +157,7 @@ public final class TreeBalanceClient implements BalanceClient {
         .thenApply(TreeBalanceClient::answerOf)
         .thenCompose(
             about ->
-                tree.gather(new Count(whole(about.words()), false), TIMEOUT)
+                tree.gather(new Count(whole(about.words()), maps.current().version(), 0), TIMEOUT)
                     .thenApply(counted -> survey(about, counted)));
   }
 

@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +23,7 @@ final class Waits {
   private record Wait(long firstNanos, long lastNanos) {}
 
   private final Clock clock;
+  private final Runnable hurry;
 
   // By the id's hash, in order of the last attempt.
   private final LinkedHashMap<Long, Wait> waiting = new LinkedHashMap<>();
@@ -31,16 +31,17 @@ final class Waits {
   private long count;
   private long countLogged;
   private long longestNanos;
-  private long stuckAtNanos;
+
   private Set<Long> lastObstacles = Set.of();
 
-  Waits(Clock clock) {
+  /** It runs {@code hurry} whenever a write has had to wait. */
+  Waits(Clock clock, Runnable hurry) {
     this.clock = clock;
-    stuckAtNanos = clock.nowNanos();
+    this.hurry = hurry;
   }
 
   /** Notes that a write was held back, again or for the first time. */
-  synchronized void held(long idHash, Supplier<Set<Long>> obstacles) {
+  synchronized void held(long idHash, Set<Long> obstacles) {
     long now = clock.nowNanos();
     while (!waiting.isEmpty()
         && now - waiting.firstEntry().getValue().lastNanos > ABANDONED_NANOS) {
@@ -51,13 +52,15 @@ final class Waits {
     waiting.put(idHash, new Wait(first, now));
     count += earlier == null ? 1 : 0;
     longestNanos = Math.max(longestNanos, now - first);
-    if (now - first >= STUCK_NANOS && now - stuckAtNanos >= STUCK_NANOS / 8) {
-      stuckAtNanos = now;
-      lastObstacles = obstacles.get();
-      stuckWords.addAll(lastObstacles);
-    } else if (lastObstacles.isEmpty()) {
-      lastObstacles = obstacles.get();
+    lastObstacles = obstacles;
+    if (now - first >= STUCK_NANOS) {
+      stuckWords.addAll(obstacles);
     }
+    hurry.run();
+  }
+
+  synchronized boolean isWaiting(long idHash) {
+    return waiting.containsKey(idHash);
   }
 
   synchronized void admitted(long idHash) {

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 final class Watcher {
   private static final Logger LOG = LoggerFactory.getLogger(Watcher.class);
 
-  /** Each request makes a server report at once, and in a new order of turns. */
+  /** Each request makes a server report at once. */
   private static final long ASK_GAP_NANOS = Duration.ofMillis(40).toNanos();
 
   private final Clock clock;
@@ -74,18 +74,6 @@ final class Watcher {
     }
   }
 
-  /** The lower median of the watched servers' times for a search, or 0 if none has one. */
-  float usualNanosPerSearch() {
-    double[] times =
-        latest.values().stream()
-            .filter(update -> watch != null && watch.watched().contains(update.server()))
-            .mapToDouble(Update::nanosPerSearch)
-            .filter(nanos -> nanos > 0)
-            .sorted()
-            .toArray();
-    return times.length == 0 ? 0 : (float) times[(times.length - 1) / 2];
-  }
-
   private void take(Update update) {
     Report report = update.report();
     if (report != null) {
@@ -109,7 +97,7 @@ final class Watcher {
                 : "No write waits for balance now, because a server is "
                     + (allHelp ? "away or filling" : "counting its words or cannot publish moves"));
       }
-      loads.leading(watch.ledPart());
+
       loads.watch(watch.watched(), watch.upServers(), promised);
     }
   }

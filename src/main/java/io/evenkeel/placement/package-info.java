@@ -7,9 +7,10 @@
  * and a word's <b>slot</b> is its position in their list.
  *
  * <p>Each server keeps its {@code counts} and reports them to the leaders of its groups. A leader
- * applies the {@code rule} to them: it places new listings, and makes a write wait if it could
- * break the promise. Its {@code moves} then make room. The {@code census} sums the counts over the
- * cluster, and {@code steering} turns the sums into the list and its means.
+ * applies the {@code rule} to them: it places new listings, and plans {@code moves}. Before it logs
+ * a change, it {@code claims} the room for it within the server's {@code limits}, which keep the
+ * promise. The {@code census} sums the counts over the cluster and deals out those limits, and
+ * {@code steering} turns the sums into the list and its means.
  *
  * <p>This package wires those parts into a server, and gives routers the balance report. Unless a
  * class says otherwise, it is confined to one thread.

@@ -27,8 +27,8 @@ public interface Mover {
 
   /**
    * Logs one batch of moves, and completes with the number moved once searches see them. It skips a
-   * move whose listing is gone, has not settled or is already there, or whose target is no
-   * candidate. It completes with 0 at once if this server does not lead the group or a batch is
+   * move whose listing is gone or edited, has not settled or is already there, or whose target is
+   * no candidate. It completes with 0 at once if this server does not lead the group or a batch is
    * under way, and with 0 when leadership is lost, although the batch may still finish. It never
    * fails. Tombstones need no moves: they follow by themselves when their owner leaves.
    */

@@ -2,6 +2,7 @@ package io.evenkeel.replication;
 
 import io.evenkeel.store.Listing;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,35 +14,39 @@ public interface Placer {
   /** Picks by the id's hash alone, and makes nothing wait. */
   Placer BY_HASH =
       write -> {
-        Listing before = write.before();
+        Listing before = write.step().before();
         return before != null
             ? before.owner().server()
-            : byHash(write.idHash(), write.candidates());
+            : byHash(write.step().idHash(), write.candidates());
       };
 
   /** What {@link #admit} returns for a write that is not to be logged yet. */
   int WAIT = -1;
 
   /**
-   * A write that adds, changes or deletes a listing, and is logged unless it has to wait.
+   * A write that adds, changes or deletes a listing.
+   *
+   * @param before the stored listing or tombstone, whose server it keeps
+   */
+  record Step(WriteOp op, long idHash, @Nullable Listing before) {}
+
+  /**
+   * A step that is logged unless it has to wait.
    *
    * @param position where in the group's log it would be
    * @param seqNo the number that it would get
-   * @param generation the group's newest generation that searches see
    * @param candidates one or more servers, in rising order. The array must not be changed
-   * @param before the stored listing or tombstone, whose server it keeps
    * @param following the writes that come after it in the same request
+   * @param preview reads up to so many of the steps that those would be, as things stand
    */
   record Write(
       int group,
       long position,
       long seqNo,
-      long generation,
       int[] candidates,
-      long idHash,
-      @Nullable Listing before,
-      WriteOp op,
-      List<WriteOp> following) {}
+      Step step,
+      List<WriteOp> following,
+      IntFunction<List<Step>> preview) {}
 
   /** Returns the write's server, or {@link #WAIT}. */
   int admit(Write write);

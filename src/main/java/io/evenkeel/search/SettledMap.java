@@ -3,12 +3,11 @@ package io.evenkeel.search;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.map.Publications;
 import io.evenkeel.runtime.Loop;
-import java.time.Duration;
 
 /** The map version that searches name: old enough that every server should have it already. */
 final class SettledMap {
-  private static final Duration AGE = Duration.ofMillis(700);
 
   private final MapSource maps;
   private volatile ClusterMap settled = ClusterMap.EMPTY;
@@ -18,7 +17,9 @@ final class SettledMap {
     maps.subscribe(
         loop,
         map ->
-            loop.schedule(AGE, () -> settled = map.version() > settled.version() ? map : settled));
+            loop.schedule(
+                Publications.namedAfter(map.servers().size()),
+                () -> settled = map.version() > settled.version() ? map : settled));
   }
 
   /** The newest map instead, while the index or the groups are younger than that. */

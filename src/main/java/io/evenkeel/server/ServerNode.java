@@ -2,9 +2,7 @@ package io.evenkeel.server;
 
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
-import io.evenkeel.fanout.Lane;
 import io.evenkeel.fanout.Relay;
-import io.evenkeel.fanout.SearchWork;
 import io.evenkeel.fanout.ShareServer;
 import io.evenkeel.forward.ForwardingNetwork;
 import io.evenkeel.index.ServerIndexes;
@@ -15,7 +13,6 @@ import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.Replica;
 import io.evenkeel.net.NettyNetwork;
 import io.evenkeel.placement.PlacementService;
-import io.evenkeel.placement.counts.Shedding;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.ReplicationParts;
 import io.evenkeel.replication.server.Replication;
@@ -47,7 +44,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,7 +65,7 @@ public final class ServerNode implements AutoCloseable {
   private final RemoteCoordinators coordinators;
   private final CompletableFuture<Long> joined = new CompletableFuture<>();
   private final CompletableFuture<StoreException> failure = new CompletableFuture<>();
-  private volatile Supplier<SearchWork> searchWork = () -> new SearchWork(0, 0, 0, 0, 0);
+
   private boolean closed;
 
   private ServerNode(ClusterConfig cluster, NodeConfig node) throws IOException {
@@ -147,15 +143,11 @@ public final class ServerNode implements AutoCloseable {
             maps,
             headroom);
     closers.push(index::close);
-    var work =
-        new Shedding.Work(
-            () -> searchWork.get().searches() - searchWork.get().coverSearches(),
-            () -> searchWork.get().ownNanos());
     var placement =
         PlacementService.start(
             cluster,
             new PlacementService.Host(
-                self.server(), maps, coordinators, network, tree, store, index::readHeld, work));
+                self.server(), maps, coordinators, network, calls, tree, store, index::readHeld));
     closers.push(placement::close);
     var replication =
         new Replication(
@@ -199,7 +191,7 @@ public final class ServerNode implements AutoCloseable {
         tree,
         new VitalsMeter.Sources(shares::work, ranges::figures, () -> Resources.of(node.data())));
     Logbook.start(vitals, network, calls);
-    searchWork = () -> shares.work(Lane.CHEAP);
+
     Publisher.start(
         loop("statistics"), calls, tree, maps, index::readServed, pool("term-counts", 1));
   }

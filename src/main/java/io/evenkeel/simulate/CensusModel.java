@@ -1,5 +1,9 @@
 package io.evenkeel.simulate;
 
+import io.evenkeel.placement.limits.Deal;
+import io.evenkeel.placement.limits.Dealer;
+import io.evenkeel.placement.limits.Ledger;
+import io.evenkeel.placement.limits.Stake;
 import io.evenkeel.placement.rule.Report;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.News;
@@ -7,13 +11,12 @@ import io.evenkeel.placement.steering.Sketch;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.placement.steering.Tally;
 import io.evenkeel.placement.steering.WordList;
-import java.util.ArrayList;
+import io.evenkeel.schema.WordKeys;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Stands in for the tree and for the servers' reports, from the true counts. */
@@ -26,8 +29,8 @@ final class CensusModel {
   private final WordList list = new WordList(SteeredWords.NONE);
   private Means means = Means.NONE;
   private int[] ranks = {Texts.EVERY};
-  private int[] otherRanks = {};
-  private int reports;
+  private int[] otherRanks = IntStream.range(0, Texts.EVERY).toArray();
+  private long round;
 
   CensusModel(Counts counts) {
     this.counts = counts;
@@ -79,36 +82,52 @@ final class CensusModel {
 
   /** Every server's report, given the leaders of each one's groups. */
   Report[] reports(List<List<Integer>> leaders, Map<Integer, Report.Progress> included) {
-    reports++;
     var all = new Report[leaders.size()];
     Arrays.parallelSetAll(
         all,
-        server -> {
-          var turns = new ArrayList<>(leaders.get(server));
-          Collections.rotate(turns, reports + server);
-          return new Report(
-              server,
-              means.words().id(),
-              counts.of(server, ranks),
-              unsteered(server),
-              means.floors(),
-              included,
-              turns,
-              0);
-        });
+        server ->
+            new Report(
+                server,
+                means.words().id(),
+                counts.of(server, ranks),
+                included,
+                leaders.get(server)));
     return all;
   }
 
-  private Map<Long, Integer> unsteered(int server) {
-    var found = new HashMap<Long, Integer>();
-    int[] held = counts.of(server, otherRanks);
-    int steeredFrom = means.floors().steeredFrom(Texts.hashOf(0));
-    for (int i = 0; i < held.length; i++) {
-      if (held[i] >= steeredFrom) {
-        found.put(Texts.hashOf(otherRanks[i]), held[i]);
+  /** Takes the stakes of the servers that are up, and deals by the list of the last census. */
+  void deal(List<Ledger> ledgers, int[] up, IntPredicate bounded, long[] passed) {
+    SteeredWords words = means.words();
+    round++;
+    Stake[] stakes = new Stake[ledgers.size()];
+    Arrays.parallelSetAll(
+        stakes,
+        id -> ledgers.get(id).stake(round, words, group -> passed[group], bounded.test(id)));
+    Stake all = Arrays.stream(up).mapToObj(id -> stakes[id]).reduce(Stake.NONE, Stake::merge);
+    Deal deal = new Dealer(all, words, means, round).deal();
+    ledgers.parallelStream().forEach(ledger -> ledger.take(deal, words));
+  }
+
+  /** One server's counts, for its ledger. They are only ever asked for by the present list. */
+  Ledger.Counts countsOn(int server) {
+    return new Ledger.Counts() {
+      @Override
+      public int count(long word) {
+        return counts.of(server, Texts.rankOf(word));
       }
-    }
-    return found;
+
+      @Override
+      public int[] counts(SteeredWords words) {
+        return counts.of(server, ranks);
+      }
+
+      @Override
+      public int[] mostOutside(SteeredWords words) {
+        int[] bySpace = new int[WordKeys.SPACES];
+        bySpace[0] = Arrays.stream(counts.of(server, otherRanks)).max().orElse(0);
+        return bySpace;
+      }
+    };
   }
 
   /** Picks words out of a tally by rank. One too rare to be counted has a count of 0. */

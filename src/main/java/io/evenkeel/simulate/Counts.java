@@ -43,11 +43,15 @@ final class Counts {
     return byServer[server][Texts.EVERY];
   }
 
+  int of(int server, int rank) {
+    return rank < Texts.COUNTED ? byServer[server][rank] : 0;
+  }
+
   /** One server's counts of these ranks. */
   int[] of(int server, int[] ranks) {
     int[] counts = new int[ranks.length];
     for (int i = 0; i < ranks.length; i++) {
-      counts[i] = ranks[i] < Texts.COUNTED ? byServer[server][ranks[i]] : 0;
+      counts[i] = of(server, ranks[i]);
     }
     return counts;
   }

@@ -2,9 +2,13 @@ package io.evenkeel.simulate;
 
 import com.carrotsearch.hppc.IntIntHashMap;
 import com.carrotsearch.hppc.IntLongHashMap;
+import com.carrotsearch.hppc.IntObjectHashMap;
+import io.evenkeel.placement.limits.Claim;
+import io.evenkeel.placement.limits.Ledger;
 import io.evenkeel.placement.moves.Movable;
 import io.evenkeel.placement.moves.Planner;
 import io.evenkeel.placement.rule.Report;
+import io.evenkeel.store.Owner;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,7 +43,17 @@ final class GroupRun implements Planner.Stock<GroupRun.Entry> {
 
   private final World world;
   private final List<Effect> inFlight = new ArrayList<>();
+  private final List<Ledger> ledgers;
+  private final List<Runnable> onLanding = new ArrayList<>();
   private final IntIntHashMap leavingFrom = new IntIntHashMap();
+
+  /** The owners of the listings whose moves have not passed. */
+  private final IntObjectHashMap<Owner> passing = new IntObjectHashMap<>();
+
+  /** When each generation after the one that has passed was published. */
+  private final Deque<Long> publishedAtNanos = new ArrayDeque<>();
+
+  private final List<Runnable> toTell = new ArrayList<>();
   private final IntLongHashMap movedAtNanos = new IntLongHashMap();
   private long logged;
   private long landed;
@@ -48,7 +62,8 @@ final class GroupRun implements Planner.Stock<GroupRun.Entry> {
   private long nowNanos;
   private int cursor;
 
-  GroupRun(World world, int id) {
+  GroupRun(World world, List<Ledger> ledgers, int id) {
+    this.ledgers = ledgers;
     this.world = world;
     this.id = id;
     shelf = world.shelves().get(id);
@@ -63,9 +78,36 @@ final class GroupRun implements Planner.Stock<GroupRun.Entry> {
     return generation + 1;
   }
 
-  /** Where the next write goes in the log, and the generation that any move of it awaits. */
-  Report.Progress next() {
-    return new Report.Progress(logged + 1, isMoving() ? generation + 1 : 0);
+  long nextPosition() {
+    return logged + 1;
+  }
+
+  /** The newest generation that was published by then, which has passed from now on. */
+  long pass(long nanos) {
+    while (!publishedAtNanos.isEmpty() && publishedAtNanos.getFirst() <= nanos) {
+      publishedAtNanos.removeFirst();
+    }
+    passing.removeAll((_, owner) -> hasPassed(owner.generation()));
+    return generation - publishedAtNanos.size();
+  }
+
+  boolean hasPassed(long moveGeneration) {
+    return moveGeneration <= generation - publishedAtNanos.size();
+  }
+
+  Owner ownerOf(int at) {
+    return passing.containsKey(at) ? passing.get(at) : Owner.of(shelf.owner(at));
+  }
+
+  /** Runs the task when what has been logged so far reaches the counts. */
+  void onLanding(Runnable task) {
+    onLanding.add(task);
+  }
+
+  /** Tells the ledgers of what has landed. Groups must take turns at this. */
+  void tellLedgers() {
+    toTell.forEach(Runnable::run);
+    toTell.clear();
   }
 
   boolean isMoving() {
@@ -86,12 +128,15 @@ final class GroupRun implements Planner.Stock<GroupRun.Entry> {
     inFlight.forEach(effect -> world.counts().add(effect.server, effect.ranks, effect.amount));
     inFlight.clear();
     landed = logged;
+    toTell.addAll(onLanding);
+    onLanding.clear();
   }
 
   void startMoves(List<Planner.Planned<Entry>> batch, long visibleAtNanos) {
     for (var move : batch) {
       int at = move.listing().at();
       leavingFrom.put(at, shelf.owner(at));
+      passing.put(at, ownerOf(at).movedTo(move.target(), generation + 1));
       movedAtNanos.put(at, visibleAtNanos);
       movedAgain += shelf.move(at, move.target()) ? 1 : 0;
     }
@@ -109,11 +154,22 @@ final class GroupRun implements Planner.Stock<GroupRun.Entry> {
           int[] ranks = world.ranksOf(shelf, move.key);
           world.counts().add(move.value, ranks, -1);
           world.counts().add(shelf.owner(move.key), ranks, 1);
+          Claim arrival = Claim.gaining(Texts.hashesOf(ranks));
+          tellOfMove(shelf.owner(move.key), arrival);
+          tellOfMove(move.value, Claim.losing(arrival.gained()));
         }
       }
       leavingFrom.release();
       movedAtNanos.removeAll((_, then) -> nanos - then >= SETTLING_NANOS);
       generation++;
+      publishedAtNanos.add(publishAtNanos);
+    }
+  }
+
+  private void tellOfMove(int server, Claim counted) {
+    long next = nextGeneration();
+    if (!ledgers.isEmpty()) {
+      toTell.add(() -> ledgers.get(server).moved(counted, id, next));
     }
   }
 

@@ -1,16 +1,20 @@
 package io.evenkeel.simulate;
 
+import io.evenkeel.placement.limits.Claim;
+import io.evenkeel.placement.limits.Ledger;
 import io.evenkeel.placement.moves.Planner;
-import io.evenkeel.placement.rule.Gate;
+import io.evenkeel.placement.rule.Choice;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.rule.Report;
 import io.evenkeel.placement.rule.WordChange;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.News;
 import io.evenkeel.placement.steering.Sketch;
+import io.evenkeel.store.Owner;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -24,15 +28,14 @@ final class Leader {
   /**
    * What every leader is told at the start of a round.
    *
-   * @param means those of a census taken just now, or of the last one
-   * @param reports by server, or empty if none are due
+   * @param means those of a census taken just now
+   * @param reports by server, or empty under hashing
    * @param mostWrites how many writes a group can take in the round
    */
   record Briefing(
       long nowNanos,
       long publicationNanos,
       Means means,
-      boolean censusTaken,
       Report[] reports,
       int mostWrites,
       boolean pressed,
@@ -51,6 +54,7 @@ final class Leader {
   /** A group that it leads. */
   record Duty(GroupRun group, Roster roster) {}
 
+  final int id;
   final List<Duty> duties = new ArrayList<>();
   final Loads loads;
   long written;
@@ -58,19 +62,24 @@ final class Leader {
   long longestWaitNanos;
 
   private final World world;
+  private final List<Ledger> ledgers;
+  private final Map<GroupRun, List<Planner.Planned<GroupRun.Entry>>> planned =
+      new LinkedHashMap<>();
   private final Method method;
-  private final Gate gate;
+  private final Choice choice;
   private final SplittableRandom random;
   private final Map<Integer, Planner<GroupRun.Entry>> planners = new HashMap<>();
   private List<Integer> watched = List.of();
   private Notes notes = new Notes();
 
-  Leader(int id, World world, Method method, SplittableRandom random) {
+  Leader(int id, World world, List<Ledger> ledgers, Method method, SplittableRandom random) {
     this.world = world;
+    this.ledgers = ledgers;
     this.method = method;
     this.random = random;
+    this.id = id;
     loads = new Loads(id);
-    gate = new Gate(loads);
+    choice = new Choice(loads);
   }
 
   void watch(List<Integer> servers, int upServers, boolean healthy) {
@@ -78,36 +87,48 @@ final class Leader {
     loads.watch(servers, upServers, healthy && method == Method.EVENKEEL);
   }
 
-  /** Does a round's duties. */
-  void work(Briefing briefing, Notes shared) {
+  /** Decides a round's writes. With claims, leaders must take turns at this. */
+  void write(Briefing briefing, Notes shared) {
     notes = shared;
-    if (method != Method.HASHING) {
-      listen(briefing);
-    }
     // As on a real server, the group that has gone longest without a write is tried first.
     duties.sort(Comparator.comparingLong(duty -> duty.group().wroteAtNanos));
+    duties.forEach(duty -> write(duty.group(), duty.roster().sortedCandidates(), briefing));
+  }
+
+  void planMoves(Briefing briefing) {
     for (Duty duty : duties) {
-      GroupRun group = duty.group();
-      int[] candidates = duty.roster().sortedCandidates();
-      write(group, candidates, briefing);
-      if (!group.isMoving()) {
-        group.startMoves(
-            plan(duty, candidates, briefing), briefing.nowNanos() + briefing.publicationNanos());
+      if (!duty.group().isMoving()) {
+        planned.put(duty.group(), plan(duty, duty.roster().sortedCandidates(), briefing));
       }
     }
   }
 
-  private void listen(Briefing briefing) {
-    if (briefing.censusTaken()) {
-      loads.steer(briefing.means());
-    }
-    if (briefing.reports().length > 0) {
-      watched.forEach(server -> loads.take(briefing.reports()[server]));
-    }
-    if (briefing.censusTaken()) {
-      loads.censusTaken(); // The means are of the same instant as these reports.
-      loads.steer(briefing.means());
-    }
+  /** Starts the planned moves that their targets have room for. Leaders must take turns at this. */
+  void startMoves(Briefing briefing) {
+    planned.forEach(
+        (group, batch) -> {
+          var granted = new ArrayList<Planner.Planned<GroupRun.Entry>>();
+          for (var move : batch) {
+            Claim claim = Claim.gaining(move.listing().words());
+            if (claim(group, Map.of(move.target(), claim), group.nextGeneration())) {
+              granted.add(move);
+            }
+          }
+
+          if (granted.isEmpty() && !batch.isEmpty()) {
+            loads.abandonMoves(group.id);
+          }
+          group.startMoves(granted, briefing.nowNanos() + briefing.publicationNanos());
+        });
+    planned.clear();
+  }
+
+  /** Takes a round's census and reports, which are of the same instant. */
+  void listen(Briefing briefing) {
+    loads.steer(briefing.means());
+    watched.forEach(server -> loads.take(briefing.reports()[server]));
+    loads.censusTaken();
+    loads.steer(briefing.means());
   }
 
   private List<Planner.Planned<GroupRun.Entry>> plan(
@@ -115,7 +136,7 @@ final class Leader {
     GroupRun group = duty.group();
     Roster roster = duty.roster();
     long now = briefing.nowNanos();
-    var planner = planners.computeIfAbsent(group.id, id -> new Planner<>(loads, gate, id, now));
+    var planner = planners.computeIfAbsent(group.id, _ -> new Planner<>(loads, group.id, now));
     if (briefing.pressed()) {
       planner.hurry();
     }
@@ -182,12 +203,9 @@ final class Leader {
   private boolean add(GroupRun group, int kind, int[] candidates, Briefing briefing) {
     Shelf shelf = group.shelf;
     int[] ranks = world.texts().ranks(shelf.number(shelf.size()), kind);
-    var at = new Report.Progress(group.next().position(), 0);
-    int owner =
-        method == Method.HASHING
-            ? anyOf(candidates)
-            : gate.place(group.id, at, candidates, WordChange.adding(Texts.hashesOf(ranks)));
-    if (owner == Gate.WAIT) {
+    var listing = WordChange.adding(Texts.hashesOf(ranks));
+    int owner = method == Method.HASHING ? anyOf(candidates) : choice.best(candidates, listing);
+    if (!admit(group, Owner.of(owner), listing)) {
       return false;
     }
     if (method == Method.ROUTERS_CHOOSE) {
@@ -203,7 +221,7 @@ final class Leader {
   private boolean edit(GroupRun group, int at, boolean special, Briefing briefing) {
     if (special && group.shelf.kind(at) == Texts.PLAIN) {
       int[] added = {Texts.RISING_WORD};
-      if (!admit(group, at, WordChange.editing(Texts.hashesOf(added), NO_WORDS))) {
+      if (!admit(group, group.ownerOf(at), WordChange.editing(Texts.hashesOf(added), NO_WORDS))) {
         return false;
       }
       group.log(group.serverOf(at), added, 1);
@@ -215,7 +233,7 @@ final class Leader {
 
   private boolean delete(GroupRun group, int at) {
     int[] ranks = world.ranksOf(group.shelf, at);
-    if (!admit(group, at, WordChange.removing(Texts.hashesOf(ranks)))) {
+    if (!admit(group, group.ownerOf(at), WordChange.removing(Texts.hashesOf(ranks)))) {
       return false;
     }
     group.log(group.serverOf(at), ranks, -1);
@@ -223,9 +241,37 @@ final class Leader {
     return true;
   }
 
-  private boolean admit(GroupRun group, int at, WordChange change) {
-    return method == Method.HASHING
-        || gate.admit(group.id, group.next(), group.serverOf(at), group.shelf.owner(at), change);
+  private boolean admit(GroupRun group, Owner owner, WordChange change) {
+    if (method == Method.HASHING) {
+      return true;
+    }
+    Map<Integer, Claim> claims = change.claims(owner, group.hasPassed(owner.generation()));
+    if (!claim(group, claims, owner.generation())) {
+      return false;
+    }
+    loads.note(change);
+    loads.logged(
+        loads.charge(group.id, owner.server(), change),
+        new Report.Progress(group.nextPosition(), owner.generation()));
+    return true;
+  }
+
+  /** Takes all the room or none. */
+  private boolean claim(GroupRun group, Map<Integer, Claim> claims, long generation) {
+    var granted = new HashMap<Integer, Claim>();
+    for (var each : claims.entrySet()) {
+      if (loads.binds(each.getKey())) {
+        if (ledgers.get(each.getKey()).claim(each.getValue()).isPresent()) {
+          granted.forEach((server, claim) -> ledgers.get(server).cancel(claim));
+          return false;
+        }
+        granted.put(each.getKey(), each.getValue());
+      }
+    }
+    granted.forEach(
+        (server, claim) ->
+            group.onLanding(() -> ledgers.get(server).landed(claim, group.id, generation)));
+    return true;
   }
 
   /** A listing on such a server and of such a kind, or -1 if a few thousand tries find none. */

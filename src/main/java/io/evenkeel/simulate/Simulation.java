@@ -3,6 +3,7 @@ package io.evenkeel.simulate;
 import static java.util.stream.Collectors.joining;
 
 import io.evenkeel.map.Publications;
+import io.evenkeel.placement.limits.Ledger;
 import io.evenkeel.placement.rule.Report;
 import io.evenkeel.placement.rule.Watch;
 import io.evenkeel.placement.steering.News;
@@ -39,7 +40,7 @@ final class Simulation {
   /** Leaders work in this many runs, in parallel. Each run fills one sketch. */
   private static final int SUBTREES = 24;
 
-  /** A census comes at most this often, and so do rounds in a large cluster, to save time here. */
+  /** The list is revised at most this often, and so are rounds in a large cluster. */
   private static final long CENSUS_NANOS = Duration.ofMillis(200).toNanos();
 
   private static final long SMALL_ROUND_NANOS = Duration.ofMillis(25).toNanos();
@@ -56,6 +57,10 @@ final class Simulation {
   private final CensusModel census;
   private final List<GroupRun> groups;
   private final List<Leader> leaders = new ArrayList<>();
+
+  /** By server, or empty under a method that makes no claims. */
+  private final List<Ledger> ledgers = new ArrayList<>();
+
   private final List<Double> ratios = new ArrayList<>();
   private final Set<Integer> fillingTicks = new HashSet<>();
   private final long roundNanos;
@@ -63,6 +68,7 @@ final class Simulation {
   private Tally truth;
   private News news = News.NONE;
   private int tick;
+  private int rounds;
   private long busyUntilNanos;
   private int tracked;
   private int risingSteeredAt = -1;
@@ -73,7 +79,9 @@ final class Simulation {
     random = new SplittableRandom(world.seed());
     membership = new Membership(world.map(), world.shelves(), random.split());
     groups =
-        IntStream.range(0, world.shelves().size()).mapToObj(id -> new GroupRun(world, id)).toList();
+        IntStream.range(0, world.shelves().size())
+            .mapToObj(id -> new GroupRun(world, ledgers, id))
+            .toList();
     roundNanos = isSmall() ? SMALL_ROUND_NANOS : CENSUS_NANOS;
     census = new CensusModel(world.counts());
     truth = world.counts().tally(membership.up());
@@ -118,7 +126,10 @@ final class Simulation {
     membership.step(tick, group -> groups.get(group).isMoving());
     world.counts().growTo(membership.servers());
     while (leaders.size() < membership.servers()) {
-      leaders.add(new Leader(leaders.size(), world, method, random.split()));
+      if (method == Method.EVENKEEL) {
+        ledgers.add(new Ledger(census.countsOn(leaders.size())));
+      }
+      leaders.add(new Leader(leaders.size(), world, ledgers, method, random.split()));
     }
     truth = world.counts().tally(membership.up());
     membership.endFillings(
@@ -140,6 +151,7 @@ final class Simulation {
       }
       long landedAt = now;
       groups.parallelStream().forEach(group -> group.advanceTo(landedAt));
+      groups.forEach(GroupRun::tellLedgers);
       truth = world.counts().tally(membership.up());
       observe();
     }
@@ -174,8 +186,12 @@ final class Simulation {
   private void assignDuties() {
     leaders.forEach(leader -> leader.duties.clear());
     var watchers = Stream.generate(HashSet<Integer>::new).limit(leaders.size()).toList();
+    var nearLoss = new HashSet<Integer>();
     for (GroupRun group : groups) {
       Roster roster = membership.rosters.get(group.id);
+      if (!membership.hasAllCopies(roster)) {
+        roster.servers().forEach(nearLoss::add);
+      }
       if (!roster.candidates.isEmpty()) {
         int leader = roster.candidates.getFirst();
         leaders.get(leader).duties.add(new Leader.Duty(group, roster));
@@ -194,8 +210,8 @@ final class Simulation {
               .distinct()
               .sorted()
               .toList();
-      boolean whole = led.stream().allMatch(membership::hasAllCopies);
-      leader.loads.leading(Watch.ledPart(led.size(), groups.size(), up.size()));
+      boolean whole = !nearLoss.contains(leader.id);
+
       leader.watch(Watch.coversAll(up.size()) ? up : partners, up.size(), whole && !filling);
     }
   }
@@ -225,11 +241,17 @@ final class Simulation {
 
   private Leader.Briefing brief(long nowNanos, boolean pressed, boolean sketches) {
     boolean steers = method != Method.HASHING;
-    boolean counts = steers && nowNanos % CENSUS_NANOS == 0;
-    if (counts) {
-      boolean due = !sketches || tick % REVISED_EVERY_TICKS == 0 || (pressed && isSmall());
+
+    if (steers) {
+      boolean due =
+          !sketches || tick % REVISED_EVERY_TICKS == 0 || (pressed && nowNanos % CENSUS_NANOS == 0);
       census.take(truth, news, method == Method.FIXED_LIST, due, nowNanos);
       news = News.NONE;
+      long searchedNanos = nowNanos - Publications.namedWithin(membership.servers()).toNanos();
+      long[] passed = groups.stream().mapToLong(group -> group.pass(searchedNanos)).toArray();
+      if (!ledgers.isEmpty()) {
+        census.deal(ledgers, membership.up(), id -> leaders.get(id).loads.isPromised(), passed);
+      }
       if (risingSteeredAt < 0
           && census.means().words().slotOf(Texts.hashOf(Texts.RISING_WORD)) >= 0) {
         risingSteeredAt = (int) Math.ceilDiv(nowNanos, TICK_NANOS);
@@ -242,7 +264,6 @@ final class Simulation {
         nowNanos,
         roundNanos + Publications.gap(membership.servers()).toNanos(),
         census.means(),
-        counts,
         steers ? census.reports(leadersOf, included) : new Report[0],
         (int) perGroup,
         pressed,
@@ -250,15 +271,25 @@ final class Simulation {
   }
 
   private void work(Leader.Briefing briefing) {
+    if (method != Method.HASHING) {
+      leaders.parallelStream().forEach(leader -> leader.listen(briefing));
+    }
+    // Claims are answered in the order in which they are made, which a seed must decide.
+    IntStream runs = IntStream.range(0, SUBTREES).map(run -> (run + rounds) % SUBTREES);
     List<News> parts =
-        IntStream.range(0, SUBTREES).parallel().mapToObj(first -> work(briefing, first)).toList();
+        (ledgers.isEmpty() ? runs.parallel() : runs)
+            .mapToObj(first -> write(briefing, first))
+            .toList();
     news = parts.stream().reduce(news, News::merge);
+    leaders.parallelStream().forEach(leader -> leader.planMoves(briefing));
+    leaders.forEach(leader -> leader.startMoves(briefing));
+    rounds++;
   }
 
-  private News work(Leader.Briefing briefing, int first) {
+  private News write(Leader.Briefing briefing, int first) {
     var notes = new Leader.Notes();
     for (int server = first; server < leaders.size(); server += SUBTREES) {
-      leaders.get(server).work(briefing, notes);
+      leaders.get(server).write(briefing, notes);
     }
     return notes.news();
   }

@@ -9,7 +9,7 @@ final class ReluctantPlacer implements Placer {
 
   @Override
   public int admit(Write write) {
-    String id = write.op().id();
+    String id = write.step().op().id();
     boolean waits = id.startsWith("held") || (id.startsWith("reluctant") && attempts++ % 3 == 0);
     return waits ? WAIT : BY_HASH.admit(write);
   }

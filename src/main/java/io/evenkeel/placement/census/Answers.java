@@ -18,8 +18,10 @@ import io.evenkeel.placement.census.Questions.Names;
 import io.evenkeel.placement.census.Questions.Poll;
 import io.evenkeel.placement.census.Questions.Polled;
 import io.evenkeel.placement.census.Questions.Steer;
+import io.evenkeel.placement.claims.Desk;
 import io.evenkeel.placement.counts.ShareCounter;
 import io.evenkeel.placement.counts.WordCounts;
+import io.evenkeel.placement.limits.Stake;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
@@ -62,6 +64,7 @@ public final class Answers {
   private final MapSource maps;
   private final Loads loads;
   private final ShareCounter counter;
+  private final Desk desk;
   private final Leading leading;
   private final Listener listener;
   private final History history = new History();
@@ -74,6 +77,7 @@ public final class Answers {
       MapSource maps,
       Loads loads,
       ShareCounter counter,
+      Desk desk,
       Leading leading,
       Listener listener) {
     this.self = self;
@@ -81,6 +85,7 @@ public final class Answers {
     this.maps = maps;
     this.loads = loads;
     this.counter = counter;
+    this.desk = desk;
     this.leading = leading;
     this.listener = listener;
     steeredAtNanos = loop.nowNanos() - Duration.ofDays(365).toNanos();
@@ -90,7 +95,7 @@ public final class Answers {
     tree.register(Poll.class, loop, poll -> completedFuture(poll(poll)), Polled::merge);
     tree.register(Steer.class, loop, steer -> completedFuture(steer(steer)), Boolean::logicalAnd);
     tree.register(Describe.class, loop, _ -> completedFuture(describe()), Description::merge);
-    tree.register(Count.class, loop, count -> whenExact(_ -> count(count)), Counted::merge);
+    tree.register(Count.class, loop, this::countOnceMapHasCome, Counted::merge);
     tree.register(
         CountEach.class,
         loop,
@@ -117,6 +122,11 @@ public final class Answers {
             });
   }
 
+  private CompletableFuture<Counted> countOnceMapHasCome(Count count) {
+    return maps.atLeast(count.mapVersion())
+        .thenComposeAsync(_ -> whenExact(_ -> count(count)), loop);
+  }
+
   private Polled poll(Poll poll) {
     Means means = loads.means();
     boolean otherList = poll.listId() != means.words().id();
@@ -132,6 +142,7 @@ public final class Answers {
       return false;
     }
     unlevelable = new Names(steer.unlevelable());
+    desk.take(steer.deal(), words);
     loads.steer(
         Means.of(words, steer.means(), CensusTaker.pinnedIn(maps.current()))
             .withUnlevelable(steer.unlevelable().keySet()));
@@ -155,14 +166,22 @@ public final class Answers {
     if (words == null) {
       throw new IllegalStateException("this server has another list");
     }
-    if (count.census()) {
-      loads.censusTaken();
-    }
     ClusterMap map = maps.current();
+    ClusterMap asOf = maps.at(count.mapVersion());
+    counter.mapChanged(map);
+    Stake stake = Stake.NONE;
+    if (count.round() != 0) {
+      if (asOf == null) {
+        throw new IllegalStateException("the census's map is out of date");
+      }
+      loads.censusTaken();
+      stake = desk.stake(count.round(), words, asOf);
+    }
     boolean up = self < map.servers().size() && map.server(self).state() == ServerInfo.State.UP;
-    int[] counts = counter.counts().counts(words);
+    int[] counts = desk.countsAsOf(words, asOf == null ? map : asOf);
     return new Counted(
         up ? Tally.of(self, counts) : Tally.NONE,
+        up ? stake : Stake.NONE,
         leading.moved().getAsLong(),
         leading.waited().getAsLong(),
         up && map.server(self).filling() ? Map.of(self, counts[SteeredWords.TOTAL]) : Map.of());

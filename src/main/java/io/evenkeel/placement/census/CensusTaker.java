@@ -17,6 +17,7 @@ import io.evenkeel.placement.census.Questions.Poll;
 import io.evenkeel.placement.census.Questions.Polled;
 import io.evenkeel.placement.census.Questions.Revision;
 import io.evenkeel.placement.census.Questions.Steer;
+import io.evenkeel.placement.limits.Dealer;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.placement.steering.Tally;
@@ -27,6 +28,9 @@ import io.evenkeel.schema.Schema;
 import io.evenkeel.tree.Question;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -38,13 +42,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The root's duty. Every second it polls the servers for news, which costs them little. When enough
- * has changed it counts the words, spreads the revised list and its means, and ends fillings.
+ * has changed it counts the words, spreads the revised list, its means and a new deal, and ends
+ * fillings. While claims are waiting for room, one census follows another.
  */
 public final class CensusTaker {
   private static final Logger LOG = LoggerFactory.getLogger(CensusTaker.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Duration PERIOD = Duration.ofSeconds(1);
-  private static final Duration HURRIED = Duration.ofMillis(100);
+
+  /** A poll brings sketches and changes the list, which costs more than a count. */
+  private static final long POLL_GAP_NANOS = Duration.ofMillis(100).toNanos();
 
   /** The words are counted once one listing in this many has changed, and this often anyway. */
   private static final int CHANGED_ONE_IN = 200;
@@ -68,6 +75,11 @@ public final class CensusTaker {
   private long changes;
   private long listings;
   private long countedAtNanos;
+  private long polledAtNanos;
+  private long round;
+
+  /** The newest map before which no search names one. */
+  private ClusterMap searched = ClusterMap.EMPTY;
 
   public CensusTaker(
       Loop loop, Tree tree, MapSource maps, CoordinatorClient coordinators, Network network) {
@@ -90,10 +102,20 @@ public final class CensusTaker {
 
   public void start() {
     network.listen(HurryCensus.class, loop, (_, _) -> hurried());
-    loop.execute(this::take);
+    maps.subscribe(
+        loop,
+        map ->
+            loop.schedule(
+                Publications.namedWithin(map.servers().size()),
+                () -> searched = map.version() > searched.version() ? map : searched));
+    loop.execute(
+        () -> {
+          round = loop.random().nextLong(1, 1L << 62);
+          take();
+        });
   }
 
-  /** Asks the root for a census soon, because writes are waiting. Any thread may call it. */
+  /** Asks the root for a census soon, because claims are waiting. Any thread may call it. */
   public void hurry() {
     long now = loop.nowNanos();
     long last = askedAtNanos.get();
@@ -106,7 +128,7 @@ public final class CensusTaker {
   }
 
   private Duration leastGap() {
-    return HURRIED.plus(Publications.gap(maps.current().servers().size()));
+    return Publications.gap(maps.current().servers().size());
   }
 
   private void hurried() {
@@ -126,7 +148,10 @@ public final class CensusTaker {
     list = tree.isRoot() ? list : null;
     WordList current = list;
     CompletableFuture<?> done;
-    if (current != null) {
+    if (current != null && writesWait && loop.nowNanos() - polledAtNanos < POLL_GAP_NANOS) {
+      done = count(current, Polled.NOTHING);
+    } else if (current != null) {
+      polledAtNanos = loop.nowNanos();
       done = ask(new Poll(current.words().id()), polled -> countIfDue(current, polled, writesWait));
     } else {
       done = tree.isRoot() ? ask(new Describe(), this::inherit) : completedFuture(null);
@@ -153,42 +178,64 @@ public final class CensusTaker {
   private CompletableFuture<Void> countIfDue(WordList current, Polled polled, boolean writesWait) {
     ClusterMap map = maps.current();
     Set<Long> pinned = pinnedIn(map);
-    boolean urgent = current.hear(polled.news(), pinned, loop.nowNanos());
-    urgent |= writesWait && !polled.news().common().isEmpty();
+    boolean urgent = current.hear(polled.news(), pinned, loop.nowNanos()) || writesWait;
     changes += polled.news().changes();
     if (!urgent
         && changes * CHANGED_ONE_IN <= listings
         && loop.nowNanos() - countedAtNanos < COUNT_EVERY_NANOS
         && !polled.otherList()
         && polled.stuck().isEmpty()
+        && stuck.unlevelable().isEmpty()
         && map.servers().stream().noneMatch(ServerInfo::fillsNow)) {
       return completedFuture(null);
     }
+    return count(current, polled);
+  }
+
+  private CompletableFuture<Void> count(WordList current, Polled polled) {
     changes = 0;
     countedAtNanos = loop.nowNanos();
+    ClusterMap map = maps.current();
     SteeredWords shared = polled.otherList() ? SteeredWords.NONE : current.words();
-    SteeredWords counted = current.withNewcomers(polled.news(), pinned);
+    SteeredWords counted = current.withNewcomers(polled.news(), pinnedIn(map));
+    long version = (searched.laidOut() ? searched : map).version();
     return ask(
-        new Count(Revision.between(shared, counted), true),
-        answer -> {
-          Tally tally = answer.tally();
-          if (tally.servers() == 0) {
-            return completedFuture(null);
-          }
-          listings = tally.sums()[SteeredWords.TOTAL];
-          float worst = (float) tally.worstRatio(tally.tracked(counted.hashes(), pinned));
-          endFillings(answer, worst);
-          Means means = current.update(counted, tally, pinned);
-          Revision revision = Revision.between(shared, means.words());
-          return stuck
-              .review(polled.stuck(), counted, tally, means.floors(), map)
-              .thenCompose(
-                  _ ->
-                      ask(
-                          new Steer(
-                              revision, means.bySlot(), stuck.unlevelable(), worst, answer.moved()),
-                          _ -> completedFuture(null)));
-        });
+        new Count(Revision.between(shared, counted), version, ++round),
+        answer ->
+            answer.tally().servers() == 0
+                ? completedFuture(null)
+                : steer(current, shared, counted, answer, polled.stuck()));
+  }
+
+  private CompletableFuture<Void> steer(
+      WordList current,
+      SteeredWords shared,
+      SteeredWords counted,
+      Counted answer,
+      List<Long> stuckWords) {
+    ClusterMap map = maps.current();
+    Set<Long> pinned = pinnedIn(map);
+    Tally tally = answer.tally();
+    listings = tally.sums()[SteeredWords.TOTAL];
+    float worst = (float) tally.worstRatio(tally.tracked(counted.hashes(), pinned));
+    endFillings(answer, worst);
+    Means means = current.update(counted, tally, pinned);
+    Map<Long, String> unlevelable = stuck.unlevelable();
+    var dealer =
+        new Dealer(answer.stake(), counted, means.withUnlevelable(unlevelable.keySet()), round);
+    var steer =
+        new Steer(
+            Revision.between(shared, means.words()),
+            means.bySlot(),
+            dealer.deal(),
+            unlevelable,
+            worst,
+            answer.moved());
+    var suspects = new ArrayList<>(stuckWords);
+    if (!suspects.isEmpty()) {
+      suspects.addAll(dealer.floorHolders());
+    }
+    return ask(steer, _ -> stuck.review(suspects, counted, tally, means.floors(), map));
   }
 
   /** Asks all servers and, if any answers, goes on with the answer on the loop. */

@@ -1,6 +1,6 @@
 package io.evenkeel.placement.census;
 
-import io.evenkeel.placement.rule.Gate;
+import io.evenkeel.placement.limits.Deal;
 import io.evenkeel.placement.steering.Means;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,7 +55,7 @@ public final class Fills {
 
     boolean isOver(double share, double worstRatio, boolean groupsChanging, long nowNanos) {
       boolean filling = total.isClosing(FULL_SHARE - share, groupsChanging, nowNanos);
-      boolean levelling = words.isClosing(worstRatio - Gate.LIMIT, groupsChanging, nowNanos);
+      boolean levelling = words.isClosing(worstRatio - Deal.LIMIT, groupsChanging, nowNanos);
       return !filling && !levelling;
     }
   }

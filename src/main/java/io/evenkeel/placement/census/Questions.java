@@ -1,5 +1,7 @@
 package io.evenkeel.placement.census;
 
+import io.evenkeel.placement.limits.Deal;
+import io.evenkeel.placement.limits.Stake;
 import io.evenkeel.placement.steering.News;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.placement.steering.Tally;
@@ -42,6 +44,8 @@ public final class Questions {
    * @param stuck the words that have held up a write for long
    */
   record Polled(News news, boolean otherList, List<Long> stuck) {
+    static final Polled NOTHING = new Polled(News.NONE, false, List.of());
+
     Polled merge(Polled other) {
       return new Polled(
           news.merge(other.news),
@@ -51,11 +55,11 @@ public final class Questions {
   }
 
   /**
-   * Counts words.
+   * Counts words, as a search that names that map version finds them.
    *
-   * @param census whether new means will follow from it
+   * @param round the census's number, or 0 if no new means or deal will follow
    */
-  public record Count(Revision words, boolean census) implements Question<Counted> {
+  public record Count(Revision words, long mapVersion, long round) implements Question<Counted> {
     @Override
     public boolean bulky() {
       return true;
@@ -68,10 +72,12 @@ public final class Questions {
    * @param waited how many writes have waited for balance
    * @param filling how many listings each filling server serves
    */
-  public record Counted(Tally tally, long moved, long waited, Map<Integer, Integer> filling) {
+  public record Counted(
+      Tally tally, Stake stake, long moved, long waited, Map<Integer, Integer> filling) {
     Counted merge(Counted other) {
       return new Counted(
           tally.merge(other.tally),
+          stake.merge(other.stake),
           moved + other.moved,
           waited + other.waited,
           union(filling, other.filling));
@@ -79,12 +85,17 @@ public final class Questions {
   }
 
   /**
-   * Spreads the list and its means.
+   * Spreads the list, its means and the deal.
    *
    * @param unlevelable the text of each word that no move can level, by its hash
    */
   record Steer(
-      Revision words, float[] means, Map<Long, String> unlevelable, float worstRatio, long moved)
+      Revision words,
+      float[] means,
+      Deal deal,
+      Map<Long, String> unlevelable,
+      float worstRatio,
+      long moved)
       implements Question<Boolean> {
     @Override
     public boolean bulky() {

@@ -7,7 +7,8 @@ import io.evenkeel.placement.census.Questions.CountGroups;
 import io.evenkeel.placement.census.Questions.CountsBy;
 import io.evenkeel.placement.census.Questions.Name;
 import io.evenkeel.placement.census.Questions.Names;
-import io.evenkeel.placement.rule.Gate;
+import io.evenkeel.placement.limits.Deal;
+import io.evenkeel.placement.limits.Dealer;
 import io.evenkeel.placement.steering.Floors;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.Spread;
@@ -78,11 +79,12 @@ final class StuckWords {
                 int slot = list.slotOf(words[i]);
                 double floor =
                     pinned.contains(words[i]) ? Means.FLOOR : floors.trackedFrom(words[i]);
-                double limit =
-                    Gate.limitAt((float) Math.max(tally.mean(slot), Gate.FLOOR_MARGIN * floor));
+                int limit =
+                    Deal.capAt(
+                        Math.max(
+                            tally.mean(slot), Math.max(Means.FLOOR, Dealer.FLOOR_PART * floor)));
                 boolean stillOver = unlevelable.containsKey(words[i]) && tally.max()[slot] > limit;
-                if (stillOver
-                    || !Spread.fits(holdings(counts, i, map), (int) limit - WORKING_ROOM)) {
+                if (stillOver || !Spread.fits(holdings(counts, i, map), limit - WORKING_ROOM)) {
                   found.put(words[i], names.of(words[i]));
                 }
               }

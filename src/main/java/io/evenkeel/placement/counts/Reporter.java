@@ -10,8 +10,6 @@ import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.Network;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,10 +43,8 @@ public final class Reporter {
    * @param report null if the server cannot help to keep the promise now, because it is counting
    *     its words again or its moves are not being published
    * @param pressed whether some leader's writes are waiting
-   * @param nanosPerSearch see {@link Shedding}
    */
-  public record Update(int server, @Nullable Report report, boolean pressed, float nanosPerSearch)
-      implements Message {
+  public record Update(int server, @Nullable Report report, boolean pressed) implements Message {
     @Override
     public boolean bulky() {
       return true;
@@ -60,26 +56,21 @@ public final class Reporter {
   private final Network network;
   private final ShareCounter counter;
   private final Supplier<Means> means;
-  private final Shedding shedding;
-  private final List<Integer> leaders = new ArrayList<>();
+
+  private List<Integer> leaders = List.of();
   private List<Address> watchers = List.of();
   private long sentAtNanos;
   private long pressedAtNanos;
   private long changesSent;
   private boolean sentCounts;
   private volatile boolean canWait;
-  private int sent;
+
   private Loop.@Nullable Timer timer;
   private long dueNanos;
 
   public Reporter(
-      int self,
-      Loop loop,
-      Network network,
-      ShareCounter counter,
-      Supplier<Means> means,
-      Shedding shedding) {
-    this.shedding = shedding;
+      int self, Loop loop, Network network, ShareCounter counter, Supplier<Means> means) {
+
     this.self = self;
     this.loop = loop;
     this.network = network;
@@ -105,8 +96,7 @@ public final class Reporter {
     List<Address> next = watch.watchers().stream().map(id -> map.server(id).address()).toList();
     if (!next.equals(watchers) || !watch.leaders().equals(leaders)) {
       watchers = next;
-      leaders.clear();
-      leaders.addAll(watch.leaders());
+      leaders = watch.leaders();
       sendSoon();
     }
   }
@@ -159,9 +149,7 @@ public final class Reporter {
       return;
     }
     sentCounts = counter.exact().isDone() && !counter.movesAreStalled();
-    var update =
-        new Update(self, sentCounts ? report() : null, isPressed(), shedding.nanosPerSearch());
-
+    var update = new Update(self, sentCounts ? report() : null, isPressed());
     watchers.forEach(watcher -> network.send(watcher, update));
     sentAtNanos = loop.nowNanos();
     changesSent = counter.changes();
@@ -169,18 +157,8 @@ public final class Reporter {
   }
 
   private Report report() {
-    Means now = means.get();
-    var turns = new ArrayList<>(leaders);
-    Collections.rotate(turns, self + sent++);
-    WordCounts counts = counter.counts();
+    SteeredWords words = means.get().words();
     return new Report(
-        self,
-        now.words().id(),
-        counts.counts(now.words()),
-        counts.unsteered(now.words(), now.floors()::steeredFrom),
-        now.floors(),
-        counter.progress(),
-        turns,
-        shedding.part());
+        self, words.id(), counter.counts().counts(words), counter.progress(), leaders);
   }
 }

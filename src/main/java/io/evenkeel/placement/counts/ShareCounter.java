@@ -10,6 +10,8 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.placement.limits.Claim;
+import io.evenkeel.placement.limits.Ledger;
 import io.evenkeel.placement.rule.Report;
 import io.evenkeel.placement.steering.News;
 import io.evenkeel.placement.steering.Sketch;
@@ -49,7 +51,7 @@ import org.slf4j.LoggerFactory;
  * Keeps a server's counts equal to the listings that searches find on it, by applying the log. So a
  * move counts from when the map publishes it, and not from its commit.
  */
-public final class ShareCounter {
+public final class ShareCounter implements Ledger.Counts {
   private static final Logger LOG = LoggerFactory.getLogger(ShareCounter.class);
 
   /** How often a recount looks whether the search index has caught up. */
@@ -106,6 +108,7 @@ public final class ShareCounter {
   private final Map<Integer, Share> shares = new HashMap<>();
   private final SequencedSet<Integer> toRecount = new LinkedHashSet<>();
   private final WordCounts counts = new WordCounts();
+  private final Ledger ledger = new Ledger(this);
 
   /** The map whose indexes are counted. */
   private ClusterMap counted = ClusterMap.EMPTY;
@@ -135,6 +138,26 @@ public final class ShareCounter {
 
   public WordCounts counts() {
     return counts;
+  }
+
+  /** The room that these counts leave. */
+  public Ledger ledger() {
+    return ledger;
+  }
+
+  @Override
+  public int count(long word) {
+    return counts.count(word);
+  }
+
+  @Override
+  public int[] counts(SteeredWords list) {
+    return counts.counts(list);
+  }
+
+  @Override
+  public int[] mostOutside(SteeredWords list) {
+    return counts.mostOutside(list);
   }
 
   /** Completes, on the loop, when no group is waiting to be recounted. */
@@ -202,10 +225,12 @@ public final class ShareCounter {
           && position > share.countedAt.get(indexId)
           && counted.index(indexId) != null) {
         Listing after = servedOrNull(change.after(), share.generation);
-        long[] gained =
+        Claim difference =
             count(group, servedOrNull(change.before(), share.generation), after, change.analysis());
-        if (after != null && !change.isMove()) {
-          sketch(gained);
+        if (change.isMove()) {
+          ledger.moved(difference, group, change.latest().owner().generation());
+        } else if (after != null) {
+          sketch(difference.gained());
         }
         if (isMoving(share, change.latest())) {
           share.moving.put(change.latest().fullId(), change.latest());
@@ -228,7 +253,7 @@ public final class ShareCounter {
 
   /** Takes what has happened since the last call. */
   public News takeNews(LongToIntFunction commonFrom) {
-    List<Long> common = List.copyOf(counts.unsteered(steered.get(), commonFrom).keySet());
+    List<Long> common = counts.unsteered(steered.get(), commonFrom);
     var news = new News(changes - changesAtNews, sketched, Sketch.of(written), common);
     changesAtNews = changes;
     sketched = 0;
@@ -274,11 +299,13 @@ public final class ShareCounter {
     long published = group < map.groups().size() ? map.group(group).generation() : 0;
     if (published > share.generation && !toRecount.contains(group)) {
       for (Listing listing : share.moving.values()) {
-        count(
-            group,
-            servedOrNull(listing, share.generation),
-            servedOrNull(listing, published),
-            Change.UNANALYSED);
+        Claim difference =
+            count(
+                group,
+                servedOrNull(listing, share.generation),
+                servedOrNull(listing, published),
+                Change.UNANALYSED);
+        ledger.moved(difference, group, listing.owner().generation());
       }
       share.generation = published;
       share.moving.values().removeIf(listing -> listing.owner().generation() <= published);
@@ -300,13 +327,13 @@ public final class ShareCounter {
     return served ? listing : null;
   }
 
-  /** Replaces one served listing by another. Either may be absent. Returns the words gained. */
-  private long[] count(
+  /** Replaces one served listing by another. Either may be absent. Returns the difference. */
+  private Claim count(
       int group, @Nullable Listing before, @Nullable Listing after, byte[] analysis) {
     if ((before != null && after != null)
         ? before.seqNo() == after.seqNo()
         : Objects.equals(before, after)) {
-      return new long[0];
+      return Claim.NOTHING;
     }
     changes++;
     // An edit keeps most of its words, and their counts are left alone.
@@ -322,7 +349,8 @@ public final class ShareCounter {
       size += lost.isEmpty() || !lost.remove(hashes[i]) ? 1 : 0;
     }
     long[] gained = Arrays.copyOf(found, size);
-    for (long word : lost.toArray()) {
+    var difference = new Claim(gained, lost.toArray());
+    for (long word : difference.lost()) {
       counts.remove(group, word);
     }
     counts.add(group, gained, i -> words.spelling(gainedAt[i]));
@@ -331,7 +359,7 @@ public final class ShareCounter {
       counts.addListings(group, step);
       shareOf(group).listings.addTo(Objects.requireNonNullElse(after, before).indexId(), step);
     }
-    return gained;
+    return difference;
   }
 
   private PlacementWords wordsOf(@Nullable Listing listing, byte[] analysis) {
@@ -373,7 +401,9 @@ public final class ShareCounter {
   }
 
   private void forget(IndexInfo deleted) {
-    counts.clearSpace(Schema.parse(deleted.definition()).wordSpace());
+    int space = Schema.parse(deleted.definition()).wordSpace();
+    counts.clearSpace(space);
+    ledger.clearSpace(space);
     shares.forEach(
         (group, share) -> {
           int listings = share.listings.remove(deleted.id());

@@ -9,9 +9,11 @@ import com.carrotsearch.hppc.LongIntHashMap;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.schema.WordKeys;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -148,18 +150,33 @@ public final class WordCounts {
     return counts;
   }
 
-  /** The words that the list lacks and that should be steered, with their counts. */
-  Map<Long, Integer> unsteered(SteeredWords list, LongToIntFunction fromCount) {
+  /** The words that the list lacks and that should be steered. */
+  List<Long> unsteered(SteeredWords list, LongToIntFunction fromCount) {
     follow(list);
-    var found = new HashMap<Long, Integer>();
+    var found = new ArrayList<Long>();
     for (int number = 0; number < totals.length; number++) {
       if (totals[number] > 0
           && !isListed.get(number)
           && totals[number] >= fromCount.applyAsInt(wordsByNumber[number])) {
-        found.put(wordsByNumber[number], totals[number]);
+        found.add(wordsByNumber[number]);
       }
     }
     return found;
+  }
+
+  /** By word space, the highest count of a word that the list lacks. */
+  int[] mostOutside(SteeredWords list) {
+    follow(list);
+    int[] most = new int[WordKeys.SPACES];
+    for (int number = isListed.nextClearBit(0);
+        number < totals.length;
+        number = isListed.nextClearBit(number + 1)) {
+      if (totals[number] > 0) {
+        int space = WordKeys.spaceOf(wordsByNumber[number]);
+        most[space] = Math.max(most[space], totals[number]);
+      }
+    }
+    return most;
   }
 
   /** These words' counts in each group. */

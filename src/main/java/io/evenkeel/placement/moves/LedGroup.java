@@ -5,7 +5,6 @@ import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.placement.moves.KnownListings.Known;
 import io.evenkeel.placement.moves.Planner.Planned;
-import io.evenkeel.replication.Move;
 import io.evenkeel.replication.Placer;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
@@ -43,11 +42,11 @@ final class LedGroup {
 
     this.tools = tools;
     known = new KnownListings(knownBytes);
-    planner = new Planner<>(tools.loads(), tools.gate(), id, tools.loop().nowNanos());
+    planner = new Planner<>(tools.loads(), id, tools.loop().nowNanos());
   }
 
   /** Plans the next batch. */
-  List<Move> plan(ClusterMap map, int[] candidates, long settled, float headroom) {
+  List<Planned<Known>> plan(ClusterMap map, int[] candidates, long settled, float headroom) {
     Group group = map.group(id);
 
     List<Integer> leaving = group.leavingOwners();
@@ -68,11 +67,7 @@ final class LedGroup {
               : listing -> Placer.byHash(Hashes.of(listing.id().id()), candidates);
       batch.addAll(planner.evacuate(situation, new Sweep(map, settled), replacer, now));
     }
-    return batch.stream()
-        .map(
-            move ->
-                new Move(move.listing().id().indexId(), move.listing().id().id(), move.target()))
-        .toList();
+    return batch;
   }
 
   /** Reads and analyses these stored listings, as far as there is room to remember them. */

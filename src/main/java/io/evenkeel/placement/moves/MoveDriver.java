@@ -4,7 +4,12 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
-import io.evenkeel.placement.rule.Gate;
+import io.evenkeel.placement.claims.Protocol.Subject;
+import io.evenkeel.placement.claims.Tickets;
+import io.evenkeel.placement.claims.Tickets.Ticket;
+import io.evenkeel.placement.limits.Claim;
+import io.evenkeel.placement.moves.KnownListings.Known;
+import io.evenkeel.placement.moves.Planner.Planned;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.replication.Move;
 import io.evenkeel.replication.Mover;
@@ -13,6 +18,7 @@ import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.store.StoreException;
+import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +53,8 @@ public final class MoveDriver {
    *
    * @param steers false under hash placement, where only a leaving server's listings move
    */
-  public record Tools(Loop loop, RecordReader records, Loads loads, Gate gate, boolean steers) {}
+  public record Tools(
+      Loop loop, RecordReader records, Loads loads, Tickets tickets, boolean steers) {}
 
   private final MapSource maps;
   private final Tools tools;
@@ -194,18 +202,55 @@ public final class MoveDriver {
 
   private void plan(ClusterMap map, int id, LedGroup group, Mover started) {
     int[] candidates = started.candidates(id);
-    List<Move> moves =
+    List<Planned<Known>> moves =
         candidates.length == 0
             ? List.of()
             : group.plan(map, candidates, started.settledGeneration(id), started.headroom(id));
     if (!moves.isEmpty()) {
       moving.add(id);
-      var _ = started.move(id, moves).thenAcceptAsync(count -> moved(id, count), tools.loop());
+      List<Ticket> asked = moves.stream().map(this::ticket).toList();
+      var _ =
+          tools
+              .tickets()
+              .ask(asked)
+              .thenCompose(answers -> started.move(id, granted(moves, asked, answers)))
+              .thenAcceptAsync(count -> moved(id, asked, count), tools.loop());
     }
   }
 
-  private void moved(int group, int count) {
+  /** A move needs room only on its target, because it changes no mean. */
+  private Ticket ticket(Planned<Known> move) {
+    Known listing = move.listing();
+    return tools
+        .tickets()
+        .issue(
+            new Subject(
+                listing.id().indexId(), Hashes.of(listing.id().id()), listing.seqNo(), true),
+            tools.loads().binds(move.target())
+                ? Map.of(move.target(), Claim.gaining(listing.words()))
+                : Map.of());
+  }
+
+  private static List<Move> granted(
+      List<Planned<Known>> moves, List<Ticket> asked, Tickets.Answers answers) {
+    return IntStream.range(0, moves.size())
+        .filter(i -> answers.granted(asked.get(i)))
+        .mapToObj(moves::get)
+        .map(
+            move ->
+                new Move(
+                    move.listing().id().indexId(),
+                    move.listing().id().id(),
+                    move.listing().seqNo(),
+                    move.target()))
+        .toList();
+  }
+
+  private void moved(int group, List<Ticket> asked, int count) {
     moving.remove(group);
+    if (count < asked.size()) {
+      tools.tickets().cancel(asked);
+    }
     if (count == 0) {
       tools.loads().abandonMoves(group);
     } else {

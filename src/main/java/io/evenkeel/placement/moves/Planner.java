@@ -1,6 +1,6 @@
 package io.evenkeel.placement.moves;
 
-import io.evenkeel.placement.rule.Gate;
+import io.evenkeel.placement.rule.Choice;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.rule.Relief;
 import java.time.Duration;
@@ -59,16 +59,16 @@ public final class Planner<M extends Movable> {
   public record Planned<M>(M listing, int target) {}
 
   private final Loads loads;
-  private final Gate gate;
+  private final Choice choice;
   private final int group;
   private long pacedAtNanos;
   private boolean content;
   private long restNanos;
   private long restingSinceNanos;
 
-  public Planner(Loads loads, Gate gate, int group, long nowNanos) {
+  public Planner(Loads loads, int group, long nowNanos) {
     this.loads = loads;
-    this.gate = gate;
+    choice = new Choice(loads);
     this.group = group;
     pacedAtNanos = nowNanos - PACED_EVERY_NANOS;
   }
@@ -99,7 +99,7 @@ public final class Planner<M extends Movable> {
     }
     int mostLevelling = now.leaving().isEmpty() ? allowance(now, nowNanos) : 0;
     var wanted = new Relief.Batch(group, now.generation(), now.candidates(), mostLevelling);
-    var relief = new Relief(loads, gate, wanted, nowNanos);
+    var relief = new Relief(loads, wanted, nowNanos);
     content = relief.isAllLevel();
     if (!relief.isWanted()) {
       restNanos = 0;
@@ -127,7 +127,7 @@ public final class Planner<M extends Movable> {
   /** The replacer that applies the two-choice rule. */
   public Replacer<M> byRule(Situation now) {
     return listing ->
-        gate.replace(group, now.generation(), now.candidates(), listing.owner(), listing.words());
+        choice.replace(group, now.generation(), now.candidates(), listing.owner(), listing.words());
   }
 
   /** Re-places, one by one, the next listings of the servers that are leaving. */

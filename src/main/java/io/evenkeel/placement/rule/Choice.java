@@ -5,7 +5,7 @@ package io.evenkeel.placement.rule;
  * smallest. A word's load on a server is {@code (count - mean) / max(mean, 32)}. A tie goes to the
  * candidate with the least <b>cost</b>, a smooth form of the worst load that weighs every word.
  */
-final class Choice {
+public final class Choice {
   /** How sharply the cost favours the worst word. */
   private static final float SHARPNESS = 30;
 
@@ -13,11 +13,32 @@ final class Choice {
 
   private final Loads loads;
 
-  Choice(Loads loads) {
+  public Choice(Loads loads) {
     this.loads = loads;
   }
 
-  int best(int[] candidates, int[] slots) {
+  /** The candidate that should serve a new listing. Thread-safe. */
+  public int best(int[] candidates, WordChange listing) {
+    synchronized (loads) {
+      return best(candidates, listing.resolve(loads.means().words()).gained);
+    }
+  }
+
+  /** Places anew a listing whose server is leaving. Returns that server if it has to wait. */
+  public int replace(int group, long generation, int[] candidates, int server, long[] words) {
+    WordChange listing = WordChange.adding(words);
+    synchronized (loads) {
+      int target = best(candidates, listing);
+      View view = loads.view(target);
+      if (view != null && !loads.mayFit(view, listing.gained)) {
+        return server;
+      }
+      loads.chargeMove(group, generation, server, target, listing);
+      return target;
+    }
+  }
+
+  private int best(int[] candidates, int[] slots) {
     Levels levels = loads.levels();
     float[] worst = new float[candidates.length];
     int first = 0;
@@ -43,7 +64,7 @@ final class Choice {
   private float worstLoad(Levels levels, View view, int[] slots) {
     float worst = -Float.MAX_VALUE;
     for (int slot : slots) {
-      worst = Math.max(worst, load(levels, view, slot, estimate(view, slot) + 1));
+      worst = Math.max(worst, load(levels, slot, estimate(view, slot) + 1));
     }
     return worst;
   }
@@ -52,7 +73,7 @@ final class Choice {
     View view = loads.view(server);
     double sum = 0;
     for (int at = 0; view != null && at < slots.length; at++) {
-      sum += cost(levels, slots[at], load(levels, view, slots[at], estimate(view, slots[at]) + 1));
+      sum += cost(levels, slots[at], load(levels, slots[at], estimate(view, slots[at]) + 1));
     }
     return sum;
   }
@@ -63,7 +84,7 @@ final class Choice {
     double sum = 0;
     for (int slot : slots) {
       int count = Math.max(view.counts[slot], estimate(view, slot)) + 1;
-      sum += cost(levels, slot, load(levels, view, slot, count));
+      sum += cost(levels, slot, load(levels, slot, count));
     }
     return sum;
   }
@@ -74,7 +95,7 @@ final class Choice {
     double sum = 0;
     for (int slot : slots) {
       int count = Math.min(view.counts[slot], estimate(view, slot));
-      sum += cost(levels, slot, load(levels, view, slot, count));
+      sum += cost(levels, slot, load(levels, slot, count));
     }
     return sum;
   }
@@ -91,9 +112,9 @@ final class Choice {
     return view.counts[slot] + (loads.isContended(slot) ? view.leaders * own : own);
   }
 
-  private float load(Levels levels, View view, int slot, int count) {
-    float handicap = view.shed == 0 ? 0 : loads.handicap(view, slot);
-    return (count + handicap - levels.level[slot]) * levels.step[slot];
+  private static float load(Levels levels, int slot, int count) {
+
+    return (count - levels.level[slot]) * levels.step[slot];
   }
 
   private static double cost(Levels levels, int slot, float load) {

@@ -3,6 +3,7 @@ package io.evenkeel.placement.rule;
 import static io.evenkeel.placement.steering.SteeredWords.TOTAL;
 
 import com.carrotsearch.hppc.IntArrayList;
+import io.evenkeel.placement.limits.Dealer;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.schema.WordKeys;
@@ -26,9 +27,6 @@ final class Levels {
 
   final float[] mean;
 
-  /** The mean that limits are taken from. It trusts a rise only when all servers show it. */
-  final float[] sureMean;
-
   /** The least mean that the word's limit is taken from. */
   final float[] floor;
 
@@ -41,7 +39,7 @@ final class Levels {
   float perListing;
 
   /** The highest count on a watched server. */
-  final int[] most;
+  private final int[] most;
 
   /** The slots of the few words that are well over their means on some watched server. */
   final IntArrayList warm = new IntArrayList();
@@ -59,13 +57,18 @@ final class Levels {
 
   Levels(int size) {
     mean = new float[size];
-    sureMean = new float[size];
+
     floor = new float[size];
     level = new float[size];
     step = new float[size];
     most = new int[size];
     sums = new int[size];
     atCensus = new float[size];
+  }
+
+  /** The mean that the word's cap is taken from. */
+  float scale(int slot) {
+    return Math.max(mean[slot], floor[slot]);
   }
 
   /** The servers' average counts now. */
@@ -89,11 +92,10 @@ final class Levels {
     for (int slot = 0; slot < mean.length; slot++) {
       float seen = sums[slot] * each;
       mean[slot] = watchesAll ? seen : Math.max(0, counted[slot] + seen - atCensus[slot]);
-      sureMean[slot] = watchesAll ? seen : Math.min(mean[slot], counted[slot]);
     }
     perListing = 1 / Math.max(1, mean[TOTAL]);
     setUsualFloors(census);
-    setFloor(census, census.pinned(), Gate.FLOOR_MARGIN * Means.FLOOR);
+    setFloor(census, census.pinned(), Dealer.FLOOR_PART * Means.FLOOR);
     for (int slot = 0; slot < mean.length; slot++) {
       float scale = Math.max(mean[slot], Means.FLOOR);
       float distance = Math.min(Math.max(floor[slot] - mean[slot], 0), scale);
@@ -116,7 +118,7 @@ final class Levels {
   /** An index's least tracked mean falls as the index shrinks, before a census says so. */
   private void setUsualFloors(Means census) {
     long[] words = census.words().hashes();
-    usualFloor = Gate.FLOOR_MARGIN * Means.FLOOR;
+    usualFloor = Dealer.FLOOR_PART * Means.FLOOR;
     Arrays.fill(spaceFloors, usualFloor);
     for (int from = 1, to; from < words.length; from = to) {
       to = SteeredWords.endOfSpace(words, from);
@@ -127,7 +129,7 @@ final class Levels {
         counted += census.bySlot()[slot];
       }
       float least = Math.min(1, now / counted) * census.floors().trackedFrom(words[from]);
-      float value = Gate.FLOOR_MARGIN * Math.max(Means.FLOOR, least);
+      float value = Dealer.FLOOR_PART * Math.max(Means.FLOOR, least);
       Arrays.fill(floor, from, to, value);
       spaceFloors[WordKeys.spaceOf(words[from])] = value;
       usualFloor = Math.max(usualFloor, value);

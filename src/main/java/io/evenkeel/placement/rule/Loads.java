@@ -1,11 +1,13 @@
 package io.evenkeel.placement.rule;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
+import io.evenkeel.placement.limits.Deal;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,21 +18,17 @@ public final class Loads {
   /** A word in this share of a leader's writes is likely to be in other leaders' at that moment. */
   private static final float CONTENDED_RATE = 1 / 16f;
 
-  /** Slow servers may shed so much that the others serve this much more than the mean. */
-  private static final float MOST_EXTRA = 0.05f;
-
-  final InFlight inFlight = new InFlight();
-
+  private final RecentWords recent = new RecentWords();
   private final int self;
   private final IntObjectHashMap<View> byServer = new IntObjectHashMap<>();
   private List<View> watched = List.of();
   private int servers = 1;
-  private float ledPart = 1;
-  private boolean promised;
+
+  private volatile boolean promised;
   private Means means = Means.NONE;
   private Levels levels = new Levels(1);
   private float[] atCensus = {0};
-  private float shedScale;
+
   private boolean outdated = true;
 
   public Loads(int self) {
@@ -58,16 +56,11 @@ public final class Loads {
       View view = byServer.get(id);
       next.add(view != null ? view : new View(id, means));
     }
-    inFlight.removeIf(entry -> !next.contains(entry.view()));
+
     watched = next;
     byServer.clear();
     next.forEach(view -> byServer.put(view.server, view));
     rebase();
-  }
-
-  /** Takes how many groups this server leads, as a multiple of the usual number. */
-  public synchronized void leading(float part) {
-    ledPart = part;
   }
 
   /**
@@ -92,7 +85,7 @@ public final class Loads {
     if (next.words().id() != means.words().id()) {
       int[] oldSlots = next.words().slotsIn(means.words());
       watched.forEach(view -> view.relist(next, oldSlots));
-      inFlight.relist(next.words());
+      recent.relist(next.words());
       levels = new Levels(oldSlots.length);
       float[] before = atCensus;
       atCensus = levels.average(watched);
@@ -118,31 +111,57 @@ public final class Loads {
     }
     boolean first = !view.known;
     view.take(report, self);
-    inFlight.removeIf(
-        entry -> {
-          Report.Progress included =
-              entry.view() == view ? report.included().get(entry.group()) : null;
-          return included != null && included.covers(entry.at());
-        });
     outdated = true;
     if (first) {
       rebase();
     }
   }
 
+  /** Counts a change as in flight, until it is cancelled or is logged and reported. */
+  public synchronized Charge charge(int group, int server, WordChange change) {
+    var charge = new Charge(group, server, change);
+    View view = byServer.get(server);
+    if (view != null) {
+      view.add(charge);
+    }
+    return charge;
+  }
+
+  public synchronized void logged(Charge charge, Report.Progress at) {
+    charge.at = at;
+  }
+
+  public synchronized void cancel(List<Charge> charges) {
+    forget(Set.copyOf(charges)::contains);
+  }
+
+  /** Notes a change as one of this leader's latest. */
+  public synchronized void note(WordChange change) {
+    recent.note(change);
+  }
+
+  /** Counts a planned move as in flight, until reports include that generation. */
+  synchronized void chargeMove(int group, long generation, int from, int to, WordChange arrival) {
+    var at = new Report.Progress(0, generation);
+    logged(charge(group, to, arrival), at);
+    logged(charge(group, from, WordChange.removing(arrival.claim.gained())), at);
+    note(arrival);
+  }
+
   /** Forgets a group's moves in flight, which were not logged. */
   public synchronized void abandonMoves(int group) {
-    inFlight.removeIf(entry -> entry.group() == group && entry.at().position() == 0);
+    forget(charge -> charge.group == group && charge.at != null && charge.at.position() == 0);
   }
 
   /** Returns a task that forgets whatever is left of the group's changes that are in flight now. */
   public synchronized Runnable abandoning(int group) {
-    Set<InFlight.Entry> doubtful = inFlight.of(group);
-    return () -> {
-      synchronized (this) {
-        inFlight.removeIf(doubtful::contains);
-      }
-    };
+    List<Charge> doubtful =
+        watched.stream().flatMap(View::charges).filter(charge -> charge.group == group).toList();
+    return () -> cancel(doubtful);
+  }
+
+  private void forget(Predicate<Charge> which) {
+    watched.forEach(view -> view.removeIf(which));
   }
 
   /** A different set of reports must not pass for a change in the counts. */
@@ -166,8 +185,6 @@ public final class Loads {
     if (outdated) {
       outdated = false;
       levels.update(means, watched, watched.size() >= servers);
-      float shed = (float) watched.stream().mapToDouble(view -> view.shed).sum();
-      shedScale = shed == 0 ? 0 : Math.min(1, MOST_EXTRA * watched.size() / shed);
     }
     return levels;
   }
@@ -180,21 +197,33 @@ public final class Loads {
     return byServer.get(server);
   }
 
-  int servers() {
-    return servers;
-  }
-
-  float ledPart() {
-    return ledPart;
-  }
-
-  boolean isPromised() {
+  /** Whether the promise applies, so that changes must claim their room. */
+  public boolean isPromised() {
     return promised;
+  }
+
+  /** The same for one server. It never does for one that is draining, and is in no mean. */
+  public synchronized boolean binds(int server) {
+    return promised && byServer.containsKey(server);
+  }
+
+  /** Whether the server is likely to grant room for a listing with these words. */
+  boolean mayFit(View view, int[] slots) {
+    long[] words = means.words().hashes();
+    for (int slot : slots) {
+      if (promised
+          && slot != SteeredWords.TOTAL
+          && view.counts[slot] + view.gains[slot] >= Deal.capAt(levels.scale(slot))
+          && !means.unlevelable().contains(words[slot])) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** The share of this leader's changes that are expected to have the word. */
   float rate(int slot) {
-    return Math.max(inFlight.recentRate(slot), levels.mean[slot] * levels.perListing);
+    return Math.max(recent.rate(slot), levels.mean[slot] * levels.perListing);
   }
 
   boolean isContended(int slot) {
@@ -203,19 +232,6 @@ public final class Loads {
 
   /** Whether the writes being taken now have the word far more often than listings do. */
   boolean isBursting(int slot) {
-    return inFlight.recentRate(slot) >= CONTENDED_RATE + 2 * levels.mean[slot] * levels.perListing;
-  }
-
-  /** What is added to a slow server's count, so that it looks level when it serves less. */
-  float handicap(View view, int slot) {
-    return view.shed * shedScale * levels.mean[slot];
-  }
-
-  /** Counts a change as in flight on a server, until a report includes that much of the group. */
-  void charge(int group, Report.Progress at, int server, WordChange change) {
-    View view = byServer.get(server);
-    if (view != null) {
-      inFlight.add(new InFlight.Entry(group, at, view, change));
-    }
+    return recent.rate(slot) >= CONTENDED_RATE + 2 * levels.mean[slot] * levels.perListing;
   }
 }

@@ -5,7 +5,6 @@ import static io.evenkeel.placement.steering.SteeredWords.TOTAL;
 import com.carrotsearch.hppc.IntIntHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +29,7 @@ public final class Relief {
   /** No word drifts further than the rarest tracked ones, which are so many listings over. */
   private static final float RAREST_EXCESS = 9.5f;
 
-  /** A word is hot from here whatever its drift, so that writes keep some slack. */
+  /** A word is hot from here whatever its drift, so that writes keep some room. */
   private static final float MOST_HOT = 0.23f;
 
   /** Members whose totals differ by this part of the mean are levelled. So a new server fills. */
@@ -66,9 +65,9 @@ public final class Relief {
   private record Source(View view, IntIntHashMap wanted, long[] filter) {}
 
   private final Loads loads;
-  private final Gate gate;
+  private final Choice choice;
   private final int group;
-  private final Report.Progress at;
+  private final long generation;
   private final long turn;
   private final List<View> targets = new ArrayList<>();
   private final List<Source> sources = new ArrayList<>();
@@ -78,11 +77,11 @@ public final class Relief {
   private boolean allLevel = true;
 
   /** Looks for what needs relief. */
-  public Relief(Loads loads, Gate gate, Batch batch, long nowNanos) {
+  public Relief(Loads loads, Batch batch, long nowNanos) {
     this.loads = loads;
-    this.gate = gate;
+    choice = new Choice(loads);
     group = batch.group();
-    at = new Report.Progress(0, batch.generation());
+    generation = batch.generation();
     turn = nowNanos / TURN_NANOS;
     levellingLeft = batch.mostLevelling();
     synchronized (loads) {
@@ -124,19 +123,12 @@ public final class Relief {
         sources.clear();
         return server;
       }
-      WordChange listing = gate.resolve(WordChange.adding(words));
+      WordChange listing = WordChange.adding(words).resolve(loads.means().words());
       int target = bestTarget(source, listing);
       if (target == server) {
         return server;
       }
-      WordChange leaving = gate.resolve(WordChange.removing(words));
-      // Relief must go on when several servers are at a word's limit, so only levelling asks this.
-      if (!hasHotWord(source, listing.gained) && !gate.fits(server, leaving)) {
-        return server;
-      }
-      loads.charge(group, at, target, listing);
-      loads.charge(group, at, server, leaving);
-      loads.inFlight.note(listing);
+      loads.chargeMove(group, generation, server, target, listing);
       countOff(source, listing.gained);
       return target;
     }
@@ -148,10 +140,10 @@ public final class Relief {
     for (View target : targets) {
       if (relieves(source, target, listing.gained)) {
         if (Double.isNaN(least)) {
-          least = MARGIN * gate.choice.costOfKeeping(source.view(), listing.gained);
+          least = MARGIN * choice.costOfKeeping(source.view(), listing.gained);
         }
-        double cost = gate.choice.costOfAdding(target, listing.gained);
-        if (cost < least && gate.fits(target.server, listing)) {
+        double cost = choice.costOfAdding(target, listing.gained);
+        if (cost < least && loads.mayFit(target, listing.gained)) {
           least = cost;
           best = target.server;
         }
@@ -171,7 +163,7 @@ public final class Relief {
     float mostHot = Math.clamp(RAREST_EXCESS / levels.usualFloor, LEAST_HOT, MOST_HOT);
     for (int i = 0; i < levels.warm.size(); i++) {
       int slot = levels.warm.get(i);
-      float scale = Math.max(levels.mean[slot], levels.floor[slot]);
+      float scale = levels.scale(slot);
       float part = Math.clamp(HOT_DEVIATIONS / (float) Math.sqrt(scale), LEAST_HOT, mostHot);
       float hot = crowding * scale * (1 + part);
       // The moves for a burst are decided with its writes, before any report shows them.
@@ -209,9 +201,9 @@ public final class Relief {
   private float gap(View view, int slot) {
     float least = Float.MAX_VALUE;
     for (View target : targets) {
-      least = Math.min(least, target.counts[slot] + loads.handicap(target, slot));
+      least = Math.min(least, target.counts[slot]);
     }
-    return view.counts[slot] + loads.handicap(view, slot) - least;
+    return view.counts[slot] - least;
   }
 
   /** Whether the listing has a wanted word of which the target has clearly less. */
@@ -219,17 +211,11 @@ public final class Relief {
     View view = source.view();
     for (int slot : slots) {
       if (source.wanted().containsKey(slot)
-          && gate.choice.estimate(target, slot) + loads.handicap(target, slot) + 1
-              < view.counts[slot] + loads.handicap(view, slot)) {
+          && choice.estimate(target, slot) + 1 < view.counts[slot]) {
         return true;
       }
     }
     return false;
-  }
-
-  private static boolean hasHotWord(Source source, int[] slots) {
-    return Arrays.stream(slots)
-        .anyMatch(slot -> slot != TOTAL && source.wanted().containsKey(slot));
   }
 
   private void countOff(Source source, int[] slots) {

@@ -1,10 +1,11 @@
 package io.evenkeel.placement.rule;
 
-import com.carrotsearch.hppc.LongIntHashMap;
-import io.evenkeel.placement.steering.Floors;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** What a leader knows of one server: its last report, and the leader's own changes in flight. */
 final class View {
@@ -21,26 +22,18 @@ final class View {
 
   int[] losses;
 
-  final LongIntHashMap unsteeredGains = new LongIntHashMap();
-
-  /** The writes and moves in flight that add any word to the server. */
-  int gainers;
-
-  /** How many leaders can change the server's counts, and how many come before this one. */
+  /** How many leaders can change the server's counts. */
   int leaders = 1;
 
-  int rank;
-
-  /** This leader's place among them by id, which does not change from report to report. */
+  /** This leader's place among them. */
   int seat;
 
-  float shed;
-
-  private Map<Long, Integer> unsteered = Map.of();
-  private Floors floors = Floors.NONE;
+  private final List<Charge> inFlight = new ArrayList<>();
+  private SteeredWords list;
 
   View(int server, Means means) {
     this.server = server;
+    list = means.words();
     assume(means);
     gains = new int[counts.length];
     losses = new int[counts.length];
@@ -58,40 +51,55 @@ final class View {
   void take(Report report, int self) {
     known = true;
     counts = report.counts();
-    unsteered = report.unsteered();
-    floors = report.floors();
-    shed = report.shed();
-    int at = report.leaders().indexOf(self);
-    rank = at >= 0 ? at : report.leaders().size();
     seat = (int) report.leaders().stream().filter(other -> other < self).count();
-    leaders = Math.max(rank + 1, report.leaders().size());
+    leaders = report.leaders().size() + (report.leaders().contains(self) ? 0 : 1);
+    removeIf(
+        charge -> {
+          Report.Progress included = report.included().get(charge.group);
+          return included != null && charge.at != null && included.covers(charge.at);
+        });
   }
 
-  /** The most that the server can have had of a word that is not steered. */
-  int mostOf(long word) {
-    int below = floors.steeredFrom(word);
-    return unsteered.isEmpty() ? below : unsteered.getOrDefault(word, below);
-  }
-
-  /**
-   * Follows a change of list, given each new slot's old one or -1. It forgets what is in flight.
-   */
+  /** Follows a change of list, given each new slot's old one or -1. */
   void relist(Means next, int[] oldSlots) {
-    SteeredWords words = next.words();
+    list = next.words();
     int[] before = counts;
-    counts = new int[words.size()];
+    counts = new int[list.size()];
     for (int slot = 0; slot < counts.length; slot++) {
-      counts[slot] =
-          oldSlots[slot] >= 0
-              ? before[oldSlots[slot]]
-              : unsteered.getOrDefault(
-                  words.hashes()[slot],
-                  Math.min(
-                      floors.steeredFrom(words.hashes()[slot]), Math.round(next.bySlot()[slot])));
+      counts[slot] = oldSlots[slot] >= 0 ? before[oldSlots[slot]] : Math.round(next.bySlot()[slot]);
     }
     gains = new int[counts.length];
     losses = new int[counts.length];
-    unsteeredGains.clear();
-    gainers = 0;
+    inFlight.forEach(charge -> count(charge, 1));
+  }
+
+  void add(Charge charge) {
+    inFlight.add(charge);
+    count(charge, 1);
+  }
+
+  Stream<Charge> charges() {
+    return inFlight.stream();
+  }
+
+  void removeIf(Predicate<Charge> which) {
+    inFlight.removeIf(
+        charge -> {
+          boolean removed = which.test(charge);
+          if (removed) {
+            count(charge, -1);
+          }
+          return removed;
+        });
+  }
+
+  private void count(Charge charge, int sign) {
+    WordChange change = charge.change.resolve(list);
+    for (int slot : change.gained) {
+      gains[slot] += sign;
+    }
+    for (int slot : change.lost) {
+      losses[slot] += sign;
+    }
   }
 }

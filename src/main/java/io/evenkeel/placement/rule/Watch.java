@@ -13,15 +13,13 @@ import java.util.stream.Stream;
  * @param watchers the servers that need its counts
  * @param leaders the leaders of its groups, which can change its counts
  * @param upServers how many servers the means are over
- * @param ledPart how many groups it leads, as a multiple of the usual number
- * @param healthy whether the promise applies to the groups that it leads
+ * @param healthy whether the promise applies to it and to its groups
  */
 public record Watch(
     List<Integer> watched,
     List<Integer> watchers,
     List<Integer> leaders,
     int upServers,
-    float ledPart,
     boolean healthy) {
   /** A server has about this many neighbours anyway in a large cluster. */
   private static final int SMALL_CLUSTER = 24;
@@ -32,10 +30,6 @@ public record Watch(
   /** Whether every leader of such a cluster watches every server, and so knows the exact means. */
   public static boolean coversAll(int upServers) {
     return upServers <= SMALL_CLUSTER;
-  }
-
-  public static float ledPart(int led, int groups, int upServers) {
-    return groups == 0 || upServers == 0 ? 1 : (float) Math.max(1, led) * upServers / groups;
   }
 
   /**
@@ -60,7 +54,7 @@ public record Watch(
     // Nothing can move to or from a member that is away, so waiting for moves would be no use. A
     // group that is being handed over keeps all its copies, and moves go on between them.
     // A leader that watches every server can be held up by any of them, and so by any group.
-    List<Group> needed = all ? map.groups() : led;
+    List<Group> needed = all ? map.groups() : own;
     boolean healthy =
         needed.stream().allMatch(group -> map.serving(group).size() >= group.members().size())
             && watched.stream().noneMatch(id -> map.server(id).filling())
@@ -69,12 +63,6 @@ public record Watch(
         all
             ? map.servers().stream().filter(ServerInfo::live).map(ServerInfo::id).toList()
             : leaders;
-    return new Watch(
-        watched,
-        watchers,
-        leaders,
-        up.size(),
-        ledPart(led.size(), map.groups().size(), up.size()),
-        healthy);
+    return new Watch(watched, watchers, leaders, up.size(), healthy);
   }
 }

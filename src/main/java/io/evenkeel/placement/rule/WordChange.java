@@ -1,27 +1,28 @@
 package io.evenkeel.placement.rule;
 
 import com.carrotsearch.hppc.LongHashSet;
+import io.evenkeel.placement.limits.Claim;
 import io.evenkeel.placement.steering.SteeredWords;
+import io.evenkeel.store.Owner;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The words that a write or a move adds to one server, and those that it takes away. */
 public final class WordChange {
   private static final long[] NO_WORDS = {};
 
   private final int listings;
-  private final long[] gainedWords;
-  private final long[] lostWords;
+  final Claim claim;
   private long listId;
 
   // By the list with that id. A whole listing includes the slot of the total.
   int[] gained = {};
   int[] lost = {};
-  long[] unsteered = NO_WORDS;
 
   private WordChange(int listings, long[] gained, long[] lost) {
     this.listings = listings;
-    gainedWords = gained;
-    lostWords = lost;
+    claim = new Claim(gained, lost);
   }
 
   /** A listing with these words comes. */
@@ -46,32 +47,36 @@ public final class WordChange {
     return editing(gained, lost.toArray());
   }
 
+  /**
+   * The room that it needs as a write, by server. Until the listing's last move has passed, some
+   * searches find it on its old server.
+   */
+  public Map<Integer, Claim> claims(Owner owner, boolean moveHasPassed) {
+    var claims = new TreeMap<Integer, Claim>();
+    claims.put(owner.previous(), moveHasPassed ? Claim.NOTHING : Claim.gaining(claim.gained()));
+    claims.put(owner.server(), claim);
+    claims.values().removeIf(Claim::isEmpty);
+    return claims;
+  }
+
   /** Finds the words' slots in that list, unless they are known. */
   WordChange resolve(SteeredWords list) {
     if (listId != list.id()) {
       listId = list.id();
-      long[] others = new long[gainedWords.length];
-      gained = slots(list, gainedWords, listings > 0, others);
-      lost = slots(list, lostWords, listings < 0, new long[lostWords.length]);
-      unsteered = Arrays.copyOf(others, others.length - gained.length + (listings > 0 ? 1 : 0));
+      gained = slots(list, claim.gained(), listings > 0);
+      lost = slots(list, claim.lost(), listings < 0);
     }
     return this;
   }
 
-  boolean gainsAny() {
-    return gained.length + unsteered.length > 0;
-  }
-
-  private static int[] slots(SteeredWords list, long[] words, boolean whole, long[] others) {
+  private static int[] slots(SteeredWords list, long[] words, boolean whole) {
     int[] found = new int[words.length + 1];
     int size = whole ? 1 : 0;
-    int otherCount = 0;
+
     for (long word : words) {
       int slot = list.slotOf(word);
       if (slot >= 0) {
         found[size++] = slot;
-      } else {
-        others[otherCount++] = word;
       }
     }
     return Arrays.copyOf(found, size);

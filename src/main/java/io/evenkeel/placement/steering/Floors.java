@@ -15,7 +15,8 @@ public record Floors(float[] bySpace) {
   /** A word is steered once some server has this part of a tracked word's least mean. */
   private static final float STEERED_PART = 0.75f;
 
-  static Floors of(SteeredWords words, float[] means) {
+  /** Finds them from the words' means, by slot. */
+  public static Floors of(SteeredWords words, float[] means) {
     long[] keys = words.hashes();
     float[] bySpace = new float[WordKeys.spaceOf(keys[keys.length - 1]) + 1];
     for (int from = 1, to; from < keys.length; from = to) {

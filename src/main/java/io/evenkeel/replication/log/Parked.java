@@ -16,13 +16,8 @@ final class Parked {
   /** A part goes back to its router before that would send it again unasked. */
   private static final long LONGEST = 800 * Timing.MILLI;
 
-  /** Asks again for reports and turns that were lost or did not help. */
+  /** Notices the parts that are overdue, and whatever else has changed for them. */
   private static final Duration RETRY = Duration.ofMillis(50);
-
-  /**
-   * After so many parts have failed again, the room is taken to be used up. They go to the back.
-   */
-  private static final int FAILURES_PER_WAKE = 8;
 
   /** One attempt at one part. */
   interface Waiter {
@@ -62,24 +57,17 @@ final class Parked {
   /** Tries parts again. Any thread may call it. */
   void wake() {
     if (wakeable.compareAndSet(true, false)) {
-      loop.execute(() -> retry(FAILURES_PER_WAKE));
+      loop.execute(this::retry);
     }
   }
 
-  private void retry(int mostFailures) {
+  private void retry() {
     if (entries.isEmpty()) {
       return;
     }
     listen();
     entries.sort(Comparator.comparing(entry -> entry.waiter.bulk()));
-    var failed = new ArrayList<Entry>();
-    while (!entries.isEmpty() && failed.size() < mostFailures) {
-      Entry entry = entries.removeFirst();
-      if (!ends(entry)) {
-        failed.add(entry);
-      }
-    }
-    entries.addAll(failed);
+    entries.removeIf(this::ends);
   }
 
   private boolean ends(Entry entry) {
@@ -100,7 +88,7 @@ final class Parked {
           RETRY,
           () -> {
             timed = false;
-            retry(Integer.MAX_VALUE);
+            retry();
             keepTimer();
           });
     }

@@ -15,6 +15,7 @@ import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -71,10 +72,7 @@ final class Sequencer {
 
   private Receipt.@Nullable Item decide(WriteOp op, List<WriteOp> following) {
     long hash = Hashes.of(op.id());
-    Listing before = written.get(op.id());
-    if (before == null) {
-      before = member.log().listingAt(Long.MAX_VALUE, op.indexId(), hash, op.id());
-    }
+    Listing before = stored(op, hash);
     if (!Versions.allow(op, before)) {
       return Versions.conflict(before);
     }
@@ -104,11 +102,40 @@ final class Sequencer {
         Versions.fate(op, before), after.version(), after.seqNo(), after.term());
   }
 
+  private @Nullable Listing stored(WriteOp op, long hash) {
+    Listing listing = written.get(op.id());
+    return listing != null
+        ? listing
+        : member.log().listingAt(Long.MAX_VALUE, op.indexId(), hash, op.id());
+  }
+
+  private static boolean isWordless(WriteOp op, @Nullable Listing before) {
+    return op.source() == null && (before == null || before.deleted());
+  }
+
+  /** It stops at an id that comes a second time, since what that replaces is not stored yet. */
+  private List<Placer.Step> preview(WriteOp first, List<WriteOp> following, int most) {
+    var steps = new ArrayList<Placer.Step>();
+    var ids = new HashSet<>(List.of(first.id()));
+    long bytes = 0;
+    for (WriteOp op : following) {
+      if (steps.size() == most || bytes >= MOST_REPLACED_BYTES || !ids.add(op.id())) {
+        break;
+      }
+      long hash = Hashes.of(op.id());
+      Listing before = stored(op, hash);
+      bytes += before == null || before.source() == null ? 0 : before.source().length;
+      if (Versions.allow(op, before) && !isWordless(op, before)) {
+        steps.add(new Placer.Step(op, hash, before));
+      }
+    }
+    return steps;
+  }
+
   /** Returns null if the write has to wait. */
   private @Nullable Owner owner(
       WriteOp op, long hash, @Nullable Listing before, List<WriteOp> following) {
-    boolean wordless = op.source() == null && (before == null || before.deleted());
-    Placer placer = wordless ? Placer.BY_HASH : member.host.parts.placer();
+    Placer placer = isWordless(op, before) ? Placer.BY_HASH : member.host.parts.placer();
     long position = member.log().last().position() + 1;
     int server =
         placer.admit(
@@ -116,12 +143,10 @@ final class Sequencer {
                 member.id,
                 position,
                 marks.nextSeqNo(op.indexId()),
-                member.group().generation(),
                 candidates,
-                hash,
-                before,
-                op,
-                following));
+                new Placer.Step(op, hash, before),
+                following,
+                most -> preview(op, following, most)));
     if (server == Placer.WAIT) {
       return null;
     }

@@ -93,6 +93,7 @@ public final class Moves {
       Listing listing = member.log().listingAt(Long.MAX_VALUE, move.indexId(), hash, move.id());
       if (listing != null
           && marks.has(move.indexId())
+          && (move.seqNo() == Move.ANY_VERSION || move.seqNo() == listing.seqNo())
           && listing.owner().server() != move.target()
           && listing.owner().generation() <= settled.value()
           && Arrays.binarySearch(candidates, move.target()) >= 0) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.placement.steering.SteeredWords;
 import java.util.Arrays;
-import java.util.Map;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -43,13 +43,16 @@ class WordCountsTest {
                 random.longs(WORDS, 0, WORDS).distinct().toArray(), new long[0]);
       }
       int[] bySlot = counts.counts(list);
-      Map<Long, Integer> others = counts.unsteered(list, _ -> 1);
+      List<Long> others = counts.unsteered(list, _ -> 1);
+      int mostOutside = 0;
       for (int each = 0; each < WORDS; each++) {
         int slot = list.slotOf(each);
         int sum = Arrays.stream(plain[each]).sum();
         assertThat(slot < 0 ? sum : bySlot[slot]).isEqualTo(sum);
-        assertThat(others.get((long) each)).isEqualTo(slot < 0 && sum > 0 ? sum : null);
+        assertThat(others.contains((long) each)).isEqualTo(slot < 0 && sum > 0);
+        mostOutside = Math.max(mostOutside, slot < 0 ? sum : 0);
       }
+      assertThat(counts.mostOutside(list)[0]).isEqualTo(mostOutside);
       assertThat(counts.name(word)).isIn(null, "w" + word);
     }
   }

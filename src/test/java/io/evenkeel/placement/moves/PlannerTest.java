@@ -57,7 +57,7 @@ class PlannerTest {
   void theLeadersOfAServerShareTheWork() {
     stock(0, 50, 1);
     var leader = new Leaders(counts(9_000, 100), counts(9_000, 100), counts(9_000, 100));
-    leader.turns = List.of(0, 1, 2, 3, 4);
+    leader.leaders = List.of(0, 1, 2, 3, 4);
     leader.report(0, 0, counts(9_000, 129), counts(9_000, 91), counts(9_000, 80));
 
     assertThat(level(leader)).hasSize(1);
@@ -107,16 +107,6 @@ class PlannerTest {
     assertThat(evacuated(true)).hasSize(38);
   }
 
-  @Test
-  void aSlowServerIsGivenFewerListings() {
-    stock(0, 500);
-    var leader = new Leaders(counts(9_000), counts(9_000), counts(9_000));
-    leader.shed[0] = 0.5f;
-    leader.report(0, 0, counts(9_000));
-
-    assertThat(level(leader)).isNotEmpty().allMatch(move -> move.target() != 0);
-  }
-
   private int filledInTenSeconds(float headroom) {
     var leader = new Leaders(counts(90_000), counts(90_000), counts(0));
     Planner<Listing> planner = planner(leader);
@@ -141,7 +131,7 @@ class PlannerTest {
   }
 
   private static Planner<Listing> planner(Leaders leader) {
-    return new Planner<>(leader.loads, leader.gate, 0, 0);
+    return new Planner<>(leader.loads, 0, 0);
   }
 
   private void stock(int owner, int count, long... words) {

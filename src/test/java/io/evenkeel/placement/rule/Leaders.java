@@ -14,12 +14,9 @@ public final class Leaders {
   public static final int[] SERVERS = {0, 1, 2};
 
   public final Loads loads = new Loads(0);
-  public final Gate gate = new Gate(loads);
 
-  /** The leaders of every server's groups, in their order of turns. */
-  public List<Integer> turns = List.of(0);
-
-  public final float[] shed = new float[SERVERS.length];
+  /** The leaders of every server's groups. */
+  public List<Integer> leaders = List.of(0);
 
   /** Starts from each server's total and then its counts of words 1, 2 and so on. */
   public Leaders(int[]... counts) {
@@ -46,11 +43,8 @@ public final class Leaders {
                     server,
                     loads.means().words().id(),
                     counts[server],
-                    Map.of(),
-                    loads.means().floors(),
                     Map.of(0, new Report.Progress(position, generation)),
-                    turns,
-                    shed[server]))
+                    leaders))
         .forEach(loads::take);
   }
 }

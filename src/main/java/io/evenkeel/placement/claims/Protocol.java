@@ -1,0 +1,43 @@
+package io.evenkeel.placement.claims;
+
+import io.evenkeel.placement.limits.Claim;
+import io.evenkeel.runtime.Message;
+import io.evenkeel.runtime.Request;
+import java.util.List;
+
+/** What leaders and desks say to each other. */
+public final class Protocol {
+  private Protocol() {}
+
+  /**
+   * How a server knows a claim's change when it sees it in the log.
+   *
+   * @param seqNo that of the version that is replaced or moved, or -1 for a new id
+   */
+  public record Subject(long indexId, long idHash, long seqNo, boolean move) {}
+
+  /** One claim, under a number that no other has. */
+  public record Item(long ticket, Subject subject, Claim claim) {}
+
+  /** Asks for room. Writes are granted in order, up to the first that does not fit. */
+  public record Ask(List<Item> items) implements Request<Answer> {
+    @Override
+    public boolean bulky() {
+      return true;
+    }
+  }
+
+  /** A word for which a claim had to wait. */
+  public record Obstacle(long ticket, long word) {}
+
+  /** The tickets that were granted, and what was in the way at first. */
+  public record Answer(List<Long> granted, List<Obstacle> obstacles) {}
+
+  /** Gives back claims, unless their changes have landed. It follows the ask on its connection. */
+  public record Cancel(List<Long> tickets) implements Message {
+    @Override
+    public boolean bulky() {
+      return true;
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package io.evenkeel.placement.limits;
+
+/**
+ * What a census allows every server. The arrays are by slot, and must not be changed.
+ *
+ * @param round that of the stakes which it adds to
+ * @param caps the most that a server may have
+ * @param unlistedCaps the same for the words that have no slot, by word space
+ * @param credit how many more listings all servers together may lose, or {@link #FREE}
+ * @param losers how many claims wanted to take words away, on all those servers
+ */
+public record Deal(
+    long round, int[] caps, int[] unlistedCaps, int[] credit, int servers, long losers) {
+  /**
+   * The highest cap, as a multiple of the mean. The hundredth up to the promise is for whoever
+   * audits it, and cannot count all servers at one instant.
+   */
+  public static final double LIMIT = 1.29;
+
+  /** More than can be used between two deals. */
+  static final int FREE = 1 << 30;
+
+  /** A server that had no deletes is still dealt credit as if it had so many. */
+  private static final int USUAL_LOSERS = 4;
+
+  /** The cap of a word whose mean is sure to stay at least that. */
+  public static int capAt(double mean) {
+    return (int) (LIMIT * mean);
+  }
+
+  /**
+   * One server's part of a word's credit. Each gets one listing if all can, and the rest goes where
+   * the deletes are.
+   */
+  int creditFor(int slot, long ownLosers) {
+    int all = credit[slot];
+    if (all == FREE || all < servers) {
+      return all == FREE ? FREE : 0;
+    }
+    long weight = ownLosers + USUAL_LOSERS;
+    return 1 + (int) ((all - servers) * weight / (losers + (long) USUAL_LOSERS * servers));
+  }
+}

@@ -1,0 +1,135 @@
+package io.evenkeel.placement.limits;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.placement.steering.SteeredWords;
+import java.util.Arrays;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class LedgerTest {
+  private static final Claim GAIN = Claim.gaining(new long[] {1});
+  private static final Claim LOSS = new Claim(new long[0], new long[] {1});
+
+  @Test
+  void aServerGainsNothingBeforeItsFirstDeal() {
+    assertThat(withCounts(0, 0, 0).claimAll(0, GAIN)).isZero();
+  }
+
+  @Test
+  void claimsThatPileAWordOnOneServerStopAtItsLimit() {
+    Servers servers = withCounts(100, 100, 100);
+
+    assertThat(claimedInTenRounds(servers, 0, GAIN)).isBetween(26, 29);
+    assertThat(servers.ledgers.get(0).claim(GAIN)).hasValue(1);
+    assertThat(servers.claimAll(1, GAIN)).isPositive();
+  }
+
+  @Test
+  void deletesThatSpareOneServerStopBeforeTheMeanLeavesItAbove() {
+    int lost = claimedInTenRounds(withCounts(100, 100, 100), 1, LOSS);
+
+    assertThat(100 / ((300 - lost) / 3.0)).isBetween(1.22, Deal.LIMIT);
+  }
+
+  @Test
+  void underTheFloorAWordMayGainUpToItsCapAndLoseAny() {
+    Servers servers = withCounts(30, 30, 0);
+    servers.census(0);
+
+    assertThat(servers.claimAll(0, GAIN)).isEqualTo(11);
+    assertThat(servers.claimAll(1, LOSS)).isEqualTo(1_000);
+  }
+
+  @Test
+  void aWordThatIsNotSteeredHasTheCapOfTheFloor() {
+    Servers servers = withCounts(3, 0, 0);
+    servers.list = SteeredWords.NONE;
+
+    assertThat(claimedInTenRounds(servers, 0, GAIN)).isEqualTo(38);
+  }
+
+  @Test
+  void aDeletedIndexLeavesNoRoomToTheNextInItsSpace() {
+    Servers servers = withCounts(700, 700, 700);
+    servers.census(0);
+    servers.counts[0][1] = 0;
+    servers.ledgers.get(0).clearSpace(0);
+
+    assertThat(servers.claimAll(0, GAIN)).isEqualTo(41);
+  }
+
+  @Test
+  void aWordThatNoMoveCanLevelStopsNoClaim() {
+    Servers servers = withCounts(200, 100, 0);
+    servers.unlevelable = Set.of(1L);
+    servers.census(0);
+
+    assertThat(servers.claimAll(0, GAIN)).isEqualTo(1_000);
+    assertThat(servers.claimAll(1, LOSS)).isEqualTo(1_000);
+  }
+
+  @Test
+  void aCancelledClaimGivesItsRoomBack() {
+    Servers servers = withCounts(100, 100, 100);
+    servers.census(0);
+    for (Claim claim : new Claim[] {GAIN, LOSS}) {
+      servers.claimAll(0, claim);
+      servers.ledgers.get(0).cancel(claim);
+
+      assertThat(servers.claimAll(0, claim)).isOne();
+    }
+  }
+
+  @Test
+  void aMoveMakesRoomOnlyOnceNoSearchFindsTheListingOnItsOldServer() {
+    Servers servers = withCounts(41, 0, 0);
+    Servers.apply(servers.counts[0], LOSS);
+    servers.ledgers.get(0).moved(LOSS, 0, 1);
+
+    servers.census(0);
+    assertThat(servers.claimAll(0, GAIN)).isZero();
+    assertThat(servers.ledgers.get(0).countsAsOf(servers.list, _ -> 0)).endsWith(41);
+    assertThat(servers.ledgers.get(0).countsAsOf(servers.list, _ -> 1)).endsWith(40);
+
+    servers.census(1);
+    assertThat(servers.claimAll(0, GAIN)).isOne();
+  }
+
+  @Test
+  void aDealThatComesTwiceGivesItsCreditOnce() {
+    Servers servers = withCounts(100);
+    servers.round++;
+    Deal deal = servers.deal(servers.stake(0, 0));
+    Ledger ledger = servers.ledgers.getFirst();
+    ledger.take(deal, servers.list);
+    assertThat(servers.claimAll(0, LOSS)).isPositive();
+
+    ledger.take(deal, servers.list);
+    assertThat(servers.claimAll(0, LOSS)).isZero();
+  }
+
+  @Test
+  void aLargeServerGoesOnWritingWhileItWaitsForTheDeal() {
+    Servers servers = withCounts(700, 700, 700);
+    servers.census(0);
+    servers.stake(0, 0);
+
+    assertThat(servers.claimAll(0, GAIN)).isGreaterThan(10);
+    assertThat(servers.claimAll(0, LOSS)).isGreaterThan(10);
+  }
+
+  private static Servers withCounts(int... ofOneWord) {
+    return new Servers(
+        Arrays.stream(ofOneWord).mapToObj(count -> new int[] {0, count}).toArray(int[][]::new));
+  }
+
+  private static int claimedInTenRounds(Servers servers, int server, Claim claim) {
+    int granted = 0;
+    for (int round = 0; round < 10; round++) {
+      servers.census(0);
+      granted += servers.claimAll(server, claim);
+    }
+    return granted;
+  }
+}
