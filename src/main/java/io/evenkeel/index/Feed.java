@@ -32,9 +32,9 @@ final class Feed {
   private final Clock clock;
   private final Map<Integer, Fed> groups = new ConcurrentHashMap<>();
 
-  Feed(long id, Indexer.Parts parts) {
-    this.id = id;
-    index = new ServerIndex(id, parts);
+  Feed(Edition edition, Indexer.Parts parts) {
+    id = edition.indexId();
+    index = new ServerIndex(edition, parts);
     clock = parts.clock();
     startedNanos = clock.nowNanos();
   }

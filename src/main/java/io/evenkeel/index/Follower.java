@@ -2,9 +2,7 @@ package io.evenkeel.index;
 
 import com.carrotsearch.hppc.IntLongHashMap;
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.IndexInfo;
 import io.evenkeel.runtime.Clock;
-import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.LogPoint;
@@ -28,6 +26,7 @@ final class Follower implements AutoCloseable {
   private final LocalIndex index;
   private final RecordReader records;
   private final Backlog backlog;
+  private final Analysis analysis;
   private final Map<Integer, Mark> marks = new HashMap<>();
 
   /** The groups that are still as a checkpoint left them, and have not begun to be reconciled. */
@@ -37,6 +36,9 @@ final class Follower implements AutoCloseable {
 
   /** How much of each group has been indexed since the last checkpoint. */
   private final IntLongHashMap unsavedBytes = new IntLongHashMap();
+
+  /** What the scan stands at, until the listing changes or the edition is no longer being built. */
+  private Analysis.@Nullable Unreadable unreadable;
 
   private long mostUnsavedBytes;
   private long publishedAtScan;
@@ -49,6 +51,7 @@ final class Follower implements AutoCloseable {
     this.index = index;
     this.records = records;
     this.backlog = backlog;
+    analysis = new Analysis(index.edition());
   }
 
   LocalIndex index() {
@@ -96,19 +99,17 @@ final class Follower implements AutoCloseable {
       marks.put(entry.group(), mark);
       return;
     }
-    IndexInfo info = map.index(index.id());
-    if (info != null && !entry.changes().isEmpty()) {
-      Schema schema = Schema.parse(info.definition());
+    if (!entry.changes().isEmpty() && analysis.follow(map)) {
       for (Change change : entry.changes()) {
         mark = mark.after(change);
-        write(entry.group(), change, schema);
+        write(entry.group(), change);
       }
     }
     marks.put(entry.group(), mark.at(entry.point()));
   }
 
   /** A move is indexed as an edit is, so that a server's own listings always lie together. */
-  private void write(int group, Change change, Schema schema) throws IOException {
+  private void write(int group, Change change) throws IOException {
     Listing before = change.before();
     Listing after = change.after();
     if (reconciling != null && reconciling.group() == group) {
@@ -118,7 +119,11 @@ final class Follower implements AutoCloseable {
       index.remove(before);
     }
     if (after != null && !after.deleted()) {
-      index.add(group, after, schema, change.analysis());
+      try {
+        index.add(group, after, analysis.of(group, after, change.analysis()));
+      } catch (Analysis.Unreadable _) {
+        backlog.reset(group); // Its scan will stop at the listing, if that is still there.
+      }
     }
   }
 
@@ -132,18 +137,17 @@ final class Follower implements AutoCloseable {
   /** Reconciles waiting groups until the deadline. Returns whether there was anything to do. */
   boolean reconcile(ClusterMap map, Clock clock, long deadlineNanos) throws IOException {
     boolean worked = false;
+    unreadable = null;
     for (Reconciliation work = current(map); work != null; work = current(map)) {
       int group = work.group();
-      IndexInfo info = map.index(index.id());
-      if (info != null) {
-        Schema schema = Schema.parse(info.definition());
-        while (work.step(info, schema)) {
+      if (analysis.follow(map)) {
+        while (step(work)) {
           if (clock.nowNanos() - deadlineNanos >= 0) {
             return true;
           }
         }
       }
-      if (!work.scanned()) {
+      if (!work.scanned() || analysis.cameTooLate()) {
         break;
       }
       work.finish();
@@ -158,6 +162,20 @@ final class Follower implements AutoCloseable {
       worked = true;
     }
     return worked;
+  }
+
+  /** A group is never ready past a listing that cannot be read, so no restart can forget one. */
+  private boolean step(Reconciliation work) throws IOException {
+    try {
+      return work.step(analysis);
+    } catch (Analysis.Unreadable e) {
+      unreadable = e;
+      return false;
+    }
+  }
+
+  Analysis.@Nullable Unreadable unreadable() {
+    return unreadable;
   }
 
   private @Nullable Reconciliation current(ClusterMap map) {

@@ -52,7 +52,7 @@ final class Indexer implements AutoCloseable {
       Headroom headroom,
       AtomicLong searchedAtNanos) {}
 
-  private final long id;
+  private final Edition edition;
   private final Parts parts;
   private final Backlog backlog;
   private final Clock clock;
@@ -65,6 +65,7 @@ final class Indexer implements AutoCloseable {
   private volatile boolean closed;
   private volatile boolean foldEnded;
   private volatile boolean folding;
+  private volatile Analysis.@Nullable Unreadable unreadable;
 
   private @Nullable Follower follower;
   private @Nullable Checkpoints checkpoints;
@@ -76,7 +77,7 @@ final class Indexer implements AutoCloseable {
   private boolean startsCold;
 
   Indexer(
-      long id,
+      Edition edition,
       Parts parts,
       Backlog backlog,
       Lag lag,
@@ -84,7 +85,7 @@ final class Indexer implements AutoCloseable {
       Supplier<Snapshot> published) {
     rehearsal = new Rehearsal(published, () -> closed || isSearched());
     this.parts = parts;
-    this.id = id;
+    this.edition = edition;
     this.backlog = backlog;
     this.clock = parts.clock();
     this.lag = lag;
@@ -124,6 +125,10 @@ final class Indexer implements AutoCloseable {
     return folding;
   }
 
+  Analysis.@Nullable Unreadable unreadable() {
+    return unreadable;
+  }
+
   boolean isFailing() {
     return failures >= FAILURES_BEFORE_EMPTYING;
   }
@@ -156,6 +161,7 @@ final class Indexer implements AutoCloseable {
     maintain(current);
     publishIfChanged(current);
     folding = current.index().isFolding();
+    unreadable = current.unreadable();
     long untilCheckpoint = checkpoints == null ? rest : checkpoints.saveIfDue();
     return backlog.peek() != null ? 0 : Math.min(rest, untilCheckpoint);
   }
@@ -163,12 +169,12 @@ final class Indexer implements AutoCloseable {
   private @Nullable Follower follower() throws IOException {
     if (follower == null && clock.nowNanos() - retryAtNanos >= 0) {
       if (isFailing()) {
-        LocalIndex.delete(parts.folder(), id);
+        LocalIndex.delete(parts.folder(), edition);
       }
       var host = new Shelf.Host(this::isSearched, this::folded);
-      var index = new LocalIndex(parts.folder(), id, parts.self(), host, clock);
+      var index = new LocalIndex(parts.folder(), edition, parts.self(), host, clock);
       follower = new Follower(parts.self(), index, parts.records(), backlog);
-      Path folder = LocalIndex.folderOf(parts.folder(), id);
+      Path folder = LocalIndex.folderOf(parts.folder(), edition);
       var file = new CheckpointFile(folder, parts.clusterId(), parts.self());
       checkpoints = new Checkpoints(file, follower, clock);
     }
@@ -201,7 +207,10 @@ final class Indexer implements AutoCloseable {
       return Long.MAX_VALUE;
     }
     long started = clock.nowNanos();
-    long rest = current.isResuming() ? 0 : rests.untilDueNanos(waiting, map, started);
+    // No search or write waits for an edition that is not searched, whatever state its groups are
+    // in.
+    List<Integer> needed = edition.isSearched(map) ? waiting : List.of();
+    long rest = current.isResuming() ? 0 : rests.untilDueNanos(needed, map, started);
     // A fold that falls behind would hold up the changes of the groups that are being searched.
     if (rest > 0 || current.index().isBehind()) {
       return rest > 0 ? rest : Long.MAX_VALUE;
@@ -245,7 +254,7 @@ final class Indexer implements AutoCloseable {
   }
 
   private void publishNothing() {
-    publisher.accept(Snapshot.nothing(id));
+    publisher.accept(Snapshot.nothing(edition.indexId()));
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only this thread writes it.

@@ -7,8 +7,7 @@ import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.shelf.FoldPolicy;
 import io.evenkeel.index.shelf.Shelf;
 import io.evenkeel.runtime.Clock;
-import io.evenkeel.schema.Schema;
-import io.evenkeel.store.Change;
+import io.evenkeel.schema.AnalysedListing;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.LogPoint;
 import java.io.IOException;
@@ -18,7 +17,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -33,7 +31,7 @@ import org.apache.lucene.util.IOUtils;
  * rest. Confined to the indexer's thread.
  */
 final class LocalIndex implements AutoCloseable {
-  private final long id;
+  private final Edition edition;
   private final int self;
   private final Clock clock;
   private final Shelf served;
@@ -42,12 +40,12 @@ final class LocalIndex implements AutoCloseable {
   private boolean changed = true;
 
   /** Opens the index's own folder within the server's. */
-  LocalIndex(Path serversFolder, long id, int self, Shelf.Host host, Clock clock)
+  LocalIndex(Path serversFolder, Edition edition, int self, Shelf.Host host, Clock clock)
       throws IOException {
-    this.id = id;
+    this.edition = edition;
     this.self = self;
     this.clock = clock;
-    Path folder = folderOf(serversFolder, id);
+    Path folder = folderOf(serversFolder, edition);
     served = new Shelf(folder.resolve("served"), FoldPolicy.of(true, self), host, clock.nowNanos());
     try {
       standby =
@@ -59,37 +57,34 @@ final class LocalIndex implements AutoCloseable {
     servedChanges = clock.nowNanos();
   }
 
-  static Path folderOf(Path serversFolder, long id) {
-    return serversFolder.resolve(Long.toString(id));
+  static Path folderOf(Path serversFolder, Edition edition) {
+    return serversFolder.resolve(edition.folderName());
   }
 
   /** Deletes all else in the server's folder: deleted indexes, and those of earlier releases. */
-  static void keepOnly(Path serversFolder, Set<Long> ids) throws IOException {
-    List<Path> kept = ids.stream().map(id -> folderOf(serversFolder, id)).toList();
+  static void keepOnly(Path serversFolder, Set<Edition> editions) throws IOException {
+    List<Path> kept = editions.stream().map(edition -> folderOf(serversFolder, edition)).toList();
     try (Stream<Path> all = Files.list(Files.createDirectories(serversFolder))) {
       IOUtils.rm(all.filter(path -> !kept.contains(path)).toArray(Path[]::new));
     }
   }
 
   /** Deletes one index. The server's folder stays, since it may be a link or a mount point. */
-  static void delete(Path serversFolder, long id) throws IOException {
-    IOUtils.rm(folderOf(serversFolder, id));
+  static void delete(Path serversFolder, Edition edition) throws IOException {
+    IOUtils.rm(folderOf(serversFolder, edition));
   }
 
+  Edition edition() {
+    return edition;
+  }
+
+  /** The id of the index. */
   long id() {
-    return id;
+    return edition.indexId();
   }
 
   /** Indexes a listing that is not a tombstone, and whose id has no live slot. */
-  void add(int group, Listing listing, Schema schema) throws IOException {
-    add(group, listing, schema, Change.UNANALYSED);
-  }
-
-  /** The same, with its {@link Change#analysis}. */
-  void add(int group, Listing listing, Schema schema, byte[] analysis) throws IOException {
-    var values =
-        schema.analyse(
-            Objects.requireNonNull(listing.source()), listing.mappingVersion(), analysis);
+  void add(int group, Listing listing, AnalysedListing values) throws IOException {
     boolean own = listing.owner().server() == self;
     (own ? served : standby).add(group, listing, values, clock.nowNanos());
     servedChanges += own ? 1 : 0;

@@ -2,8 +2,7 @@ package io.evenkeel.index;
 
 import com.carrotsearch.hppc.LongHashSet;
 import io.evenkeel.index.segment.Identity;
-import io.evenkeel.map.IndexInfo;
-import io.evenkeel.schema.Schema;
+import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.wire.Hashes;
@@ -71,16 +70,16 @@ final class Reconciliation implements AutoCloseable {
   }
 
   /** Checks the next listing. Returns false if there is none, or its mapping is not here yet. */
-  boolean step(IndexInfo info, Schema schema) throws IOException {
+  boolean step(Analysis analysis) throws IOException, Analysis.Unreadable {
     Listing listing = next;
-    if (listing == null || listing.mappingVersion() > info.mappingVersion()) {
+    if (listing == null || !analysis.knows(listing)) {
       return false;
     }
     generation = Math.max(generation, listing.owner().generation());
     if (!listing.deleted()
         && !changedSinceScan.contains(listing.id())
         && !unchecked.remove(Identity.stamp(listing))) {
-      index.add(group, listing, schema);
+      index.add(group, listing, analysis.of(group, listing, Change.UNANALYSED));
     }
     next = scan.next();
     return true;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One index's listings on one server, as searches see them. It is given only that index's changes.
@@ -24,12 +25,12 @@ final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable 
   private final List<Runnable> progressTasks = new CopyOnWriteArrayList<>();
   private volatile Snapshot snapshot;
 
-  ServerIndex(long id, Indexer.Parts parts) {
-    this.id = id;
+  ServerIndex(Edition edition, Indexer.Parts parts) {
+    id = edition.indexId();
     clock = parts.clock();
     backlog = new Backlog(parts.backlogBytes());
     snapshot = Snapshot.nothing(id);
-    indexer = new Indexer(id, parts, backlog, lag, this::publish, this::acquire);
+    indexer = new Indexer(edition, parts, backlog, lag, this::publish, this::acquire);
   }
 
   void start() {
@@ -97,6 +98,10 @@ final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable 
   @Override
   public boolean isFailing() {
     return indexer.isFailing();
+  }
+
+  Analysis.@Nullable Unreadable unreadable() {
+    return indexer.unreadable();
   }
 
   /** Has the indexer look at its clock. Returns whether it was folding when it last did. */

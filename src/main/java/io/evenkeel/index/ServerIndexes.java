@@ -1,9 +1,12 @@
 package io.evenkeel.index;
 
+import static java.util.Objects.requireNonNull;
+
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Headroom;
+import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
 import io.evenkeel.store.IndexProgress;
@@ -17,10 +20,13 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -31,8 +37,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A server's search indexes, one for each index of the map. Each has its own thread and folder, so
- * one that is being loaded or rebuilt does not keep the others from answering. Thread-safe.
+ * A server's search indexes, one for each {@link Edition} of each index of the map. Each has its
+ * own thread and folder, so one that is being loaded or rebuilt does not keep the others from
+ * answering. Thread-safe.
  */
 public final class ServerIndexes implements ChangeListener, IndexProgress, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ServerIndexes.class);
@@ -42,14 +49,21 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
   private static final long NEW_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** While the cluster has no index, an empty one of this id keeps track of the logs' positions. */
-  private static final long NO_INDEX = 0;
+  private static final Edition NO_INDEX = new Edition(0, 0);
+
+  /** An edition that was searched is kept this long, for the searches that name an older map. */
+  private static final Duration AFTERLIFE = MapSource.KEPT.plusSeconds(1);
 
   private final Indexer.Parts parts;
   private final List<Runnable> progressTasks = new CopyOnWriteArrayList<>();
   private final Set<Integer> groups = new HashSet<>();
+  private final Set<Edition> retiring = new HashSet<>();
   private final ExecutorService janitor =
       Executors.newSingleThreadExecutor(Thread.ofVirtual().name("index-janitor").factory());
-  private volatile Map<Long, Feed> feeds = Map.of();
+  private volatile Map<Edition, Feed> feeds = Map.of();
+
+  /** Of those, the ones that the newest map has searches use, by index id. */
+  private volatile Map<Long, Feed> searched = Map.of();
 
   /** The indexes that {@link #feeds} is for, or null until a map with groups has come. */
   private volatile @Nullable List<IndexInfo> followed;
@@ -99,13 +113,14 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
    * is in sync is not checked here. Opening the same shares again is cheap.
    */
   public View open(long indexId, ClusterMap asOf, List<Share> wanted) {
-    ServerIndex index = index(indexId);
+    IndexInfo info = asOf.index(indexId);
+    ServerIndex index = info == null ? null : index(Edition.searched(info));
     return index == null ? View.refusing(wanted) : index.open(asOf, wanted);
   }
 
   /** Blocks for the moment that an index which has just been created takes to be ready. */
   public void awaitNew(long indexId) {
-    Feed feed = current().get(indexId);
+    Feed feed = searched().get(indexId);
     while (feed != null
         && parts.clock().nowNanos() - feed.startedNanos < NEW_NANOS
         && !firstIds.contains(indexId)
@@ -115,16 +130,25 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
   }
 
   /** Reads the listings of an index that this server serves. Their segments must not escape. */
-  public <T> T readServed(long indexId, Function<ServedListings, T> reading) {
-    ServerIndex index = index(indexId);
+  public <T> T readServed(Edition edition, Function<ServedListings, T> reading) {
+    ServerIndex index = index(edition);
     return index == null
         ? reading.apply(new ServedListings(List.of(), 0))
         : index.readServed(reading);
   }
 
+  /** How far this server has got with an edition that is being built. */
+  public Build build(Edition edition) {
+    Feed next = current().get(edition);
+    Feed old = searched.get(edition.indexId());
+    return next == null || old == null
+        ? Build.NOT_BEGUN
+        : Build.of(next, old, parts.self(), parts.maps().current());
+  }
+
   /** Reads all the listings that this server holds, by index id. Their segments must not escape. */
   public void readHeld(Consumer<Map<Long, HeldListings>> reading) {
-    readHeld(current().values().iterator(), new HashMap<>(), reading);
+    readHeld(searched().values().iterator(), new HashMap<>(), reading);
   }
 
   private static void readHeld(
@@ -143,8 +167,8 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
     }
   }
 
-  @Nullable ServerIndex index(long indexId) {
-    Feed feed = current().get(indexId);
+  @Nullable ServerIndex index(Edition edition) {
+    Feed feed = current().get(edition);
     return feed == null ? null : feed.index;
   }
 
@@ -179,15 +203,27 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
     long least = Long.MAX_VALUE;
     for (Feed feed : feeds.values()) {
       long position = feed.searchablePosition(group);
-      least = ofAll || position != NOT_READY ? Math.min(least, position) : least;
+      least =
+          position != NOT_READY || (ofAll && searched.containsValue(feed))
+              ? Math.min(least, position)
+              : least;
     }
     return least == Long.MAX_VALUE ? NOT_READY : least;
   }
 
   @Override
-  public long searchablePosition(int group, long indexId) {
-    Feed feed = feeds.get(indexId);
+  public long searchablePosition(int group, long indexId, long mapVersion) {
+    // A search can outlast the map that it names. Its view was then opened long ago.
+    ClusterMap asOf = parts.maps().at(mapVersion);
+    IndexInfo index = asOf == null ? null : asOf.index(indexId);
+    Feed feed = index == null ? searched.get(indexId) : feeds.get(Edition.searched(index));
     return feed == null ? NOT_READY : feed.searchablePosition(group);
+  }
+
+  @Override
+  public int oldestWritableMapping(IndexInfo index) {
+    Schema schema = Schema.parse(index.definition());
+    return Objects.requireNonNullElse(schema.next(), schema).edition();
   }
 
   @Override
@@ -197,7 +233,7 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
 
   @Override
   public boolean isFailing() {
-    return feeds.values().stream().anyMatch(feed -> feed.index.isFailing());
+    return searched.values().stream().anyMatch(feed -> feed.index.isFailing());
   }
 
   @Override
@@ -214,11 +250,16 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
   }
 
   /** The feeds for the newest map, whose subscribers may not have been told of it yet. */
-  private Map<Long, Feed> current() {
+  private Map<Edition, Feed> current() {
     if (!parts.maps().current().indexes().equals(followed)) {
       follow();
     }
     return feeds;
+  }
+
+  private Map<Long, Feed> searched() {
+    current();
+    return searched;
   }
 
   private synchronized void follow() {
@@ -227,25 +268,29 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
     if (closed || !map.laidOut()) {
       return;
     }
-    Set<Long> ids =
-        map.indexes().isEmpty()
-            ? Set.of(NO_INDEX)
-            : IndexInfo.mappingVersions(map.indexes()).keySet();
-    Map<Long, Feed> before = feeds;
-    feeds =
-        ids.stream()
+    List<Edition> wanted = map.indexes().isEmpty() ? List.of(NO_INDEX) : Edition.all(map);
+    Map<Edition, Feed> before = feeds;
+    Map<Edition, Feed> all = new HashMap<>(before);
+    wanted.forEach(edition -> all.computeIfAbsent(edition, this::begin));
+    Map<Long, Feed> wasSearched = searched;
+    feeds = Map.copyOf(all);
+    searched =
+        wanted.stream()
+            .filter(edition -> edition.equals(NO_INDEX) || edition.isSearched(map))
             .collect(
                 Collectors.toUnmodifiableMap(
-                    id -> id, id -> before.containsKey(id) ? before.get(id) : begin(id)));
+                    Edition::indexId, edition -> requireNonNull(all.get(edition))));
     before.forEach(
-        (id, feed) -> {
-          if (!ids.contains(id)) {
-            janitor.execute(() -> discard(id, feed));
+        (edition, feed) -> {
+          if (!wanted.contains(edition) && retiring.add(edition)) {
+            retire(
+                edition,
+                wasSearched.containsValue(feed) && searched.containsKey(edition.indexId()));
           }
         });
     if (followed == null) {
-      firstIds = ids;
-      janitor.execute(this::sweep);
+      firstIds = searched.keySet();
+      janitor.execute(() -> sweep(Set.copyOf(wanted)));
     }
     followed = map.indexes();
     progressed();
@@ -254,8 +299,8 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
   /**
    * It reads the store itself, which may hold listings of the index already if a group was copied.
    */
-  private Feed begin(long id) {
-    var feed = new Feed(id, parts);
+  private Feed begin(Edition edition) {
+    var feed = new Feed(edition, parts);
     groups.forEach(feed::reset);
     feed.index.onProgress(this::progressed);
     // In the janitor's order, so that no folder is deleted under it.
@@ -263,18 +308,39 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
     return feed;
   }
 
-  private void discard(long id, Feed feed) {
-    feed.index.close();
-    try {
-      LocalIndex.delete(parts.folder(), id);
-    } catch (IOException e) {
-      LOG.warn("Could not delete the files of index {}; the next start will", id, e);
+  private void retire(Edition edition, boolean replaced) {
+    if (replaced) {
+      CompletableFuture.delayedExecutor(AFTERLIFE.toMillis(), TimeUnit.MILLISECONDS)
+          .execute(() -> remove(edition));
+    } else {
+      remove(edition);
     }
   }
 
-  private void sweep() {
+  private synchronized void remove(Edition edition) {
+    if (!closed) {
+      Map<Edition, Feed> rest = new HashMap<>(feeds);
+      Feed feed = requireNonNull(rest.remove(edition));
+      feeds = Map.copyOf(rest);
+      retiring.remove(edition);
+      janitor.execute(() -> discard(edition, feed));
+      progressed();
+    }
+  }
+
+  private void discard(Edition edition, Feed feed) {
+    feed.index.close();
     try {
-      LocalIndex.keepOnly(parts.folder(), firstIds);
+      LocalIndex.delete(parts.folder(), edition);
+    } catch (IOException e) {
+      LOG.warn(
+          "Could not delete the files of index {}; the next start will", edition.folderName(), e);
+    }
+  }
+
+  private void sweep(Set<Edition> kept) {
+    try {
+      LocalIndex.keepOnly(parts.folder(), kept);
     } catch (IOException e) {
       LOG.warn("Could not delete the files of earlier indexes", e);
     }

@@ -32,6 +32,7 @@ import io.evenkeel.rest.index.Aliases;
 import io.evenkeel.rest.index.Analyze;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.Inspection;
+import io.evenkeel.rest.index.Redefine;
 import io.evenkeel.rest.search.ByQuery;
 import io.evenkeel.rest.search.MockSearches;
 import io.evenkeel.rest.search.Scrolls;
@@ -168,6 +169,7 @@ public final class RouterNode implements AutoCloseable {
     return Stream.of(
             Identity.routes(cluster, node.name()),
             new Admin(indexes, coordination, refresher).routes(),
+            new Redefine(indexes, coordination, tasks, InstantSource.system()).routes(),
             new Inspection(indexes).routes(),
             new Aliases(indexes, coordination).routes(),
             new Analyze(indexes).routes(),

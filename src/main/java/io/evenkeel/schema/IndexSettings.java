@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
 import java.util.regex.Pattern;
 
@@ -15,7 +16,32 @@ final class IndexSettings {
           "number_of_(shards|replicas|routing_shards)|auto_expand_replicas|refresh_interval"
               + "|max_ngram_diff|(translog|merge|merge_on_flush)\\..+");
 
+  private static final String NESTED_LIMIT = "mapping.nested_objects.limit";
+
   private IndexSettings() {}
+
+  /** How many nested objects a listing may have. */
+  static int mostNestedObjects(JsonNode settings) {
+    JsonNode given = settings.path("mapping").path("nested_objects");
+    return new Options(
+            given.isObject() ? given : StrictJson.newObject(),
+            NESTED_LIMIT,
+            "illegal_argument_exception")
+        .integer("limit", 10_000, 0, 100_000);
+  }
+
+  /** Takes the changes, and each analyzer, filter or other part of analysis among them whole. */
+  static void replace(ObjectNode settings, JsonNode changes) {
+    normalize(changes)
+        .path("analysis")
+        .forEachEntry(
+            (kind, parts) -> {
+              if (settings.path("analysis").get(kind) instanceof ObjectNode existing) {
+                parts.fieldNames().forEachRemaining(existing::remove);
+              }
+            });
+    add(settings, "", changes);
+  }
 
   static ObjectNode normalize(JsonNode settings) {
     if (!settings.isObject()) {
@@ -28,7 +54,8 @@ final class IndexSettings {
 
   static void update(ObjectNode settings, JsonNode changes) {
     if (normalize(changes).has("analysis")) {
-      throw ApiException.badRequest("[index.analysis] cannot change once the index exists");
+      throw ApiException.badRequest(
+          "[index.analysis] cannot change once the index exists, except by [_redefine]");
     }
     add(settings, "", changes);
   }
@@ -40,7 +67,10 @@ final class IndexSettings {
     }
     String name = key.startsWith("index.") ? key.substring("index.".length()) : key;
     String[] steps = name.split("\\.", 5);
-    if (steps.length == 5 || !(name.startsWith("analysis.") || INERT.matcher(name).matches())) {
+    if (steps.length == 5
+        || !(name.startsWith("analysis.")
+            || name.equals(NESTED_LIMIT)
+            || INERT.matcher(name).matches())) {
       throw ApiException.badRequest("unsupported setting [index." + name + "]");
     }
     ObjectNode parent = target;

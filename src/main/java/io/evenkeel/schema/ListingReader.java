@@ -18,6 +18,8 @@ final class ListingReader {
     void found(Mapped.Branch parent, String name, JsonNode value);
   }
 
+  static final UnknownFields IGNORE = (_, _, _) -> {};
+
   /**
    * The listing, or a nested object in it.
    *
@@ -31,16 +33,20 @@ final class ListingReader {
     }
   }
 
-  private static final int MAX_CHILDREN = 10_000;
-
   private final Schema schema;
   private final int version;
+  private final boolean strict;
   private final Holder listing;
   private final UnknownFields unknown;
   private Holder holder;
   private int children;
 
-  ListingReader(Schema schema, int version, ValueSink sink, UnknownFields unknown) {
+  /**
+   * Unless it is {@code strict}, it passes over a value that does not fit. If it is, it throws a
+   * 400.
+   */
+  ListingReader(Schema schema, int version, boolean strict, ValueSink sink, UnknownFields unknown) {
+    this.strict = strict;
     this.schema = schema;
     this.version = version;
     listing = new Holder("", List.of(sink), null);
@@ -61,7 +67,7 @@ final class ListingReader {
       }
       value.properties().forEach(entry -> readChild(object, entry.getKey(), entry.getValue()));
       holder = outer;
-    } else {
+    } else if (strict) {
       throw error(
           "object mapping for ["
               + object.path()
@@ -70,10 +76,10 @@ final class ListingReader {
   }
 
   private Holder nested(String path, Mapped.Nesting nesting, JsonNode value) {
-    if (++children > MAX_CHILDREN) {
+    if (++children > schema.mostNestedObjects() && strict) {
       throw error(
           "The number of nested documents has exceeded the allowed limit of ["
-              + MAX_CHILDREN
+              + schema.mostNestedObjects()
               + "]");
     }
     Set<ValueSink> sinks = new LinkedHashSet<>();
@@ -119,8 +125,7 @@ final class ListingReader {
         sinks.get(i).read(field, value);
       }
     } catch (IllegalArgumentException e) {
-      // A stored listing is never refused, though an earlier release took a value that this cannot.
-      if (!field.ignoreMalformed() && version == Integer.MAX_VALUE) {
+      if (strict && !field.ignoreMalformed()) {
         throw error(
             "failed to parse field [%s] of type [%s]: %s"
                 .formatted(field.path(), field.type().name(), e.getMessage()));

@@ -13,13 +13,14 @@ import java.util.Set;
 
 /**
  * Adds mappings to mappings, in place, with dotted names spread into objects. A field that exists
- * cannot change, because its listings must index the same way whenever they are indexed again.
+ * cannot change within an edition, because its listings must index the same way whenever they are
+ * indexed again.
  */
 final class MappingMerge {
   static final int MAX_FIELDS = 1000;
   static final int MAX_DEPTH = 20;
 
-  private static final Set<String> CHANGEABLE =
+  static final Set<String> CHANGEABLE =
       Set.of("dynamic", "_meta", "date_detection", "search_analyzer");
   private static final Set<String> RESERVED =
       Set.of(
@@ -61,10 +62,15 @@ final class MappingMerge {
             key, key.equals("dynamic") ? TextNode.valueOf(options.text(key)) : update.get(key));
       }
     }
-    if (target.has("properties") && typeOf(target).equals("object")) {
-      target.remove("type");
-    } else if (!path.isEmpty() && !target.has("type")) {
-      target.put("type", "object");
+    nameType(target, !path.isEmpty());
+  }
+
+  /** As in OpenSearch, a plain object shows its type only while it has no fields. */
+  static void nameType(ObjectNode mapping, boolean ifEmpty) {
+    if (mapping.has("properties") && typeOf(mapping).equals("object")) {
+      mapping.remove("type");
+    } else if (ifEmpty && !mapping.has("type")) {
+      mapping.put("type", "object");
     }
   }
 
@@ -117,7 +123,7 @@ final class MappingMerge {
     boolean addsToNested = typeOf(existing).equals("nested") && !update.has("type");
     if (!addsToNested && !typeOf(existing).equals(typeOf(update))) {
       throw ApiException.badRequest(
-          "mapper [%s] cannot be changed from type [%s] to [%s]"
+          "mapper [%s] cannot be changed from type [%s] to [%s], except by [_redefine]"
               .formatted(path, typeOf(existing), typeOf(update)));
     }
     for (Map.Entry<String, JsonNode> option : update.properties()) {
@@ -130,7 +136,7 @@ final class MappingMerge {
     }
   }
 
-  private static String typeOf(JsonNode mapping) {
+  static String typeOf(JsonNode mapping) {
     return mapping.path("type").asText("object");
   }
 }

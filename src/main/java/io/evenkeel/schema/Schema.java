@@ -47,6 +47,11 @@ public final class Schema {
   private final Map<String, Mapped> byPath;
   private final Mapped.Branch root;
   private final List<Mapped.Leaf> leaves;
+  private final int mostNestedObjects;
+  private final int edition;
+  private final int searchedSince;
+  private final @Nullable Schema next;
+  private final @Nullable Redefinition redefinition;
 
   private Schema(String text) {
     this.text = text;
@@ -70,6 +75,14 @@ public final class Schema {
             .filter(Mapped.Leaf.class::isInstance)
             .map(Mapped.Leaf.class::cast)
             .toList();
+    mostNestedObjects = IndexSettings.mostNestedObjects(definition.path("settings"));
+    edition = definition.path("edition").asInt();
+    searchedSince = definition.path("since").asInt();
+    next = definition.has("next") ? new Schema(definition.get("next").toString()) : null;
+    redefinition =
+        definition.has("redefinition")
+            ? StrictJson.MAPPER.convertValue(definition.get("redefinition"), Redefinition.class)
+            : null;
   }
 
   /** Checks the body of a request to create an index, which may be empty, and defines it. */
@@ -103,17 +116,20 @@ public final class Schema {
     return parse(merged(mappings, mappingVersion)).text;
   }
 
-  /** The definition with other values for settings that change nothing. A null removes one. */
+  /** The definition with other values for settings that change no listing. A null removes one. */
   public String withSettings(JsonNode settings) {
-    ObjectNode next = definition.deepCopy();
-    IndexSettings.update(next.withObjectProperty("settings"), settings);
-    return next.toString();
+    ObjectNode changed = definition();
+    IndexSettings.update(changed.withObjectProperty("settings"), settings);
+    if (next != null) {
+      IndexSettings.update(changed.withObject("/next/settings"), settings);
+    }
+    return parse(changed.toString()).text;
   }
 
   /** The definition with these aliases, which this package does not read, in place of its own. */
   public String withAliases(ObjectNode aliases) {
-    ObjectNode next = definition.deepCopy();
-    return (aliases.isEmpty() ? next.without("aliases") : next.set("aliases", aliases)).toString();
+    ObjectNode copy = definition();
+    return (aliases.isEmpty() ? copy.without("aliases") : copy.set("aliases", aliases)).toString();
   }
 
   /** The definition with that {@linkplain WordKeys word space}, which no other index may have. */
@@ -142,11 +158,19 @@ public final class Schema {
   }
 
   private String merged(JsonNode mappings, int mappingVersion) {
-    ObjectNode next = definition.deepCopy();
+    ObjectNode grown = definition();
     var merge = new MappingMerge();
-    merge.merge(next.withObjectProperty("mappings"), mappings);
-    merge.addedPaths().forEach(path -> next.withObjectProperty("added").put(path, mappingVersion));
-    return next.toString();
+    merge.merge(grown.withObjectProperty("mappings"), mappings);
+    merge.addedPaths().forEach(path -> grown.withObjectProperty("added").put(path, mappingVersion));
+    if (next != null) {
+      MappingOverlay.follow(
+          grown.withObject("/next/mappings"),
+          definition.get("mappings"),
+          grown.get("mappings"),
+          "",
+          path -> grown.withObject("/next/added").put(path, mappingVersion));
+    }
+    return grown.toString();
   }
 
   /** A copy of the mappings, as {@code GET _mapping} shows them. */
@@ -157,6 +181,29 @@ public final class Schema {
   /** A copy of the settings, as {@code GET _settings} shows them under {@code index}. */
   public JsonNode settings() {
     return definition.get("settings").deepCopy();
+  }
+
+  ObjectNode definition() {
+    return definition.deepCopy();
+  }
+
+  /** The number of the edition that this reads listings for: 0 until the index is redefined. */
+  public int edition() {
+    return edition;
+  }
+
+  /** The schema of the edition that is being built, if one is. */
+  public @Nullable Schema next() {
+    return next;
+  }
+
+  /** The latest, if there has been one. */
+  public @Nullable Redefinition redefinition() {
+    return redefinition;
+  }
+
+  int mostNestedObjects() {
+    return mostNestedObjects;
   }
 
   public Analyzers analyzers() {
@@ -188,24 +235,59 @@ public final class Schema {
     var values = new ValueCollector();
     var unknown =
         new DynamicFields(definition.path("mappings").path("date_detection").asBoolean(true));
-    new ListingReader(this, Integer.MAX_VALUE, values, unknown).read(root, parseSource(source));
+    JsonNode json = parseSource(source);
+    new ListingReader(this, Integer.MAX_VALUE, true, values, unknown).read(root, json);
     JsonNode newFields = unknown.inferred();
     if (newFields == null) {
+      checkFitsNext(json);
       return new Checked(source, values.finish(), wordSpace(), null);
     }
     // Checked under its new fields too, so that a bad listing never changes the mapping.
     Schema grown = new Schema(merged(newFields, 0));
-    return new Checked(source, grown.analyse(source, Integer.MAX_VALUE), wordSpace(), newFields);
+    AnalysedListing analysed = grown.analyseStrictly(source, Integer.MAX_VALUE);
+    grown.checkFitsNext(json);
+    return new Checked(source, analysed, wordSpace(), newFields);
   }
 
-  /** What the search index holds of a listing that was checked at {@code mappingVersion}. */
+  private void checkFitsNext(JsonNode listing) {
+    if (next == null) {
+      return;
+    }
+    try {
+      new ListingReader(next, Integer.MAX_VALUE, true, new ValueCollector(), ListingReader.IGNORE)
+          .read(next.root, listing);
+    } catch (ApiException e) {
+      throw new ApiException(
+          e.status(),
+          e.type(),
+          "under the definition that the index is changing to, " + e.reason());
+    }
+  }
+
+  /**
+   * What the search index holds of a listing that was checked at {@code mappingVersion}. It leaves
+   * out a value that only an earlier release took.
+   */
   public AnalysedListing analyse(byte[] source, int mappingVersion) {
     return read(source, mappingVersion, new ValueCollector()).finish();
   }
 
-  /** The same, from the {@linkplain Checked#analysis check's analysis} unless that is empty. */
+  /** The same, but it throws a 400 that names any value which does not fit. */
+  public AnalysedListing analyseStrictly(byte[] source, int mappingVersion) {
+    var values = new ValueCollector();
+    new ListingReader(this, mappingVersion, true, values, ListingReader.IGNORE)
+        .read(root, parseSource(source));
+    return values.finish();
+  }
+
+  /**
+   * As {@link #analyse}, from the {@linkplain Checked#analysis check's analysis} unless that is
+   * empty or an earlier edition's.
+   */
   public AnalysedListing analyse(byte[] source, int mappingVersion, byte[] analysis) {
-    return analysis.length > 0 ? AnalysedListing.unpack(analysis) : analyse(source, mappingVersion);
+    return analysis.length > 0 && mappingVersion >= searchedSince
+        ? AnalysedListing.unpack(analysis)
+        : analyse(source, mappingVersion);
   }
 
   /** What holds a listing's nested objects. Its own values are left unread. */
@@ -251,16 +333,13 @@ public final class Schema {
             }
           }
         };
-    try {
-      read(source, Integer.MAX_VALUE, sink);
-    } catch (ApiException _) {
-      // The listing is older than an object mapping that it does not fit. Keep what was read.
-    }
+    read(source, Integer.MAX_VALUE, sink);
     return strings;
   }
 
   <S extends ValueSink> S read(byte[] source, int mappingVersion, S sink) {
-    new ListingReader(this, mappingVersion, sink, (_, _, _) -> {}).read(root, parseSource(source));
+    new ListingReader(this, mappingVersion, false, sink, ListingReader.IGNORE)
+        .read(root, parseSource(source));
     return sink;
   }
 

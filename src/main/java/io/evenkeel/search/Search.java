@@ -135,7 +135,9 @@ final class Search {
 
   private CompletableFuture<SearchResult> run(ClusterMap asOf) {
     if (!SettledMap.has(asOf, index)) {
-      throw ApiException.noSuchIndex(index.name());
+      throw asOf.index(index.id()) == null
+          ? ApiException.noSuchIndex(index.name())
+          : ApiException.blocked("the index has just been redefined");
     } else if (!asOf.laidOut()) {
       throw ApiException.blocked("the cluster is waiting for its first servers");
     }

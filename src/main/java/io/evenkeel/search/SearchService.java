@@ -6,6 +6,7 @@ import io.evenkeel.fanout.FanOut;
 import io.evenkeel.fanout.Lane;
 import io.evenkeel.fanout.PeerFigures;
 import io.evenkeel.fanout.PlanCost;
+import io.evenkeel.index.Edition;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.query.SearchRequest;
@@ -122,7 +123,7 @@ public final class SearchService {
       @Nullable Set<Integer> onlyServers,
       Executor caller,
       MemoryBudget.@Nullable Claim payer) {
-    Statistics newest = statistics.of(index.id()).newest();
+    Statistics newest = statistics.of(Edition.searched(index)).newest();
     var none = new NoStatistics();
     SearchRequest request = parse.apply(newest.version() == 0 ? none : newest);
     Track track = PlanCost.isCostly(request.plan()) ? costly : cheap;
@@ -163,8 +164,10 @@ public final class SearchService {
       IndexInfo index, SearchRequest request, Statistics newest, NoStatistics none) {
     int pinned = Cursors.versionIn(request.plan());
     if (pinned != 0 && pinned != newest.version()) {
-      return statistics.of(index.id()).pinned(pinned);
+      return statistics.of(Edition.searched(index)).pinned(pinned);
     }
-    return none.wanted() && request.needsStatistics() ? statistics.of(index.id()).first() : null;
+    return none.wanted() && request.needsStatistics()
+        ? statistics.of(Edition.searched(index)).first()
+        : null;
   }
 }

@@ -1,5 +1,6 @@
 package io.evenkeel.search;
 
+import io.evenkeel.index.Edition;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
@@ -28,7 +29,11 @@ final class SettledMap {
     return old.laidOut() && has(old, index) ? old : maps.current();
   }
 
+  /** Whether a search as of that map would use the same edition of the index. */
   static boolean has(ClusterMap map, IndexInfo index) {
-    return map.index(index.id()) != null;
+    IndexInfo own = map.index(index.id());
+    return own != null
+        && (own.mappingVersion() == index.mappingVersion()
+            || Edition.searched(own).equals(Edition.searched(index)));
   }
 }

@@ -14,6 +14,7 @@ import io.evenkeel.map.Replica;
 import io.evenkeel.net.NettyNetwork;
 import io.evenkeel.placement.PlacementService;
 import io.evenkeel.query.render.SourceFilter;
+import io.evenkeel.redefine.Redefiner;
 import io.evenkeel.replication.ReplicationParts;
 import io.evenkeel.replication.server.Replication;
 import io.evenkeel.runtime.Background;
@@ -39,6 +40,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -132,7 +134,7 @@ public final class ServerNode implements AutoCloseable {
     }
     var tree = new Tree(node.address(), maps, calls);
     MapBarrier.serve(tree, maps);
-    TaskBoard.serve(calls, loop, tree);
+    TaskBoard board = TaskBoard.serve(calls, loop, tree);
     var headroom = new Headroom();
     var index =
         ServerIndexes.start(
@@ -166,6 +168,16 @@ public final class ServerNode implements AutoCloseable {
                 headroom,
                 ReplicationParts.Limits.DEFAULT));
     serveSearches(self.server(), tree, index, replication);
+    Redefiner.start(
+        new Redefiner.Parts(
+            loop("redefiner"),
+            tree,
+            maps,
+            coordinators,
+            board,
+            edition -> Publisher.count(edition, calls, node.address()),
+            InstantSource.system()),
+        index::build);
     placement.moveWith(replication);
     replication.failure().thenAccept(failure::complete);
     replication.start();

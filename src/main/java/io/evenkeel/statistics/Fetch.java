@@ -1,11 +1,12 @@
 package io.evenkeel.statistics;
 
+import io.evenkeel.index.Edition;
 import io.evenkeel.runtime.Request;
 import org.jspecify.annotations.Nullable;
 
 /** What a router asks for statistics with. */
 sealed interface Fetch extends Request<Fetch.Found> {
-  long indexId();
+  Edition edition();
 
   @Override
   default boolean bulky() {
@@ -13,13 +14,13 @@ sealed interface Fetch extends Request<Fetch.Found> {
   }
 
   /** The newest version, unless it is the one held; after a recount if {@code recount} is set. */
-  record Newest(long indexId, int held, boolean recount) implements Fetch {}
+  record Newest(Edition edition, int held, boolean recount) implements Fetch {}
 
   /** The same without a recount, asked of a server that passes it on: see {@link Mirror}. */
-  record Poll(long indexId, int held) implements Fetch {}
+  record Poll(Edition edition, int held) implements Fetch {}
 
   /** An earlier version, for a paging cursor. */
-  record Earlier(long indexId, int version) implements Fetch {}
+  record Earlier(Edition edition, int version) implements Fetch {}
 
   /**
    * The answer.

@@ -1,5 +1,6 @@
 package io.evenkeel.statistics;
 
+import io.evenkeel.index.Edition;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
@@ -16,15 +17,15 @@ final class Mirror {
   private static final Duration GATHERING = Duration.ofMillis(250);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-  private final long indexId;
+  private final Edition edition;
   private final Loop loop;
   private final Calls calls;
   private final Tree tree;
   private @Nullable CompletableFuture<Fetch.Found> next;
   private @Nullable Published held;
 
-  Mirror(long indexId, Loop loop, Calls calls, Tree tree) {
-    this.indexId = indexId;
+  Mirror(Edition edition, Loop loop, Calls calls, Tree tree) {
+    this.edition = edition;
     this.loop = loop;
     this.calls = calls;
     this.tree = tree;
@@ -47,7 +48,7 @@ final class Mirror {
     return calls
         .call(
             root.address(),
-            new Fetch.Newest(indexId, known == null ? 0 : known.version(), false),
+            new Fetch.Newest(edition, known == null ? 0 : known.version(), false),
             TIMEOUT)
         .thenApplyAsync(
             found -> {

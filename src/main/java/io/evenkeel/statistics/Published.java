@@ -1,19 +1,20 @@
 package io.evenkeel.statistics;
 
+import io.evenkeel.index.Edition;
 import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.Hashes;
 
 /**
  * A version of the counts. The version is a hash, so a new root needs no counter. It covers the
- * index's id, or an index made again with the same listings would seem to have nothing new.
+ * edition, or an index made again with the same listings would seem to have nothing new.
  */
 record Published(int version, TermCounts counts) {
   private static final int TERMS = 100_000;
 
-  static Published of(long indexId, TermCounts all) {
+  static Published of(Edition edition, TermCounts all) {
     TermCounts counts = all.commonest(TERMS);
     byte[] bytes = Codec.of(TermCounts.class).encode(counts);
-    long hash = Hashes.of(bytes, 0, bytes.length) + indexId;
+    long hash = Hashes.of(bytes, 0, bytes.length) + edition.indexId() + 31L * edition.number();
     int version = 1 + Math.floorMod(hash, (1 << Statistics.VERSION_BITS) - 1);
     return new Published(version, counts);
   }

@@ -2,10 +2,12 @@ package io.evenkeel.statistics;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.evenkeel.index.Edition;
 import io.evenkeel.index.ServedListings;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.ServerInfo;
+import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.tree.Question;
@@ -13,17 +15,17 @@ import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * A server's part for one index: it counts its own terms when asked and, while it is the root, has
- * the whole cluster count again when that is due. Confined to a loop.
+ * A server's part for one edition of an index: it counts its own terms when asked and, while it is
+ * the root, has the whole cluster count again when that is due. Confined to a loop.
  */
 public final class Publisher {
   private static final Duration PERIOD = Duration.ofSeconds(1);
@@ -33,10 +35,10 @@ public final class Publisher {
 
   /** Lends out the listings of an index that this server serves. */
   public interface ServingIndex {
-    <T> T read(long indexId, Function<ServedListings, T> reading);
+    <T> T read(Edition edition, Function<ServedListings, T> reading);
   }
 
-  record AskSize(long indexId) implements Question<Size> {}
+  record AskSize(Edition edition) implements Question<Size> {}
 
   /** The stamp differs whenever any server's index does. */
   record Size(long listings, long stamp) {
@@ -45,14 +47,14 @@ public final class Publisher {
     }
   }
 
-  record AskCounts(long indexId) implements Question<TermCounts> {
+  record AskCounts(Edition edition) implements Question<TermCounts> {
     @Override
     public boolean bulky() {
       return true;
     }
   }
 
-  private final long indexId;
+  private final Edition edition;
   private final Loop loop;
   private final Tree tree;
   private final MapSource maps;
@@ -62,9 +64,9 @@ public final class Publisher {
   private final Mirror mirror;
   private boolean askedReviewWaits;
 
-  private Publisher(long indexId, Loop loop, Calls calls, Tree tree, MapSource maps) {
-    this.indexId = indexId;
-    mirror = new Mirror(indexId, loop, calls, tree);
+  private Publisher(Edition edition, Loop loop, Calls calls, Tree tree, MapSource maps) {
+    this.edition = edition;
+    mirror = new Mirror(edition, loop, calls, tree);
     this.loop = loop;
     this.tree = tree;
     this.maps = maps;
@@ -81,37 +83,48 @@ public final class Publisher {
         loop,
         ask ->
             completedFuture(
-                index.read(ask.indexId, served -> new Size(served.count(), served.revision()))),
+                index.read(ask.edition, served -> new Size(served.count(), served.revision()))),
         Size::plus);
     tree.register(
         AskCounts.class,
         counting,
-        ask -> completedFuture(index.read(ask.indexId, served -> TermCounts.of(served.segments()))),
+        ask -> completedFuture(index.read(ask.edition, served -> TermCounts.of(served.segments()))),
         TermCounts::plus);
-    var byIndex = new TreeMap<Long, Publisher>();
-    Supplier<Map<Long, Publisher>> current =
+    var byEdition = new LinkedHashMap<Edition, Publisher>();
+    Supplier<Map<Edition, Publisher>> current =
         () -> {
           ClusterMap map = maps.current();
-          byIndex.keySet().removeIf(map::hasDeleted);
-          map.indexes()
+          byEdition.keySet().removeIf(each -> each.hasEnded(map));
+          Edition.all(map)
               .forEach(
                   each ->
-                      byIndex.computeIfAbsent(
-                          each.id(), id -> new Publisher(id, loop, calls, tree, maps)));
-          return byIndex;
+                      byEdition.computeIfAbsent(
+                          each, _ -> new Publisher(each, loop, calls, tree, maps)));
+          return byEdition;
         };
     calls.serve(
         Fetch.class,
         loop,
         fetch -> {
-          Publisher publisher = current.get().get(fetch.indexId());
+          Publisher publisher = current.get().get(fetch.edition());
           return publisher == null ? completedFuture(Fetch.Found.NONE) : publisher.fetch(fetch);
         });
     loop.every(PERIOD, () -> current.get().values().forEach(Publisher::tick));
   }
 
+  /**
+   * Has the root, which may be this server, bring an edition's counts up to date. Completes with
+   * whether it has any.
+   */
+  public static CompletableFuture<Boolean> count(Edition edition, Calls calls, Address root) {
+    return calls
+        .call(root, new Fetch.Newest(edition, 0, true), COUNT_TIMEOUT)
+        .thenApply(found -> !found.none());
+  }
+
   private void tick() {
-    if (lastReview.isDone() && tree.isRoot()) {
+    // An edition that is being built is counted only when that is asked for.
+    if (lastReview.isDone() && tree.isRoot() && edition.isSearched(maps.current())) {
       lastReview = review(false);
     }
   }
@@ -145,7 +158,7 @@ public final class Publisher {
   private CompletableFuture<Void> review(boolean asked) {
     askedReviewWaits = askedReviewWaits && !asked;
 
-    return tree.gather(new AskSize(indexId), SIZE_TIMEOUT)
+    return tree.gather(new AskSize(edition), SIZE_TIMEOUT)
         .thenComposeAsync(
             gathered -> {
               Size size = gathered.answer();
@@ -166,14 +179,14 @@ public final class Publisher {
 
   private CompletableFuture<Void> recount(Size size) {
     long startNanos = loop.nowNanos();
-    return tree.gather(new AskCounts(indexId), COUNT_TIMEOUT)
+    return tree.gather(new AskCounts(edition), COUNT_TIMEOUT)
         .thenAcceptAsync(
             gathered -> {
               recounts.ended(startNanos, loop.nowNanos());
               TermCounts counts = gathered.answer();
               if (counts != null) {
                 recounts.counted(size);
-                keep(Published.of(indexId, counts));
+                keep(Published.of(edition, counts));
               }
             },
             loop);

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.evenkeel.index.Edition;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Ranges;
@@ -33,7 +34,7 @@ public final class StatisticsClient {
   private static final int VERSIONS_KEPT = 4;
   private static final int MOST_SERVERS_WITHOUT_MIRRORS = 64;
 
-  private final long indexId;
+  private final Edition edition;
   private final Loop loop;
   private final Calls calls;
   private final Tree tree;
@@ -47,8 +48,8 @@ public final class StatisticsClient {
   private long newestFetch;
 
   StatisticsClient(
-      long indexId, Loop loop, Calls calls, Tree tree, MapSource maps, Executor unpacking) {
-    this.indexId = indexId;
+      Edition edition, Loop loop, Calls calls, Tree tree, MapSource maps, Executor unpacking) {
+    this.edition = edition;
     this.maps = maps;
     this.unpacking = unpacking;
     this.calls = calls;
@@ -75,7 +76,7 @@ public final class StatisticsClient {
     if (found.version() != 0) {
       return completedFuture(found);
     }
-    if (loop.nowNanos() - untilNanos >= 0 || maps.current().hasDeleted(indexId)) {
+    if (loop.nowNanos() - untilNanos >= 0 || edition.hasEnded(maps.current())) {
       return CompletableFuture.failedFuture(
           ApiException.unanswered("no server has given the term statistics that scores need"));
     }
@@ -99,7 +100,7 @@ public final class StatisticsClient {
     Statistics held = version == newest.version() ? newest : seen.getIfPresent(version);
     return (held != null
             ? completedFuture(Optional.of(held))
-            : unpacked(askRoot(new Fetch.Earlier(indexId, version))))
+            : unpacked(askRoot(new Fetch.Earlier(edition, version))))
         .thenCompose(found -> found.map(CompletableFuture::completedFuture).orElseGet(this::first));
   }
 
@@ -107,28 +108,32 @@ public final class StatisticsClient {
    * Has the terms recounted if the index has changed enough, and adopts the result. Never fails.
    */
   public CompletableFuture<Void> refresh() {
-    return unpacked(askRoot(new Fetch.Newest(indexId, newest.version(), true)))
+    return unpacked(askRoot(new Fetch.Newest(edition, newest.version(), true)))
         .thenAccept(found -> found.ifPresent(statistics -> adopt(statistics, nextTicket())));
   }
 
   private void poll() {
-    if (maps.current().hasDeleted(indexId)) {
+    if (edition.hasEnded(maps.current())) {
       return;
     }
     long begun = nextTicket();
     // A recount's result is as new as its arrival; a poll's may have been overtaken on the way.
     unpacked(askUnless(newest.version()))
         .thenAccept(found -> found.ifPresent(statistics -> adopt(statistics, begun)))
-        .thenRun(() -> loop.schedule(newest.version() == 0 ? EAGER_PERIOD : PERIOD, this::poll));
+        .thenRun(() -> loop.schedule(isAwaited() ? EAGER_PERIOD : PERIOD, this::poll));
+  }
+
+  private boolean isAwaited() {
+    return newest.version() == 0 && edition.isSearched(maps.current());
   }
 
   private CompletableFuture<Fetch.Found> askUnless(int held) {
     Address mirror = mirror();
-    var direct = new Fetch.Newest(indexId, held, false);
+    var direct = new Fetch.Newest(edition, held, false);
     return mirror == null
         ? askRoot(direct)
         : calls
-            .call(mirror, new Fetch.Poll(indexId, held), TIMEOUT)
+            .call(mirror, new Fetch.Poll(edition, held), TIMEOUT)
             .exceptionallyCompose(_ -> askRoot(direct));
   }
 

@@ -1,5 +1,6 @@
 package io.evenkeel.statistics;
 
+import io.evenkeel.index.Edition;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
@@ -11,10 +12,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 
-/** A router's statistics, for each index of the map. Thread-safe. */
+/** A router's statistics, for each edition that is searched or being built. Thread-safe. */
 public final class StatisticsClients {
-  private final Map<Long, StatisticsClient> byIndex = new ConcurrentHashMap<>();
-  private final Function<Long, StatisticsClient> start;
+  private final Map<Edition, StatisticsClient> byEdition = new ConcurrentHashMap<>();
+  private final Function<Edition, StatisticsClient> start;
   private final MapSource maps;
 
   /** A new version is unpacked on the executor, which takes too long for the loop. */
@@ -24,18 +25,20 @@ public final class StatisticsClients {
     maps.subscribe(
         loop,
         map -> {
-          byIndex.keySet().removeIf(map::hasDeleted);
-          map.indexes().forEach(index -> of(index.id()));
+          byEdition.keySet().removeIf(each -> each.hasEnded(map));
+          Edition.all(map).forEach(this::of);
         });
   }
 
-  public StatisticsClient of(long indexId) {
-    return byIndex.computeIfAbsent(indexId, start);
+  public StatisticsClient of(Edition edition) {
+    return byEdition.computeIfAbsent(edition, start);
   }
 
   /** As {@link StatisticsClient#refresh}, for every index. */
   public CompletableFuture<?> refresh() {
     return Futures.all(
-        maps.current().indexes().stream().map(index -> of(index.id()).refresh()).toList());
+        maps.current().indexes().stream()
+            .map(index -> of(Edition.searched(index)).refresh())
+            .toList());
   }
 }

@@ -1,5 +1,7 @@
 package io.evenkeel.store;
 
+import io.evenkeel.map.IndexInfo;
+
 /**
  * How far the search indexes have followed the record store. Every method is cheap and thread-safe.
  */
@@ -13,9 +15,14 @@ public interface IndexProgress {
    */
   long searchablePosition(int group);
 
-  /** The same for a search of that index. */
-  default long searchablePosition(int group, long indexId) {
+  /** The same for a search of that index, as of that version of the map. */
+  default long searchablePosition(int group, long indexId, long mapVersion) {
     return searchablePosition(group);
+  }
+
+  /** A source that was checked against an earlier mapping may be one that the index cannot read. */
+  default int oldestWritableMapping(IndexInfo index) {
+    return 0;
   }
 
   /**

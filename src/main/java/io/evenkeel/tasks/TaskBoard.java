@@ -62,11 +62,17 @@ public final class TaskBoard {
   }
 
   /** Makes this server answer. */
-  public static void serve(Calls calls, Loop loop, Tree tree) {
+  public static TaskBoard serve(Calls calls, Loop loop, Tree tree) {
     var board = new TaskBoard(loop);
     loop.every(TICK, () -> board.tick(tree.isRoot()));
     calls.serve(Report.class, Runnable::run, report -> completedFuture(board.post(report)));
     calls.serve(Lookup.class, Runnable::run, lookup -> completedFuture(board.find(lookup)));
+    return board;
+  }
+
+  /** Lists a task that this server runs as the root, and returns whether it is to be cancelled. */
+  public boolean post(TaskState task) {
+    return !post(new Report(List.of(task))).cancel().isEmpty();
   }
 
   /** A server that was frozen may have been replaced as the root without ever seeing so. */

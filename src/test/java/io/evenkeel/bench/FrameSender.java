@@ -12,6 +12,7 @@ import io.evenkeel.fanout.FanOut;
 import io.evenkeel.fanout.Job;
 import io.evenkeel.fanout.Lane;
 import io.evenkeel.fanout.Scope;
+import io.evenkeel.index.Edition;
 import io.evenkeel.local.SettingsFolder;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
@@ -123,7 +124,7 @@ final class FrameSender {
         new SearchParser(
             index.name(),
             Schema.parse(index.definition()),
-            statistics.of(index.id()).first().join(),
+            statistics.of(Edition.searched(index)).first().join(),
             0);
   }
 

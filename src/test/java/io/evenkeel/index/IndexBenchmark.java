@@ -131,7 +131,7 @@ public final class IndexBenchmark implements Callable<Integer> {
   public Integer call() throws IOException {
     corpus = new Corpus(1, (long) SERVERS * listings);
     var host = new Shelf.Host(() -> false, () -> {});
-    try (var index = new LocalIndex(dir, 1, 0, host, () -> clockNanos)) {
+    try (var index = new LocalIndex(dir, new Edition(1, 0), 0, host, () -> clockNanos)) {
       if (index.served().count() == 0) {
         load(index);
         return 0;
@@ -177,7 +177,7 @@ public final class IndexBenchmark implements Callable<Integer> {
       Listing listing = loaded(i, copies);
       byte[] analysis = schema.check(listing.source()).analysis();
       generating += THREADS.getCurrentThreadCpuTime() - before;
-      index.add(0, listing, schema, analysis);
+      index.add(0, listing, schema.analyse(listing.source(), listing.mappingVersion(), analysis));
       clockNanos += 100_000;
       if (i % 500 == 0) {
         index.maintain();
@@ -216,7 +216,7 @@ public final class IndexBenchmark implements Callable<Integer> {
     LongHashSet held = index.stamps(0);
     for (Listing listing : (Iterable<Listing>) served()::iterator) {
       if (!held.contains(Identity.stamp(listing))) {
-        index.add(0, listing, schema);
+        index.add(0, listing, schema.analyse(listing.source(), listing.mappingVersion()));
       }
     }
   }
@@ -228,7 +228,7 @@ public final class IndexBenchmark implements Callable<Integer> {
 
   private void rewrite(LocalIndex index, Listing listing, Duration gap) throws IOException {
     index.remove(listing);
-    index.add(0, listing, schema);
+    index.add(0, listing, schema.analyse(listing.source(), listing.mappingVersion()));
     clockNanos += gap.toNanos();
     for (index.maintain(); index.isFolding(); index.maintain()) {
       LockSupport.parkNanos(Duration.ofMillis(1).toNanos());

@@ -107,7 +107,7 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   }
 
   ServerIndex index() {
-    return index.index(info().id());
+    return index.index(Edition.searched(info()));
   }
 
   ServerIndexes indexes() {
@@ -340,7 +340,7 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
 
   @Override
   public ClusterMap at(long version) {
-    throw new UnsupportedOperationException();
+    return version == map.version() ? map : null;
   }
 
   @Override

@@ -33,7 +33,8 @@ class ReconciliationTest {
     try (var follower =
         new Follower(
             0,
-            new LocalIndex(folder, 1, 0, new Shelf.Host(() -> false, () -> {}), () -> 0),
+            new LocalIndex(
+                folder, new Edition(1, 0), 0, new Shelf.Host(() -> false, () -> {}), () -> 0),
             store,
             backlog)) {
       for (int round = 0; round < 5; round++) {

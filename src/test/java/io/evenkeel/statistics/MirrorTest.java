@@ -3,6 +3,7 @@ package io.evenkeel.statistics;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.index.Edition;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /** Sixty routers in a cluster that is large enough for them to poll through mirrors. */
 class MirrorTest {
-  private static final long INDEX = 7_000;
+  private static final Edition INDEX = new Edition(7_000, 0);
 
   private final SimWorld world = new SimWorld(1);
   private final ClusterMap map = Layout.example(100, 1, 3, 1);

@@ -3,6 +3,7 @@ package io.evenkeel.statistics;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.index.Edition;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /** A router that starts while the root is frozen. */
 class StatisticsClientTest {
-  private static final long INDEX = 7_000;
+  private static final Edition INDEX = new Edition(7_000, 0);
   private static final Published PUBLISHED = Published.of(INDEX, new TermCounts(Map.of(), 0));
 
   private final SimWorld world = new SimWorld(1);
@@ -65,7 +66,7 @@ class StatisticsClientTest {
 
   @Test
   void theSameCountsOfAnotherIndexAreAnotherVersion() {
-    assertThat(Published.of(INDEX + 1, PUBLISHED.counts()).version())
+    assertThat(Published.of(new Edition(7_001, 0), PUBLISHED.counts()).version())
         .isNotEqualTo(PUBLISHED.version());
   }
 

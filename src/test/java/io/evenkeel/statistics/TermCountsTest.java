@@ -2,20 +2,24 @@ package io.evenkeel.statistics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.index.Edition;
 import io.evenkeel.index.SmallIndex;
 import io.evenkeel.index.segment.LiveSegment;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class TermCountsTest {
+  private static final Edition EDITION = new Edition(1, 0);
+
   @Test
   void theStatisticsDoNotDependOnWhichServerHoldsWhat() {
     TermCounts together = count("night nurse", "nurse nurse école", "zoo driver");
     TermCounts apart =
         count("zoo driver").plus(count("night nurse")).plus(count("nurse nurse école"));
 
-    assertThat(Published.of(1, apart).version()).isEqualTo(Published.of(1, together).version());
-    var statistics = new Statistics(Published.of(1, apart));
+    assertThat(Published.of(EDITION, apart).version())
+        .isEqualTo(Published.of(EDITION, together).version());
+    var statistics = new Statistics(Published.of(EDITION, apart));
     assertThat(statistics.docFreq("title", "nurse")).isEqualTo(2);
     assertThat(statistics.docCount("title")).isEqualTo(3);
     assertThat(statistics.sumTotalTermFreq("title")).isEqualTo(7);
@@ -23,7 +27,7 @@ class TermCountsTest {
 
   @Test
   void termsBelowTheCutShareOneValue() {
-    var statistics = new Statistics(Published.of(1, count("a b c", "a b", "a").commonest(1)));
+    var statistics = new Statistics(Published.of(EDITION, count("a b c", "a b", "a").commonest(1)));
 
     assertThat(statistics.terms("title")).containsExactly("a");
     assertThat(statistics.docFreq("title", "b")).isEqualTo(statistics.docFreq("title", "unseen"));
@@ -32,12 +36,12 @@ class TermCountsTest {
   @Test
   void deadSlotsAreNotCountedWhetherOrNotTheyHaveBeenFoldedAway() {
     List<LiveSegment> deltas = SmallIndex.ofTitles("night nurse", "nurse nurse zoo", "day nurse");
-    long expected = Published.of(1, count("night nurse", "day nurse")).version();
+    long expected = Published.of(EDITION, count("night nurse", "day nurse")).version();
     for (List<LiveSegment> segments : List.of(deltas, SmallIndex.folded(deltas))) {
       LiveSegment all = segments.getFirst();
       List<LiveSegment> fewer = List.of(all.without(slot -> all.segment().seqNo(slot) == 1));
-      assertThat(Published.of(1, TermCounts.of(fewer)).version()).isEqualTo(expected);
-      assertThat(Published.of(1, TermCounts.of(SmallIndex.folded(fewer))).version())
+      assertThat(Published.of(EDITION, TermCounts.of(fewer)).version()).isEqualTo(expected);
+      assertThat(Published.of(EDITION, TermCounts.of(SmallIndex.folded(fewer))).version())
           .isEqualTo(expected);
     }
   }

@@ -3,6 +3,7 @@ package io.evenkeel.placement.counts;
 import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongIntHashMap;
 import com.carrotsearch.hppc.LongLongHashMap;
+import io.evenkeel.index.Edition;
 import io.evenkeel.index.HeldListings;
 import io.evenkeel.index.segment.Identity;
 import io.evenkeel.index.segment.LiveSegment;
@@ -396,6 +397,10 @@ public final class ShareCounter implements Ledger.Counts {
     for (IndexInfo index : before) {
       if (counted.index(index.id()) == null) {
         forget(index);
+      } else if (!counted.indexes().contains(index)
+          && !Edition.searched(index).isSearched(counted)) {
+        List.copyOf(shares.keySet())
+            .forEach(this::startRecount); // Its listings have other words now.
       }
     }
   }

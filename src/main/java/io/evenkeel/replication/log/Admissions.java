@@ -144,8 +144,11 @@ public final class Admissions {
     IndexInfo index = host.map.index(part.indexId());
     return index != null
         && part.ops().stream()
+            .filter(op -> op.source() != null && op.mappingVersion() < index.mappingVersion())
             .anyMatch(
-                op -> op.needsNewestMapping() && op.mappingVersion() < index.mappingVersion());
+                op ->
+                    op.needsNewestMapping()
+                        || op.mappingVersion() < host.index.oldestWritableMapping(index));
   }
 
   private void reply(Address to, RequestId attempt, List<Verdict> verdicts) {

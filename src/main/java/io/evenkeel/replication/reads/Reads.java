@@ -49,7 +49,10 @@ public final class Reads implements ShareGuard {
     }
     long now = host.now();
     return standing.leased(now)
-        && standing.releases().debt().isMet(host.index.searchablePosition(group, indexId), now)
+        && standing
+            .releases()
+            .debt()
+            .isMet(host.index.searchablePosition(group, indexId, mapVersion), now)
         && mapVersion >= standing.log().state().marks().oldestMapVersion();
   }
 

@@ -5,6 +5,7 @@ import io.evenkeel.map.MapFollower;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.schema.Schema;
 import io.evenkeel.sim.SimNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,7 +65,7 @@ final class Operator {
   void createIndex(Consumer<Long> then) {
     unanswered++;
     order(
-        new Command.CreateIndex("jobs", "{}", 0, node.random().nextLong()),
+        new Command.CreateIndex("jobs", Schema.define(new byte[0]), 0, node.random().nextLong()),
         outcome -> {
           var _ =
               maps.atLeast(((Outcome.Applied) outcome).version())

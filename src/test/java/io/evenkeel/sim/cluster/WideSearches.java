@@ -8,6 +8,7 @@ import io.evenkeel.fanout.Relay;
 import io.evenkeel.fanout.Scope;
 import io.evenkeel.fanout.ShareIndex;
 import io.evenkeel.fanout.ShareServer;
+import io.evenkeel.index.Edition;
 import io.evenkeel.index.ServedListings;
 import io.evenkeel.index.Share;
 import io.evenkeel.index.SmallIndex;
@@ -81,7 +82,7 @@ final class WideSearches {
 
   boolean everyRouterHasStatistics(long indexId) {
     return routers.values().stream()
-        .allMatch(router -> router.statistics.of(indexId).newest().version() != 0);
+        .allMatch(router -> router.statistics.of(new Edition(indexId, 0)).newest().version() != 0);
   }
 
   private void serveIfNew(ServerProcess server) {
@@ -117,7 +118,7 @@ final class WideSearches {
     return group.owners().stream().mapToLong(owner -> matches(group.id(), owner)).sum();
   }
 
-  private static <T> T read(long indexId, Function<ServedListings, T> reading) {
+  private static <T> T read(Edition edition, Function<ServedListings, T> reading) {
     return reading.apply(ONE_LISTING);
   }
 

@@ -1,0 +1,49 @@
+package io.evenkeel.index;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.store.IndexProgress;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far some servers have built an edition.
+ *
+ * @param listings how many of those that they serve it has
+ * @param unready how many of the servers have yet to index some group of theirs
+ * @param failure why one of them never will, if so
+ */
+public record Build(long listings, long total, int unready, @Nullable String failure) {
+  /** A server that has yet to hear of the edition. */
+  static final Build NOT_BEGUN = new Build(0, 0, 1, null);
+
+  /** One server's. Only a copy that is in sync can say what a listing is like. */
+  static Build of(Feed next, Feed searched, int self, ClusterMap map) {
+    Analysis.Unreadable unreadable = next.index.unreadable();
+    String failure = null;
+    if (unreadable != null && map.serves(self, map.group(unreadable.group))) {
+      failure = "the new definition cannot read the listing " + unreadable.getMessage();
+    } else if (next.index.isFailing()) {
+      failure =
+          "the new search index keeps failing on "
+              + map.server(self).name()
+              + ", whose disk may be full";
+    }
+    boolean ready =
+        IntStream.range(0, map.groups().size())
+            .filter(id -> map.group(id).members().contains(self) || map.serves(self, map.group(id)))
+            .allMatch(id -> next.searchablePosition(id) != IndexProgress.NOT_READY);
+    return new Build(
+        next.index.readServed(ServedListings::count),
+        searched.index.readServed(ServedListings::count),
+        ready ? 0 : 1,
+        failure);
+  }
+
+  public Build plus(Build other) {
+    return new Build(
+        listings + other.listings,
+        total + other.total,
+        unready + other.unready,
+        failure == null ? other.failure : failure);
+  }
+}

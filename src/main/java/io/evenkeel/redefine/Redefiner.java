@@ -1,0 +1,194 @@
+package io.evenkeel.redefine;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.evenkeel.index.Build;
+import io.evenkeel.index.Edition;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.CoordinatorClient;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.schema.Editions;
+import io.evenkeel.schema.Redefinition;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.tasks.TaskBoard;
+import io.evenkeel.tree.Question;
+import io.evenkeel.tree.Tree;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * The root's part in redefinitions: it shows them as tasks, and ends each when the servers have
+ * built its edition, when one cannot, or when it is cancelled. Two roots at once do no harm, since
+ * an end holds only for the mapping version that it was decided at. Confined to a loop.
+ */
+public final class Redefiner {
+  private static final Duration PERIOD = Duration.ofMillis(250);
+  private static final Duration GATHER_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Two of the routers' polls, so that no search waits for the new edition's statistics. */
+  private static final Duration STATISTICS_SPREAD = Duration.ofSeconds(1);
+
+  /** A switch waits until every group could lose a copy and still be searched. */
+  private static final int LEAST_COPIES = 2;
+
+  private static final int MOST_FAILURE_CHARS = 1500;
+
+  /**
+   * What it needs of its server.
+   *
+   * @param count brings an edition's term statistics up to date, and says whether there are any
+   */
+  public record Parts(
+      Loop loop,
+      Tree tree,
+      MapSource maps,
+      CoordinatorClient coordinators,
+      TaskBoard board,
+      Function<Edition, CompletableFuture<Boolean>> count,
+      InstantSource time) {}
+
+  record AskBuild(Edition edition) implements Question<Build> {}
+
+  /** One running redefinition. */
+  private static final class Watch {
+    final RedefinitionTask task;
+    final Edition edition;
+    Build build = new Build(0, 0, 0, null);
+    CompletableFuture<?> look = completedFuture(null);
+    CompletableFuture<?> ending = completedFuture(null);
+
+    Watch(RedefinitionTask task) {
+      this.task = task;
+      edition = new Edition(task.index().id(), task.redefinition().number());
+    }
+  }
+
+  private final Parts parts;
+  private final Map<String, Watch> watches = new HashMap<>();
+
+  private Redefiner(Parts parts) {
+    this.parts = parts;
+  }
+
+  /** {@code builds} says how far this server has got with an edition. */
+  public static void start(Parts parts, Function<Edition, Build> builds) {
+    parts
+        .tree()
+        .register(
+            AskBuild.class,
+            parts.loop(),
+            ask -> completedFuture(builds.apply(ask.edition())),
+            Build::plus);
+    var redefiner = new Redefiner(parts);
+    parts.loop().every(PERIOD, redefiner::tick);
+  }
+
+  private void tick() {
+    if (!parts.tree().isRoot()) {
+      watches.clear();
+      return;
+    }
+    Map<String, Watch> gone = new HashMap<>(watches);
+    watches.clear();
+    for (IndexInfo index : parts.maps().current().indexes()) {
+      RedefinitionTask task = RedefinitionTask.of(index);
+      Watch known = task == null ? null : gone.remove(task.id());
+      if (task != null && task.isRunning()) {
+        Watch watch = known == null ? new Watch(task) : known;
+        watches.put(task.id(), watch);
+        advance(watch);
+      } else if (task != null) {
+        parts.board().post(task.ended());
+      }
+    }
+    gone.values().forEach(watch -> parts.board().post(watch.task.vanished(parts.time().millis())));
+  }
+
+  private void advance(Watch watch) {
+    if (parts.board().post(watch.task.running(watch.build, parts.time().millis()))) {
+      end(watch, Redefinition.Outcome.CANCELLED, "");
+    } else if (watch.look.isDone()) {
+      watch.look =
+          isBuilt(watch).thenCompose(built -> built ? switchOver(watch) : completedFuture(null));
+    }
+  }
+
+  /** Counting takes a while, so the servers are asked again after it. */
+  private CompletableFuture<Void> switchOver(Watch watch) {
+    return parts
+        .count()
+        .apply(watch.edition)
+        .thenCompose(
+            counted ->
+                counted
+                    ? parts.loop().after(STATISTICS_SPREAD).thenCompose(_ -> isBuilt(watch))
+                    : completedFuture(false))
+        .thenAcceptAsync(
+            built -> {
+              if (built) {
+                end(watch, Redefinition.Outcome.SWITCHED, "");
+              }
+            },
+            parts.loop());
+  }
+
+  /** Asks the servers, and ends the redefinition if one has failed. */
+  private CompletableFuture<Boolean> isBuilt(Watch watch) {
+    return parts
+        .tree()
+        .gather(new AskBuild(watch.edition), GATHER_TIMEOUT)
+        .thenApplyAsync(
+            gathered -> {
+              Build build = gathered.answer();
+              if (build == null) {
+                return false;
+              }
+              watch.build = build;
+              String failure = build.failure();
+              if (failure != null) {
+                end(
+                    watch,
+                    Redefinition.Outcome.FAILED,
+                    failure.substring(0, Math.min(failure.length(), MOST_FAILURE_CHARS)));
+              }
+              return failure == null && build.unready() == 0 && hasAllAnswers(gathered.missing());
+            },
+            parts.loop());
+  }
+
+  /**
+   * A server that is down builds the edition before it comes back, as it would any index that it
+   * lacked.
+   */
+  private boolean hasAllAnswers(List<Integer> missing) {
+    ClusterMap map = parts.maps().current();
+    return missing.stream().noneMatch(id -> id < map.servers().size() && map.server(id).live())
+        && map.groups().stream()
+            .allMatch(
+                group ->
+                    map.serving(group).size() >= Math.min(LEAST_COPIES, group.members().size()));
+  }
+
+  /** If the proposal is lost or another change comes first, a later look makes it again. */
+  private void end(Watch watch, Redefinition.Outcome outcome, String failure) {
+    IndexInfo index = parts.maps().current().index(watch.edition.indexId());
+    if (index != null && watch.edition.equals(Edition.next(index)) && watch.ending.isDone()) {
+      var end =
+          new Redefinition.End(outcome, parts.time().millis(), watch.build.listings(), failure);
+      String definition =
+          Editions.end(Schema.parse(index.definition()), end, index.mappingVersion() + 1);
+      watch.ending =
+          parts
+              .coordinators()
+              .submit(new Command.UpdateIndex(index.id(), index.mappingVersion(), definition));
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package io.evenkeel.schema;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.json.StrictJson;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+
+/**
+ * Takes a definition from one edition to the next. While that is being built, the definition holds
+ * it whole under {@code next}. Each method is given the mapping version that its result will have.
+ */
+public final class Editions {
+  /** What an edition has to itself. The rest of a definition, such as its aliases, goes on. */
+  private static final List<String> OWN = List.of("settings", "mappings", "added", "edition");
+
+  private Editions() {}
+
+  /**
+   * Starts to build an edition with the request's settings and mappings, unless only the reading of
+   * queries changes.
+   */
+  public static String begin(Schema schema, JsonNode request, int mappingVersion, long nowMillis) {
+    ObjectNode definition = schema.definition();
+    ObjectNode next = definition.deepCopy().retain("format", "settings", "mappings", "word_space");
+    var options = new Options(request, "_redefine", "parse_exception");
+    IndexSettings.replace(
+        next.withObjectProperty("settings"),
+        Objects.requireNonNullElse(options.get("settings"), StrictJson.newObject()));
+    ObjectNode mappings = StrictJson.newObject();
+    new MappingMerge()
+        .merge(
+            mappings, Objects.requireNonNullElse(options.get("mappings"), StrictJson.newObject()));
+    MappingOverlay.replace(next.withObjectProperty("mappings"), mappings);
+    options.finish();
+    if (!request.isEmpty() && indexing(next).equals(indexing(definition))) {
+      definition.setAll(next);
+      var end = new Redefinition.End(Redefinition.Outcome.APPLIED, nowMillis, 0, "");
+      return with(definition, new Redefinition(mappingVersion, nowMillis, end));
+    }
+    definition.set("next", next.put("edition", mappingVersion));
+    return with(definition, new Redefinition(mappingVersion, nowMillis, null));
+  }
+
+  /** Switches to the edition that is being built, or drops it. */
+  public static String end(Schema schema, Redefinition.End end, int mappingVersion) {
+    Redefinition begun = requireNonNull(schema.redefinition());
+    ObjectNode definition = schema.definition();
+    var next = (ObjectNode) definition.remove("next");
+    if (end.outcome() == Redefinition.Outcome.SWITCHED) {
+      definition.remove(OWN).setAll(next.retain(OWN));
+      definition.put("since", mappingVersion);
+    }
+    return with(definition, new Redefinition(begun.number(), begun.startedMillis(), end));
+  }
+
+  private static String with(ObjectNode definition, Redefinition redefinition) {
+    String text =
+        definition.set("redefinition", StrictJson.MAPPER.valueToTree(redefinition)).toString();
+    var _ = Schema.parse(text);
+    return text;
+  }
+
+  /**
+   * All that decides what the search index holds: the mappings, and the parts of analysis that they
+   * use on listings.
+   */
+  private static List<JsonNode> indexing(JsonNode definition) {
+    JsonNode mappings = definition.get("mappings").deepCopy();
+    dropSearchAnalyzers(mappings);
+    List<String> names = new ArrayList<>(List.of("default", "standard"));
+    names.addAll(mappings.findValuesAsText("analyzer"));
+    names.addAll(mappings.findValuesAsText("normalizer"));
+    JsonNode analysis = definition.path("settings").path("analysis");
+    List<JsonNode> parts = new ArrayList<>(List.of(mappings));
+    for (String name : new TreeSet<>(names)) {
+      for (JsonNode chain :
+          List.of(analysis.path("analyzer").path(name), analysis.path("normalizer").path(name))) {
+        parts.add(chain);
+        for (String kind : List.of("char_filter", "tokenizer", "filter")) {
+          StrictJson.oneOrMany(chain.path(kind))
+              .forEach(step -> parts.add(analysis.path(kind).path(step.asText())));
+        }
+      }
+    }
+    return parts;
+  }
+
+  private static void dropSearchAnalyzers(JsonNode mapping) {
+    if (mapping.path("search_analyzer").isTextual()) {
+      ((ObjectNode) mapping).remove("search_analyzer");
+    }
+    mapping.forEach(Editions::dropSearchAnalyzers);
+  }
+}

@@ -1,0 +1,158 @@
+package io.evenkeel.rest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.client.Request;
+import io.evenkeel.testing.TestCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Changes of definition on a live index. Requests take turns between two routers. */
+class RedefinitionIT {
+  private static final int LISTINGS = 300;
+  private static final String ADD_A_SYNONYM =
+      "{'settings': {'analysis': {'filter': {'same': {'type': 'synonym', 'synonyms': ['nurse, rn']}}}}}";
+  private static final String PAY_AS_NUMBER =
+      "{'mappings': {'properties': {'pay': {'type': 'integer'}}}}";
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() {
+    cluster = TestCluster.start(3, 2);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void load() {
+    cluster.local().up();
+    cluster.deleteIndex();
+    send(
+        "PUT",
+        "/jobs",
+        """
+        {'settings': {'analysis': {
+           'filter': {'same': {'type': 'synonym', 'synonyms': ['chef, cook']}},
+           'analyzer': {'titles': {'tokenizer': 'standard', 'filter': ['same']}}}},
+         'mappings': {'properties': {
+           'title': {'type': 'text', 'analyzer': 'titles', 'search_analyzer': 'standard'}, 'pay': {'type': 'keyword'}}}}
+        """);
+    String bulk =
+        IntStream.range(0, LISTINGS)
+            .mapToObj(
+                i ->
+                    "{'index': {'_id': '%d'}}\n{'title': 'night nurse', 'pay': '%d'}\n"
+                        .formatted(i, i))
+            .collect(Collectors.joining());
+    cluster.client().send(Request.ndjson("/jobs/_bulk?refresh", bulk.replace('\'', '"'))).orThrow();
+  }
+
+  @Test
+  void searchesSwitchAtOnceWhileWritesGoOnAndTheRootIsKilled() {
+    var done = new AtomicBoolean();
+    var written = CompletableFuture.supplyAsync(() -> writeUntil(done), Thread::startVirtualThread);
+    String task =
+        send("POST", "/jobs/_redefine?wait_for_completion=false", ADD_A_SYNONYM)
+            .get("task")
+            .asText();
+    cluster
+        .local()
+        .node(send("GET", "/_evenkeel/status", "").at("/servers/0/name").asText())
+        .kill();
+
+    List<Integer> totals = new ArrayList<>();
+    var ended = CompletableFuture.supplyAsync(() -> finished(task), Thread::startVirtualThread);
+    while (!ended.isDone()) {
+      totals.add(count("title:rn AND title:night"));
+    }
+    totals.add(count("title:rn AND title:night"));
+    done.set(true);
+    int added = written.join();
+
+    assertThat(ended.join().at("/response/result").asText()).isEqualTo("switched");
+    assertThat(totals).isSorted().containsOnly(0, LISTINGS);
+    cluster.local().up();
+    send("POST", "/jobs/_refresh", "");
+    assertThat(count("title:rn")).isEqualTo(LISTINGS + added);
+    JsonNode scores = send("GET", "/jobs/_search?q=title:rn&size=1", "").at("/hits/max_score");
+    assertThat(scores)
+        .as("the new word weighs as its synonym does")
+        .isEqualTo(send("GET", "/jobs/_search?q=title:nurse&size=1", "").at("/hits/max_score"));
+  }
+
+  /** Adds listings, and returns how many. A write that meets the killed server is sent again. */
+  private static int writeUntil(AtomicBoolean done) {
+    int added = 0;
+    while (!done.get()) {
+      added +=
+          cluster.send("PUT", "/jobs/_doc/new-" + added, "{\"title\": \"day nurse\"}").status()
+                  < 300
+              ? 1
+              : 0;
+    }
+    return added;
+  }
+
+  @Test
+  void aListingThatCannotBeReadFailsItUntilThatIsMended() {
+    send("PUT", "/jobs/_doc/odd?refresh", "{'pay': 'plenty'}");
+
+    JsonNode refusal =
+        cluster.send("POST", "/jobs/_redefine", PAY_AS_NUMBER.replace('\'', '"')).json();
+
+    assertThat(refusal.at("/error/reason").asText()).contains("[odd]", "[pay] of type [integer]");
+    assertThat(count("pay:plenty")).isOne();
+    send("PUT", "/jobs/_doc/odd", "{'pay': '1000'}");
+    assertThat(send("POST", "/jobs/_redefine", PAY_AS_NUMBER).get("indexed").asInt())
+        .isEqualTo(LISTINGS + 1);
+    assertThat(count("pay:[290 TO 1000]")).isEqualTo(11);
+  }
+
+  @Test
+  void oneThatWaitsForServersIsListedAndCanBeCancelled() {
+    List.of("server-1", "server-2").forEach(name -> cluster.local().node(name).kill());
+    String task =
+        send("POST", "/jobs/_redefine?wait_for_completion=false", PAY_AS_NUMBER)
+            .get("task")
+            .asText();
+
+    assertThat(send("GET", "/_tasks?detailed", "").toString())
+        .contains(task, "redefine [jobs]", "indexed");
+    assertThat(cluster.send("POST", "/jobs/_redefine", "").status()).isEqualTo(409);
+    send("POST", "/_tasks/" + task + "/_cancel", "");
+
+    assertThat(finished(task).at("/response/result").asText()).isEqualTo("cancelled");
+    cluster.local().up();
+    send("PUT", "/jobs/_doc/odd?refresh", "{'pay': 'plenty'}");
+    assertThat(count("pay:plenty")).isOne();
+  }
+
+  private static JsonNode finished(String task) {
+    return send("GET", "/_tasks/" + task + "?wait_for_completion&timeout=50s", "");
+  }
+
+  private static int count(String query) {
+    return send(
+            "POST",
+            "/jobs/_search?allow_partial_search_results=false",
+            "{'size': 1, 'query': {'query_string': {'query': '" + query + "'}}}")
+        .at("/hits/total/value")
+        .asInt();
+  }
+
+  private static JsonNode send(String method, String path, String body) {
+    return cluster.send(method, path, body.replace('\'', '"')).orThrow().json();
+  }
+}

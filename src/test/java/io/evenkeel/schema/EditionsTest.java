@@ -1,0 +1,168 @@
+package io.evenkeel.schema;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.json.StrictJson;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class EditionsTest {
+  private static final Schema FIRST =
+      Schema.parse(
+          Schema.define(
+              bytes(
+                  """
+      {'settings': {'analysis': {
+         'filter': {'same': {'type': 'synonym', 'synonyms': ['rn, nurse']}, 'alike': {'type': 'synonym', 'synonyms': ['a, b']}},
+         'analyzer': {'listings': {'tokenizer': 'standard', 'filter': 'same'}, 'queries': {'tokenizer': 'standard', 'filter': ['alike']}}}},
+       'mappings': {'properties': {
+         'title': {'type': 'text', 'analyzer': 'listings', 'search_analyzer': 'queries'},
+         'pay': {'type': 'keyword', 'ignore_above': 9},
+         'places': {'properties': {'city': {'type': 'keyword'}}}}}}
+      """)));
+  private static final String PAY_AS_NUMBER =
+      "{'mappings': {'properties': {'pay': {'type': 'long'}}}}";
+
+  private static byte[] bytes(String json) {
+    return json.replace('\'', '"').getBytes(UTF_8);
+  }
+
+  private static JsonNode json(String text) {
+    return StrictJson.object(bytes(text), "test");
+  }
+
+  private static Schema begun(Schema schema, String request) {
+    return Schema.parse(Editions.begin(schema, json(request), 5, 0));
+  }
+
+  private static Schema ended(Schema schema, Redefinition.Outcome outcome) {
+    return Schema.parse(Editions.end(schema, new Redefinition.End(outcome, 1, 0, ""), 9));
+  }
+
+  @Test
+  void aNamedFieldIsReplacedWholeAndAnObjectKeepsItsOtherFields() {
+    Schema building =
+        begun(
+            FIRST,
+            "{'mappings': {'properties': {'pay': {'type': 'long'}, 'places': {'type': 'nested'}, 'places.zip': {'type': 'keyword'}}}}");
+    Schema switched = ended(building, Redefinition.Outcome.SWITCHED);
+
+    assertThat(building.mappings()).isEqualTo(FIRST.mappings());
+    assertThat(switched.edition()).isEqualTo(5);
+    assertThat(switched.mappings().at("/properties/pay")).isEqualTo(json("{'type': 'long'}"));
+    assertThat(switched.mappings().at("/properties/places"))
+        .isEqualTo(
+            json(
+                "{'type': 'nested', 'properties': {'city': {'type': 'keyword'}, 'zip': {'type': 'keyword'}}}"));
+    assertThat(
+            begun(switched, "{'mappings': {'properties': {'places': {'type': 'object'}}}}")
+                .next()
+                .nestedAbove("places.city"))
+        .isEmpty();
+  }
+
+  @Test
+  void aCancelledEditionLeavesTheIndexAsItWas() {
+    Schema cancelled = ended(begun(FIRST, PAY_AS_NUMBER), Redefinition.Outcome.CANCELLED);
+
+    assertThat(cancelled.next()).isNull();
+    assertThat(cancelled.edition()).isZero();
+    assertThat(cancelled.mappings()).isEqualTo(FIRST.mappings());
+  }
+
+  @Test
+  void whileOneIsBuiltAWriteMustFitBothDefinitions() {
+    Schema building = begun(FIRST, PAY_AS_NUMBER);
+
+    assertThat(building.check(bytes("{'pay': '12'}")).newFields()).isNull();
+    for (String listing : List.of("{'pay': 'plenty'}", "{'pay': 'plenty', 'new': 1}")) {
+      assertThatThrownBy(() -> building.check(bytes(listing)))
+          .hasMessageContainingAll("changing to", "[pay] of type [long]");
+    }
+  }
+
+  @Test
+  void fieldsThatAreAddedMeanwhileOutlastTheSwitchUnlessItNamesThem() {
+    Schema building = begun(FIRST, "{'mappings': {'properties': {'posted': {'type': 'keyword'}}}}");
+    JsonNode found =
+        building.check(bytes("{'posted': '2027-01-01', 'places': {'floor': 3}}")).newFields();
+
+    Schema switched =
+        ended(Schema.parse(building.withMappings(found, 6)), Redefinition.Outcome.SWITCHED);
+
+    assertThat(switched.field("posted").type()).isInstanceOf(FieldType.Keyword.class);
+    assertThat(switched.field("posted").since()).isZero();
+    assertThat(switched.field("places.floor").since()).isEqualTo(6);
+  }
+
+  @Test
+  void aNewEditionReadsOldListingsByFieldsThatWereAddedAfterThem() {
+    Schema grown =
+        Schema.parse(FIRST.withMappings(json("{'properties': {'n': {'type': 'long'}}}"), 2));
+
+    assertThat(grown.analyse(bytes("{'n': 1}"), 1).numbers()).isEmpty();
+    assertThat(begun(grown, "{}").next().analyse(bytes("{'n': 1}"), 1).numbers()).hasSize(1);
+  }
+
+  @Test
+  void whatARouterAnalysedBeforeTheSwitchIsAnalysedAgain() {
+    Schema building = begun(FIRST, PAY_AS_NUMBER);
+    byte[] source = bytes("{'pay': '12'}");
+
+    AnalysedListing values =
+        ended(building, Redefinition.Outcome.SWITCHED)
+            .analyse(source, 8, building.check(source).analysis());
+
+    assertThat(values.tokens()).isEmpty();
+    assertThat(values.numbers().getFirst().values()).containsExactly(12);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      {'settings': {'analysis.filter.alike': {'type': 'stop'}}}                                     | false
+      {'settings': {'analysis.analyzer.unused': {'tokenizer': 'letter'}}}                           | false
+      {'settings': {'analysis.analyzer.default_search': {'tokenizer': 'letter'}}}                   | false
+      {'mappings': {'properties': {'title': {'type': 'text', 'analyzer': 'listings'}}}}             | false
+      {'settings': {'analysis.filter.same': {'type': 'stop'}}}                                      | true
+      {'settings': {'analysis.tokenizer.standard': {'type': 'letter'}}}                             | true
+      {'settings': {'analysis.analyzer.default': {'tokenizer': 'letter'}}}                          | true
+      {'mappings': {'properties': {'pay': {'type': 'keyword'}}}}                                    | true
+      {}                                                                                            | true
+      """)
+  void onlyAChangeToHowListingsAreReadIsBuilt(String request, boolean built) {
+    Schema begun = begun(FIRST, request);
+
+    assertThat(begun.next() != null).isEqualTo(built);
+    assertThat(begun.redefinition().end() == null).isEqualTo(built);
+    assertThat(
+            begun.mappings().equals(FIRST.mappings()) && begun.settings().equals(FIRST.settings()))
+        .isEqualTo(built);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      {'mappings': {'properties': {'pay': {'type': 'money'}}}}                 | [money]
+      {'settings': {'analysis.analyzer.listings': {'tokenizer': 'absent'}}}    | [absent]
+      {'settings': {'analysis.analyzer.queries': {'tokenizer': 'absent'}}}     | [absent]
+      {'aliases': {}}                                                          | [aliases]
+      """)
+  void aDefinitionThatCannotWorkIsRefusedAtOnce(String request, String named) {
+    assertThatThrownBy(() -> begun(FIRST, request))
+        .isInstanceOf(ApiException.class)
+        .hasMessageContaining(named);
+  }
+}
