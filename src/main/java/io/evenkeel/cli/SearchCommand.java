@@ -26,7 +26,7 @@ final class SearchCommand implements Runnable {
   @Parameters(paramLabel = "WORDS", arity = "1..*", description = "A hit has any of them.")
   private List<String> words = List.of();
 
-  @Option(names = "--index", description = "Default: the cluster's one index.")
+  @Option(names = "--index", description = "An index or an alias. Default: every index.")
   private @Nullable String index;
 
   @Option(names = "--size", paramLabel = "N", description = "Hits to show. Default: 10.")

@@ -35,11 +35,6 @@ public record ClusterMap(
     return !groups.isEmpty();
   }
 
-  /** The oldest index. */
-  public @Nullable IndexInfo index() {
-    return indexes.isEmpty() ? null : indexes.getFirst();
-  }
-
   public @Nullable IndexInfo index(long id) {
     for (IndexInfo index : indexes) {
       if (index.id() == id) {

@@ -66,7 +66,8 @@ public sealed interface Command {
    *
    * @param requestId random, so that a repeat is told from another client's request
    * @param expected the mapping version of every index, by its id
-   * @param redefined new definitions, by id
+   * @param redefined new definitions, by id. Each raises the mapping version, even if it is the
+   *     same
    */
   record ChangeIndexes(
       long requestId,

@@ -21,8 +21,6 @@ public record IndexInfo(
   }
 
   IndexInfo definedAs(String next) {
-    return next.equals(definition)
-        ? this
-        : new IndexInfo(id, name, next, mappingVersion + 1, createdMillis);
+    return new IndexInfo(id, name, next, mappingVersion + 1, createdMillis);
   }
 }

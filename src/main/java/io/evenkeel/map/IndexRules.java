@@ -88,7 +88,10 @@ final class IndexRules {
   private List<IndexInfo> redefined(Map<Long, String> definitions) {
     var next = new ArrayList<>(draft.indexes);
     next.replaceAll(
-        index -> index.definedAs(definitions.getOrDefault(index.id(), index.definition())));
+        index -> {
+          String definition = definitions.get(index.id());
+          return definition == null ? index : index.definedAs(definition);
+        });
     return next;
   }
 

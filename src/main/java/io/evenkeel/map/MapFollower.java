@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Keeps a server's or router's copy of the map current, and passes it on. New versions are pushed
@@ -29,6 +30,7 @@ public final class MapFollower extends MapHistory {
   private final Network network;
   private final MapFeed feed;
   private final Upstreams upstreams;
+  private final AtomicLong newestHeard = new AtomicLong();
   private volatile long nextPullNanos;
   private boolean referred;
 
@@ -85,7 +87,15 @@ public final class MapFollower extends MapHistory {
   }
 
   @Override
+  public long newestHeard() {
+    return Math.max(newestHeard.get(), current().version());
+  }
+
+  @Override
   public void heard(Address from, long version) {
+    if (version > newestHeard.get()) {
+      newestHeard.accumulateAndGet(version, Math::max);
+    }
     long have = current().version();
     if (version > have && loop.nowNanos() - nextPullNanos >= 0) {
       nextPullNanos = loop.nowNanos() + PULL_GAP_NANOS;

@@ -26,4 +26,9 @@ public interface MapSource {
 
   /** Notes that another node has that version, to be fetched from it if it is newer. Cheap. */
   void heard(Address from, long version);
+
+  /** The highest version that this node has, or has been told of. */
+  default long newestHeard() {
+    return current().version();
+  }
 }

@@ -72,6 +72,21 @@ public record SearchRequest(
     return plan.scored() || extras != null;
   }
 
+  /** The same search, showing the hits before its page too. */
+  public SearchRequest fromTheTop() {
+    return new SearchRequest(
+        plan,
+        0,
+        size == 0 ? 0 : from + size,
+        source,
+        shown,
+        sortFields,
+        highlighter,
+        aggregations,
+        timeout,
+        extras);
+  }
+
   /** A search for only the total and the aggregations' results of another plan. */
   public SearchRequest withoutHits(Plan other) {
     return new SearchRequest(

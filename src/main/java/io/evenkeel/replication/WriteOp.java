@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One write to one id.
  *
- * @param mappingVersion the mapping that the source was checked against
+ * @param mappingVersion the definition that the source was checked against, and that gave the index
+ *     its aliases
  * @param source null exactly for a delete
  * @param words the hashes of the source's placement words
  * @param analysis what the check found in the source, which spares every member analysing it
@@ -42,8 +43,16 @@ public record WriteOp(
     return new WriteOp(kind, indexId, mappingVersion, id, source, words, analysis, condition, true);
   }
 
-  public static WriteOp delete(long indexId, String id, Condition condition) {
+  public static WriteOp delete(long indexId, int mappingVersion, String id, Condition condition) {
     return new WriteOp(
-        Kind.DELETE, indexId, 0, id, null, new long[0], Change.UNANALYSED, condition, false);
+        Kind.DELETE,
+        indexId,
+        mappingVersion,
+        id,
+        null,
+        new long[0],
+        Change.UNANALYSED,
+        condition,
+        false);
   }
 }

@@ -34,7 +34,7 @@ public final class Coordination {
   public static final String CHANGE_UNKNOWN = "change_outcome_unknown_exception";
 
   private static final String UNCOORDINATED =
-      "No majority of the coordinators answers this router. Searches and writes go on, but a failed server is neither reported here nor replaced, and the index cannot be changed.";
+      "No majority of the coordinators answers this router. Searches and writes go on, but a failed server is neither reported here nor replaced, and no index can be changed.";
 
   private static final String STUCK =
       "A server does not answer, and only the coordinators can take it out of its groups, so writes to them are refused. Start the coordinators, or the server.";
@@ -161,6 +161,19 @@ public final class Coordination {
    */
   public CompletableFuture<ClusterMap> latest() {
     return catchUp().thenApply(_ -> maps.current());
+  }
+
+  /**
+   * Completes once this router's map is as new as that of any server which has replied to it, or
+   * after a second.
+   */
+  public CompletableFuture<ClusterMap> catchUpWithServers() {
+    ClusterMap known = maps.current();
+    long heard = maps.newestHeard();
+    return heard <= known.version()
+        ? CompletableFuture.completedFuture(known)
+        : maps.atLeast(heard)
+            .completeOnTimeout(known, CATCH_UP_WAIT.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   /** Completes with whether this router has been shown to know of every change made so far. */

@@ -180,7 +180,7 @@ public final class RouterNode implements AutoCloseable {
             ByQuery.routes(searcher, refresher, tasks),
             new TaskEndpoints(tasks).routes(),
             new Scrolls(searcher).routes(),
-            new ClusterHealth(coordination, balance).routes(),
+            new ClusterHealth(coordination, indexes, balance).routes(),
             new Cat(coordination, searcher).routes(),
             new Status(node.name(), coordination, coordinators, balance, vitals, searches, writes)
                 .routes(),

@@ -153,8 +153,9 @@ public final class Schema {
         : StrictJson.newObject();
   }
 
-  public boolean hasAlias(String name) {
-    return definition.path("aliases").has(name);
+  /** What an alias is shown with, or a missing node. It must not be changed. */
+  public JsonNode aliasOptions(String name) {
+    return definition.path("aliases").path(name);
   }
 
   private String merged(JsonNode mappings, int mappingVersion) {

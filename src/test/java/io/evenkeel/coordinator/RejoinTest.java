@@ -348,10 +348,10 @@ class RejoinTest {
     assertThat(rig.submit(new Command.CreateIndex("refused", "{}", 0, 2)))
         .isInstanceOf(Outcome.Rejected.class);
     rig.world.filter((_, _, _) -> false);
-    rig.submit(new Command.DeleteIndex(rig.leadersMap().index().id()));
+    rig.submit(new Command.DeleteIndex(rig.leadersMap().indexes().getFirst().id()));
 
     late.forEach(Runnable::run);
     rig.world.runFor(LONG);
-    assertThat(rig.leadersMap().index()).isNull();
+    assertThat(rig.leadersMap().indexes()).isEmpty();
   }
 }

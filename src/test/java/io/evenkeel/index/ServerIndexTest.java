@@ -498,7 +498,7 @@ class ServerIndexTest {
     server.write("b", source("nurse"), 0);
     assertThat(server.index().searchablePosition(group)).isEqualTo(ServerIndex.NOT_READY);
 
-    server.publishIndex(new IndexInfo(1, "jobs", server.current().index().definition(), 2, 0));
+    server.publishIndex(new IndexInfo(1, "jobs", server.info().definition(), 2, 0));
 
     assertAgreesWithStore();
   }

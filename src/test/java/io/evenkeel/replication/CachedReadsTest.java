@@ -79,7 +79,7 @@ class CachedReadsTest {
     elsewhere(rig.op("a", "two"));
     assertThat(rig.get("a")).isEqualTo("two");
 
-    elsewhere(WriteOp.delete(rig.indexId(), "a", Condition.NONE));
+    elsewhere(WriteOp.delete(rig.indexId(), 1, "a", Condition.NONE));
     assertThat(rig.get("a")).isEqualTo("absent");
   }
 

@@ -157,7 +157,7 @@ final class Rig {
   }
 
   long indexId() {
-    return requireNonNull(map().index()).id();
+    return map().indexes().getFirst().id();
   }
 
   boolean canAnswer(int server, int group) {
@@ -195,7 +195,7 @@ final class Rig {
   }
 
   WriteResult.Written delete(String id, Condition condition) {
-    return written(write(WriteOp.delete(indexId(), id, condition)));
+    return written(write(WriteOp.delete(indexId(), 1, id, condition)));
   }
 
   /** Writes that many listings in one bulk, and returns their ids. */

@@ -138,7 +138,7 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   }
 
   private long indexId() {
-    IndexInfo index = maps.current().index();
+    IndexInfo index = maps.current().indexes().stream().findAny().orElse(null);
     return index != null ? index.id() : 0;
   }
 

@@ -125,7 +125,7 @@ class WritesTest {
           return false;
         });
 
-    var deletes = ids.stream().map(id -> WriteOp.delete(rig.indexId(), id, Condition.NONE));
+    var deletes = ids.stream().map(id -> WriteOp.delete(rig.indexId(), 1, id, Condition.NONE));
     rig.await(rig.router.write(deletes.toList())).forEach(Rig::written);
 
     assertThat(pieces).containsExactly(2, 2, 2, 2);
@@ -344,7 +344,7 @@ class WritesTest {
     rig.run(1);
     SimIndex slow = rig.server(rig.follower(0)).index();
     slow.stall(false);
-    var delete = rig.send(WriteOp.delete(rig.indexId(), "a", Condition.NONE));
+    var delete = rig.send(WriteOp.delete(rig.indexId(), 1, "a", Condition.NONE));
     rig.run(0.5);
     rig.kill(rig.leader());
     rig.run(5);

@@ -208,9 +208,8 @@ class DocumentsIT {
   }
 
   @Test
-  void aSecondIndexIsRefusedAndARecreatedOneIsEmpty() {
+  void aRecreatedIndexIsEmpty() {
     cluster.send("PUT", "/jobs/_doc/1?refresh", "{}").orThrow();
-    assertThat(cluster.send("PUT", "/other/_doc/1", "{}").reason()).contains("one index at a time");
 
     cluster.send("DELETE", "/jobs", "").orThrow();
     cluster.send("PUT", "/jobs", "").orThrow();

@@ -15,6 +15,7 @@ import io.evenkeel.placement.steering.Means;
 import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Schema;
 import java.util.List;
 
@@ -66,12 +67,11 @@ public final class Balances {
 
   /** The index need not be named unless there are several. */
   private long keyOf(Params params) {
-    Schema schema =
-        indexes
-            .select(IndexExpression.of(params))
-            .join()
-            .map(OpenIndex::schema)
-            .orElse(Indexes.NO_SCHEMA);
+    List<OpenIndex> selected = indexes.select(IndexExpression.of(params)).join();
+    if (selected.size() > 1) {
+      throw ApiException.badRequest("[index] must name one of " + OpenIndex.names(selected));
+    }
+    Schema schema = selected.isEmpty() ? Indexes.NO_SCHEMA : selected.getFirst().schema();
     return schema.keyOf(params.require("word"));
   }
 

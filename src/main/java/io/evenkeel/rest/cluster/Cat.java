@@ -17,7 +17,6 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
 
 /** The {@code _cat} tables. They leave out OpenSearch's columns that mean nothing here. */
@@ -113,7 +112,7 @@ public record Cat(Coordination coordination, Searcher searcher) {
         new Table("alias", "index", "filter", "routing.index", "routing.search", "is_write_index");
     searcher.indexes().catchUp();
     select(params)
-        .ifPresent(
+        .forEach(
             index ->
                 Aliases.matching(index, params.list("name"))
                     .forEachEntry(
@@ -130,7 +129,7 @@ public record Cat(Coordination coordination, Searcher searcher) {
 
   private Table count(Params params) {
     Instant now = searcher.clock().instant();
-    long count = select(params).map(index -> searcher.count(index).join()).orElse(0L);
+    long count = select(params).stream().mapToLong(index -> searcher.count(index).join()).sum();
     return new Table("epoch", "timestamp", "count")
         .add(now.getEpochSecond(), TIME.format(now), count);
   }
@@ -139,7 +138,7 @@ public record Cat(Coordination coordination, Searcher searcher) {
     var table = new Table("health", "status", "index", "uuid", "pri", "rep", "docs.count");
     ClusterMap map = coordination.map();
     select(params)
-        .ifPresent(
+        .forEach(
             index ->
                 table.add(
                     coordination.health(map).status(),
@@ -154,7 +153,7 @@ public record Cat(Coordination coordination, Searcher searcher) {
 
   private Table shards(Params params) {
     var table = new Table("index", "shard", "prirep", "state", "ip", "node");
-    select(params).ifPresent(index -> addShards(table, index.name(), coordination.map()));
+    select(params).forEach(index -> addShards(table, index.name(), coordination.map()));
     return table;
   }
 
@@ -175,7 +174,7 @@ public record Cat(Coordination coordination, Searcher searcher) {
     }
   }
 
-  private Optional<OpenIndex> select(Params params) {
+  private List<OpenIndex> select(Params params) {
     return searcher.indexes().select(IndexExpression.of(params)).join();
   }
 }

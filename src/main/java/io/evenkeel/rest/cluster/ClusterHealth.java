@@ -9,10 +9,9 @@ import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Health;
-import io.evenkeel.map.IndexInfo;
 import io.evenkeel.placement.BalanceClient;
 import io.evenkeel.rest.Coordination;
-import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.runtime.ApiException;
 import java.time.Duration;
 import java.util.List;
@@ -29,9 +28,11 @@ public final class ClusterHealth {
   private static final Pattern NODES = Pattern.compile("(>=|<=|>|<|)(\\d{1,9})");
 
   private final Coordination coordination;
+  private final Indexes indexes;
   private final BalanceClient balance;
 
-  public ClusterHealth(Coordination coordination, BalanceClient balance) {
+  public ClusterHealth(Coordination coordination, Indexes indexes, BalanceClient balance) {
+    this.indexes = indexes;
     this.balance = balance;
     this.coordination = coordination;
   }
@@ -82,14 +83,13 @@ public final class ClusterHealth {
         .and(map -> !noneInitializing || Copies.of(map).initializing() == 0);
   }
 
-  private static boolean hasIndex(ClusterMap map, Params params) {
-    IndexInfo index = map.index();
+  private boolean hasIndex(ClusterMap map, Params params) {
     return params.list("index").stream()
         .allMatch(
             name ->
                 name.contains("*")
                     || name.equals("_all")
-                    || (index != null && OpenIndex.answersTo(index, name)));
+                    || !indexes.catalogOf(map).resolve(name).isEmpty());
   }
 
   private static Predicate<ClusterMap> nodesCondition(String expression) {

@@ -51,7 +51,7 @@ public record Status(
     Overview overview = asked.join();
     ClusterMap map = coordination.map();
     Health health = coordination.health(map);
-    IndexInfo index = map.index();
+    List<String> indexes = map.indexes().stream().map(IndexInfo::name).sorted().toList();
     ObjectNode status =
         Json.object()
             .put("cluster", coordination.cluster().clusterId())
@@ -66,7 +66,7 @@ public record Status(
                     .name()
                     .toLowerCase(Locale.ROOT)
                     .replace('_', '-'))
-            .put("index", index == null ? null : index.name());
+            .put("index", indexes.isEmpty() ? null : String.join(",", indexes));
     Balances.putProblems(status, health.problems(), unlevelable.join());
     status
         .putObject("groups")

@@ -46,6 +46,9 @@ public final class Export {
 
   private RestResponse page(RestRequest request) {
     Params params = request.params();
+    if (!params.has("cursor")) {
+      indexes.catchUp();
+    }
     OpenIndex index = indexes.named(params.require("index")).join();
     String prefix = index.id() + "-";
     ExportPager.Page page =

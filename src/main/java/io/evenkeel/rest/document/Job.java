@@ -164,7 +164,7 @@ final class Job {
   /** Checks the listing against the mapping. It may be written once it has no new fields. */
   void check(OpenIndex index) {
     if (source == null) {
-      checked = WriteOp.delete(index.id(), action.id(), condition);
+      checked = WriteOp.delete(index.id(), index.info().mappingVersion(), action.id(), condition);
       return;
     }
     Schema.Checked result;
@@ -255,7 +255,7 @@ final class Job {
 
   WriteOp op(boolean needsNewestMapping) {
     WriteOp op = Objects.requireNonNull(checked);
-    return needsNewestMapping && op.source() != null ? op.needingNewestMapping() : op;
+    return needsNewestMapping ? op.needingNewestMapping() : op;
   }
 
   Outcome outcome() {

@@ -7,7 +7,6 @@ import io.evenkeel.http.Errors;
 import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.query.render.SourceFilter;
-import io.evenkeel.replication.ReadResult;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Limits;
 import io.evenkeel.runtime.ApiException;
@@ -76,34 +75,34 @@ final class MultiGet {
   }
 
   CompletableFuture<RestResponse> answer(Reads reads) {
-    var results = new HashMap<String, CompletableFuture<List<ReadResult>>>();
+    var results = new HashMap<String, CompletableFuture<Reads.Read>>();
     positionsByIndex.forEach(
         (index, positions) ->
             results.put(index, reads.read(index, List.copyOf(positions.keySet()))));
     return CompletableFuture.allOf(results.values().toArray(CompletableFuture[]::new))
-        .handle((_, _) -> RestResponse.object(200, json -> write(json, reads, results)));
+        .handle((_, _) -> RestResponse.object(200, json -> write(json, results)));
   }
 
-  private void write(
-      JsonGenerator json, Reads reads, Map<String, CompletableFuture<List<ReadResult>>> results)
+  private void write(JsonGenerator json, Map<String, CompletableFuture<Reads.Read>> results)
       throws IOException {
     json.writeArrayFieldStart("docs");
     for (Wanted one : wanted) {
+      CompletableFuture<Reads.Read> read = Objects.requireNonNull(results.get(one.index()));
       json.writeStartObject();
-      json.writeStringField("_index", reads.concrete(one.index()));
+      json.writeStringField(
+          "_index", read.isCompletedExceptionally() ? one.index() : read.join().index());
       json.writeStringField("_id", one.id());
-      writeResult(json, one, Objects.requireNonNull(results.get(one.index())));
+      writeResult(json, one, read);
       json.writeEndObject();
     }
     json.writeEndArray();
   }
 
   private static void writeResult(
-      JsonGenerator json, Wanted one, CompletableFuture<List<ReadResult>> finished)
-      throws IOException {
+      JsonGenerator json, Wanted one, CompletableFuture<Reads.Read> finished) throws IOException {
     Listing listing;
     try {
-      listing = Reads.listing(finished.join().get(one.position()), one.id());
+      listing = Reads.listing(finished.join().results().get(one.position()), one.id());
     } catch (RuntimeException e) {
       Errors.writeErrorField(json, Errors.explain(e));
       return;

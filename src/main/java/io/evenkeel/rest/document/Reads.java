@@ -31,6 +31,9 @@ public final class Reads {
   /** Longer than a change of leader takes. */
   static final Duration TIMEOUT = Duration.ofSeconds(5);
 
+  /** What some ids were found to be, and the own name of the index that they were read from. */
+  record Read(String index, List<ReadResult> results) {}
+
   private final Indexes indexes;
   private final DocumentClient documents;
   private final Refresher refresher;
@@ -76,12 +79,12 @@ public final class Reads {
     SourceFilter filter = SourceFilter.fromParameters(params.values());
     return readOne(params)
         .thenApply(
-            result -> {
-              Listing listing = listing(result, params);
+            read -> {
+              Listing listing = listing(read.results().getFirst(), params);
               return RestResponse.object(
                   listing == null ? 404 : 200,
                   json -> {
-                    json.writeStringField("_index", concrete(params.require("index")));
+                    json.writeStringField("_index", read.index());
                     json.writeStringField("_id", params.require("id"));
                     writeListing(json, listing, filter);
                   });
@@ -96,8 +99,8 @@ public final class Reads {
     }
     return readOne(params)
         .thenApply(
-            result -> {
-              Listing listing = listing(result, params);
+            read -> {
+              Listing listing = listing(read.results().getFirst(), params);
               if (listing == null) {
                 throw ApiException.notFound(
                     "Document not found [%s]/[%s]"
@@ -110,18 +113,18 @@ public final class Reads {
             });
   }
 
-  private CompletableFuture<ReadResult> readOne(Params params) {
+  private CompletableFuture<Read> readOne(Params params) {
     Action.versionType(params); // Checked, though every type reads alike.
-    return read(params.require("index"), List.of(params.require("id"))).thenApply(List::getFirst);
+    return read(params.require("index"), List.of(params.require("id")));
   }
 
-  /** The name to show for an index that has just been read, perhaps through an alias. */
-  String concrete(String index) {
-    return indexes.concrete(index);
-  }
-
-  CompletableFuture<List<ReadResult>> read(String index, List<String> ids) {
-    return indexes.named(index).thenCompose(open -> documents.read(open.id(), ids, TIMEOUT));
+  CompletableFuture<Read> read(String name, List<String> ids) {
+    return indexes.reading(
+        name,
+        index ->
+            documents
+                .read(index.id(), ids, TIMEOUT)
+                .thenApply(results -> new Read(index.name(), results)));
   }
 
   private static @Nullable Listing listing(ReadResult result, Params params) {

@@ -1,5 +1,6 @@
 package io.evenkeel.rest.document;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.http.Errors;
@@ -16,87 +17,125 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Writes to listings that were read from an index. Each holds only for the version that was read,
- * and only in that index, not in a later one of its name. Both methods block, and return the errors
- * by id.
+ * Writes that follow from listings which a search found in an index, and not in a later one of its
+ * name. Every method blocks, and returns the results by id.
  */
 public record Rewrites(Indexes indexes, DocumentClient documents, OpenIndex index) {
-  /** About the most memory that {@link #index} holds, unless the listings are huge. */
+  /** About the most memory that it holds for sources, unless the listings are huge. */
   public static final int HELD_BYTES = 8 << 20;
 
-  /** Few, since each may be as large as a listing can be. */
-  private static final int READ_AT_ONCE = 8;
+  /**
+   * Any listing may be as large as a listing can be, so few are read until their sizes are known.
+   */
+  private static final int FIRST_READ = 8;
 
-  public Map<String, ApiException> delete(List<Listing> listings) {
+  /** What became of one listing: an error, or else whether its write made a new one. */
+  public record Result(@Nullable ApiException error, boolean created) {}
+
+  /** Each delete holds only for the version that was found. */
+  public Map<String, Result> delete(List<Listing> found) {
     return apply(
-        listings.stream().map(each -> action(Action.Type.DELETE, each, Action.NO_BODY)).toList());
+        index,
+        found.stream().map(each -> ifUnchanged(Action.Type.DELETE, each, Action.NO_BODY)).toList());
   }
 
-  /**
-   * Writes each listing again as it is, so that it is indexed under the current mapping. It reads
-   * their sources itself, so that they are never all in memory.
-   */
-  public Map<String, ApiException> index(List<Listing> listings) {
-    var errors = new HashMap<String, ApiException>();
+  /** Writes each listing again as it is, if it is still the version that was found. */
+  public Map<String, Result> index(List<Listing> found) {
+    return withSources(
+        found,
+        index,
+        (hit, stored) -> {
+          if (stored == null) {
+            throw ApiException.conflict(
+                "[" + hit.id() + "]: version conflict, the document has been deleted");
+          }
+          return ifUnchanged(Action.Type.INDEX, hit, Bytes.of(requireNonNull(stored.source())));
+        });
+  }
+
+  /** Copies each listing as it is now. One that has been deleted is left out, and has no result. */
+  public Map<String, Result> copy(List<Listing> found, Destination destination, OpenIndex target) {
+    return withSources(
+        found,
+        target,
+        (_, stored) ->
+            stored == null ? null : destination.copyOf(stored, requireNonNull(stored.source())));
+  }
+
+  private interface Rewrite {
+    @Nullable Action of(Listing hit, @Nullable Listing stored);
+  }
+
+  /** It reads the sources a part at a time, so that they are never all in memory. */
+  private Map<String, Result> withSources(List<Listing> found, OpenIndex target, Rewrite rewrite) {
+    var results = new HashMap<String, Result>();
     var actions = new ArrayList<Action>();
-    long bytes = 0;
-    CompletableFuture<List<ReadResult>> stored = completedFuture(List.of());
-    for (List<Listing> few :
-        listings.stream().gather(Gatherers.windowFixed(READ_AT_ONCE)).toList()) {
+    long heldBytes = 0;
+    int largestBytes = 1;
+    boolean stalled = false;
+    for (int from = 0, count = FIRST_READ; from < found.size(); ) {
+      List<Listing> part = found.subList(from, Math.min(found.size(), from + count));
       // After one read has timed out, waiting as long for each of the rest would take minutes.
-      boolean stalled =
-          !stored.isCompletedExceptionally() && stored.join().contains(ReadResult.UNCONFIRMED);
-      stored =
+      CompletableFuture<List<ReadResult>> stored =
           stalled
-              ? completedFuture(Collections.nCopies(few.size(), ReadResult.UNCONFIRMED))
-              : documents.read(index.id(), few.stream().map(Listing::id).toList(), Reads.TIMEOUT);
-      for (int i = 0; i < few.size(); i++) {
+              ? completedFuture(Collections.nCopies(part.size(), ReadResult.UNCONFIRMED))
+              : documents.read(index.id(), part.stream().map(Listing::id).toList(), Reads.TIMEOUT);
+      List<ReadResult> read = stored.exceptionally(_ -> List.of()).join();
+      if (read.isEmpty() && part.size() > FIRST_READ) {
+        count = FIRST_READ; // They were too large together.
+        continue;
+      }
+      stalled = read.contains(ReadResult.UNCONFIRMED);
+      for (int i = 0; i < part.size(); i++) {
         try {
-          Bytes source = sourceOf(few.get(i).id(), stored.join().get(i));
-          actions.add(action(Action.Type.INDEX, few.get(i), source));
-          bytes += source.length();
+          Listing listing = current(part.get(i).id(), stored.join().get(i));
+          largestBytes = Math.max(largestBytes, listing == null ? 0 : (int) listing.bytes());
+          Action action = rewrite.of(part.get(i), listing);
+          if (action != null) {
+            actions.add(action);
+            heldBytes += action.body().length();
+          }
         } catch (RuntimeException e) {
-          errors.put(few.get(i).id(), Errors.explain(e));
+          results.put(part.get(i).id(), new Result(Errors.explain(e), false));
         }
       }
-      if (bytes >= HELD_BYTES / 2) {
-        errors.putAll(apply(actions));
+      from += part.size();
+      count = Math.max(FIRST_READ, Math.min(HELD_BYTES / 2 / largestBytes, 8 * part.size()));
+      if (heldBytes >= HELD_BYTES / 2 || from == found.size()) {
+        results.putAll(apply(target, actions));
         actions.clear();
-        bytes = 0;
+        heldBytes = 0;
       }
     }
-    errors.putAll(apply(actions));
-    return errors;
+    return results;
   }
 
-  private Bytes sourceOf(String id, ReadResult stored) {
+  private @Nullable Listing current(String id, ReadResult stored) {
     if (!(stored instanceof ReadResult.Found)) {
       indexes.reopen(index); // If the whole index is gone, that is the error to give.
     }
-    Listing listing = Reads.listing(stored, id);
-    if (listing == null) {
-      throw ApiException.conflict("[" + id + "]: version conflict, the document has been deleted");
-    }
-    return Bytes.of(Objects.requireNonNull(listing.source()));
+    return Reads.listing(stored, id);
   }
 
-  private Map<String, ApiException> apply(List<Action> actions) {
-    List<Outcome> outcomes = new Writer(indexes, documents, index).apply(actions, null);
-    var errors = new HashMap<String, ApiException>();
+  private Map<String, Result> apply(OpenIndex target, List<Action> actions) {
+    List<Outcome> outcomes = new Writer(indexes, documents, target).apply(actions, null);
+    var results = new HashMap<String, Result>();
     for (int i = 0; i < actions.size(); i++) {
-      if (outcomes.get(i) instanceof Outcome.Failed(ApiException error)) {
-        errors.put(actions.get(i).id(), error);
-      }
+      Outcome outcome = outcomes.get(i);
+      results.put(
+          actions.get(i).id(),
+          new Result(
+              outcome instanceof Outcome.Failed(ApiException error) ? error : null,
+              outcome.status() == 201));
     }
-    return errors;
+    return results;
   }
 
-  private Action action(Action.Type type, Listing read, Bytes body) {
+  private Action ifUnchanged(Action.Type type, Listing read, Bytes body) {
     var unchanged = new Condition.IfSeqNo(read.seqNo(), read.term());
     return new Action(type, index.name(), read.id(), unchanged, body, 0);
   }

@@ -104,22 +104,19 @@ final class Writer {
 
   /** Returns false if the first pass has met a change to the index. */
   private boolean pass(String name, List<Job> jobs, boolean first) {
-    OpenIndex index = only == null ? open(name, jobs) : only;
+    OpenIndex index =
+        only == null ? indexes.toWrite(name, jobs.stream().anyMatch(Job::createsIndex)) : only;
     jobs.forEach(job -> job.aimAt(index));
     for (List<Job> round : rounds(jobs)) {
       for (List<Job> open = round; !open.isEmpty(); open = stillOpen(open)) {
-        if (!attempt(indexes.reopen(index), open, first)) {
+        OpenIndex newest =
+            first && only == null ? indexes.catalog().toWrite(name) : indexes.reopen(index);
+        if (newest == null || newest.id() != index.id() || !attempt(newest, open, first)) {
           return false;
         }
       }
     }
     return true;
-  }
-
-  private OpenIndex open(String name, List<Job> jobs) {
-    return jobs.stream().anyMatch(Job::createsIndex)
-        ? indexes.namedOrCreated(name)
-        : indexes.named(name).join();
   }
 
   /**
@@ -148,7 +145,10 @@ final class Writer {
   private boolean attempt(OpenIndex index, List<Job> jobs, boolean first) {
     setbacks.holdBack(
         slice); // Before an update is judged by a listing that lacks the failed write.
-    readForUpdates(index, jobs.stream().filter(job -> job.isUpdate() && job.isOpen()).toList());
+    if (!readForUpdates(
+        index, jobs.stream().filter(job -> job.isUpdate() && job.isOpen()).toList(), first)) {
+      return false;
+    }
     check(index, jobs);
     jobs.forEach(job -> job.step(() -> mapNewFields(index, job)));
     if (first && !confirmRefusals(index, jobs)) {
@@ -201,18 +201,27 @@ final class Writer {
     return true;
   }
 
-  private void readForUpdates(OpenIndex index, List<Job> updates) {
+  /**
+   * Returns false if the first pass has met a change to the index. An update may end without a
+   * write to show it.
+   */
+  private boolean readForUpdates(OpenIndex index, List<Job> updates, boolean first) {
     if (updates.isEmpty()) {
-      return;
+      return true;
     }
     List<String> ids = updates.stream().map(job -> job.action().id()).toList();
     // Joined inside each step, so that a refused read fails only the updates of a bulk.
     var stored = documents.read(index.id(), ids, Reads.TIMEOUT);
+    stored.exceptionally(_ -> List.of()).join();
+    if (first && !indexes.isCurrentOnServers(index)) {
+      return false;
+    }
     for (int i = 0; i < updates.size(); i++) {
       Job job = updates.get(i);
       int at = i;
       job.step(() -> job.baseOn(stored.join().get(at)));
     }
+    return true;
   }
 
   /** The first listing to bring a field decides its type, so this goes in the actions' order. */

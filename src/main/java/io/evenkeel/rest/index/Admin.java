@@ -18,10 +18,9 @@ import io.evenkeel.rest.Shards;
 import io.evenkeel.runtime.ApiException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
 
-/** The endpoints that create, change, refresh and delete the index. */
+/** The endpoints that create, change, refresh and delete indexes. */
 public final class Admin {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
@@ -87,17 +86,18 @@ public final class Admin {
   }
 
   private RestResponse delete(RestRequest request) {
-    indexes.catchUp();
-    indexes
-        .select(IndexExpression.of(request.params()).withoutAliases())
-        .join()
-        .ifPresent(indexes::delete);
+    IndexExpression doomed = IndexExpression.of(request.params()).withoutAliases();
+    indexes.change(change -> doomed.select(change.before()).forEach(change::delete));
     return RestResponse.ok(acknowledged());
   }
 
   private RestResponse putMapping(RestRequest request) {
     ObjectNode mappings = request.requiredJson();
-    indexes.redefine(requireLatest(request), index -> index.withMappings(mappings));
+    List<OpenIndex> selected = selectLatest(request);
+    if (selected.isEmpty()) {
+      throw ApiException.noSuchIndex(request.params().get("index", "_all"));
+    }
+    redefine(selected, index -> index.withMappings(mappings));
     return RestResponse.ok(acknowledged());
   }
 
@@ -108,27 +108,28 @@ public final class Admin {
     if (settings.isEmpty()) {
       throw Invalid.request("no settings to update");
     }
-    selectLatest(request)
-        .ifPresent(
-            found -> indexes.redefine(found, index -> index.schema().withSettings(settings)));
+    redefine(selectLatest(request), index -> index.schema().withSettings(settings));
     return RestResponse.ok(acknowledged());
   }
 
   private RestResponse refresh(RestRequest request) {
-    Optional<OpenIndex> index = indexes.select(IndexExpression.of(request.params())).join();
-    Shards shards = index.isEmpty() ? Shards.NONE : refresher.all().join();
+    List<OpenIndex> selected = indexes.select(IndexExpression.of(request.params())).join();
+    Shards shards = selected.isEmpty() ? Shards.NONE : refresher.all().join();
     return RestResponse.object(
-        200, json -> shards.write(json, index.map(OpenIndex::name).orElse(""), false));
+        200, json -> shards.write(json, String.join(",", OpenIndex.names(selected)), false));
   }
 
-  private Optional<OpenIndex> selectLatest(RestRequest request) {
-    indexes.catchUp();
-    return indexes.select(IndexExpression.of(request.params())).join();
+  private List<OpenIndex> selectLatest(RestRequest request) {
+    return indexes.selectLatest(IndexExpression.of(request.params()));
   }
 
-  private OpenIndex requireLatest(RestRequest request) {
-    return selectLatest(request)
-        .orElseThrow(() -> ApiException.noSuchIndex(request.params().get("index", "_all")));
+  /** A change that one of them refuses is made to none. */
+  private void redefine(List<OpenIndex> selected, Function<OpenIndex, String> change) {
+    selected.forEach(
+        index -> {
+          var _ = change.apply(index);
+        });
+    selected.forEach(index -> indexes.redefine(index, change));
   }
 
   /** As in OpenSearch, false means that the change is made but some server may not know yet. */

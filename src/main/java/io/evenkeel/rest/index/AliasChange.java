@@ -12,10 +12,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One action of {@code POST _aliases}. Aliases are part of the index's definition, so several
- * actions are one change to the map, and a router that is behind is caught up as for a mapping.
+ * One action of {@code POST _aliases}. Aliases are part of an index's definition, so a router that
+ * is behind is caught up as for a mapping.
  *
- * @param aliases names to add, or patterns to remove
+ * @param aliases names to add, or patterns to remove; none to remove the indexes themselves
  * @param options what an added alias is shown with; null to remove
  * @param mustExist whether removing what is not there fails; if null, only when nothing else is
  *     done
@@ -27,9 +27,12 @@ record AliasChange(
     @Nullable Boolean mustExist) {
   private static final int MOST_ALIASES = 1_000;
 
-  /** Reads the object inside {@code add} or {@code remove}. */
+  /** Reads the object inside {@code add}, {@code remove} or {@code remove_index}. */
   static AliasChange parse(String verb, JsonNode action) {
-    if (!verb.equals("add") && !verb.equals("remove")) {
+    if (verb.equals("remove_index")) {
+      Invalid.refuseUnknownFields("[remove_index]", action, Set.of("index", "indices"));
+      return new AliasChange(names(action, "index", "indices"), List.of(), null, null);
+    } else if (!verb.equals("add") && !verb.equals("remove")) {
       throw ApiException.badRequest("the alias action [" + verb + "] is not supported");
     }
     boolean adds = verb.equals("add");
@@ -45,7 +48,7 @@ record AliasChange(
   }
 
   /** Checks the {@code aliases} of a request to create an index. */
-  static ObjectNode ofNewIndex(String index, @Nullable JsonNode given) {
+  static ObjectNode ofNewIndex(@Nullable JsonNode given) {
     if (given != null && !given.isObject()) {
       throw ApiException.badRequest("[aliases] must be an object");
     }
@@ -54,15 +57,14 @@ record AliasChange(
       given.forEachEntry(
           (name, body) -> {
             Invalid.refuseUnknownFields("alias [" + name + "]", body, Set.of("is_write_index"));
-            new AliasChange(List.of(index), List.of(name), options(body), null)
-                .applyTo(aliases, index);
+            new AliasChange(List.of(), List.of(name), options(body), null).applyTo(aliases);
           });
     }
     return aliases;
   }
 
   /** Makes the change to an index's aliases. Returns false if it removes what is not there. */
-  boolean applyTo(ObjectNode all, String index) {
+  boolean applyTo(ObjectNode all) {
     if (options == null) {
       List<Glob> patterns =
           aliases.stream().map(name -> new Glob(name.equals("_all") ? "*" : name)).toList();
@@ -70,12 +72,16 @@ record AliasChange(
           .removeIf(alias -> patterns.stream().anyMatch(each -> each.matches(alias.getKey())));
     }
     for (String alias : aliases) {
-      IndexNames.checkAlias(alias, index);
+      IndexNames.checkAlias(alias);
       if (all.<ObjectNode>set(alias, options).size() > MOST_ALIASES) {
         throw ApiException.badRequest("an index may have at most " + MOST_ALIASES + " aliases");
       }
     }
     return true;
+  }
+
+  boolean removesIndexes() {
+    return aliases.isEmpty();
   }
 
   ApiException notFound() {
@@ -86,8 +92,7 @@ record AliasChange(
     if (!action.hasNonNull("is_write_index")) {
       return Json.object();
     }
-    Json.scalars(action).choice("is_write_index", "true");
-    return Json.object().put("is_write_index", true);
+    return Json.object().put("is_write_index", Json.scalars(action).flag("is_write_index", false));
   }
 
   private static List<String> names(JsonNode action, String one, String many) {

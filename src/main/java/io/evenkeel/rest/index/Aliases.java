@@ -13,12 +13,12 @@ import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Limits;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.json.Glob;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** The endpoints that change and show the index's other names. */
+/** The endpoints that change and show the indexes' other names. */
 public record Aliases(Indexes indexes, Coordination coordination) {
   private static final int MOST_ACTIONS = 1_000;
 
@@ -106,39 +106,44 @@ public record Aliases(Indexes indexes, Coordination coordination) {
     return apply(List.of(new AliasChange(params.list("index"), params.list("name"), null, true)));
   }
 
-  private RestResponse apply(List<AliasChange> changes) {
-    indexes.catchUp();
-    List<OpenIndex> targets =
-        changes.stream()
-            .map(
-                change ->
-                    indexes.select(IndexExpression.concrete(change.indexes())).join().orElseThrow())
-            .toList();
-    indexes.redefine(
-        targets.getFirst(), index -> index.schema().withAliases(changed(index, changes)));
+  private RestResponse apply(List<AliasChange> actions) {
+    indexes.change(change -> plan(actions, change));
     return RestResponse.ok(Json.object().put("acknowledged", coordination.spread()));
   }
 
-  private static ObjectNode changed(OpenIndex index, List<AliasChange> changes) {
-    ObjectNode aliases = index.schema().aliases();
+  /** Indexes go first, so that an alias can take the name of one. */
+  private static void plan(List<AliasChange> actions, CatalogChange change) {
     boolean any = false;
-    for (AliasChange change : changes) {
-      boolean found = change.applyTo(aliases, index.name());
-      if (!found && Boolean.TRUE.equals(change.mustExist())) {
-        throw change.notFound();
+    for (AliasChange action :
+        actions.stream().sorted(Comparator.comparing(each -> !each.removesIndexes())).toList()) {
+      boolean found = false;
+      for (OpenIndex index : IndexExpression.concrete(action.indexes()).select(change.before())) {
+        if (action.removesIndexes()) {
+          change.delete(index);
+        }
+        found |= action.removesIndexes() || action.applyTo(change.aliasesOf(index));
       }
-      any |= found || change.mustExist() != null;
+      if (!found && Boolean.TRUE.equals(action.mustExist())) {
+        throw action.notFound();
+      }
+      any |= found || action.mustExist() != null;
     }
     if (!any) {
-      throw changes.getFirst().notFound();
+      throw actions.getFirst().notFound();
     }
-    return aliases;
   }
 
   private RestResponse get(Params params, boolean exists) {
-    Optional<OpenIndex> index = Inspection.select(indexes, params);
     List<String> patterns = params.list("name");
-    ObjectNode found = index.map(open -> matching(open, patterns)).orElseGet(Json::object);
+    ObjectNode found = Json.object();
+    ObjectNode byIndex = Json.object();
+    for (OpenIndex index : Inspection.select(indexes, params)) {
+      ObjectNode own = matching(index, patterns);
+      found.setAll(own);
+      if (patterns.isEmpty() || !own.isEmpty()) {
+        byIndex.putObject(index.name()).set("aliases", own);
+      }
+    }
     List<String> missing = missing(patterns, found);
     ObjectNode body = Json.object();
     if (!missing.isEmpty()) {
@@ -146,9 +151,7 @@ public record Aliases(Indexes indexes, Coordination coordination) {
       body.put("error", "%s [%s] missing".formatted(noun, String.join(",", missing)))
           .put("status", 404);
     }
-    if (index.isPresent() && (patterns.isEmpty() || !found.isEmpty())) {
-      body.putObject(index.get().name()).set("aliases", found);
-    }
+    body.setAll(byIndex);
     return RestResponse.json(!missing.isEmpty() || (exists && found.isEmpty()) ? 404 : 200, body);
   }
 

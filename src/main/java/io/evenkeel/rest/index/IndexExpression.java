@@ -1,20 +1,21 @@
 package io.evenkeel.rest.index;
 
 import io.evenkeel.http.Params;
-import io.evenkeel.map.IndexInfo;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.json.Glob;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeSet;
 
 /**
  * The indexes that a request names: names, wildcards and exclusions.
  *
- * @param ignoreUnavailable a name that is not the index's is no error
+ * @param ignoreUnavailable a name that no index has is no error
  * @param allowNone selecting nothing is no error
- * @param expands wildcards match open indexes, and the index is always open
- * @param throughAliases an alias stands for its index, as it does except in changes to its names
+ * @param expands wildcards match open indexes, and every index is open
+ * @param throughAliases an alias stands for its indexes, as it does except in changes to their
+ *     names
  */
 public record IndexExpression(
     List<String> parts,
@@ -40,6 +41,12 @@ public record IndexExpression(
         true);
   }
 
+  /** These names, aliases and wildcards, with the usual options. */
+  public static IndexExpression of(List<String> parts) {
+    return new IndexExpression(
+        parts.equals(List.of("_all")) ? ALL : parts, false, true, true, true);
+  }
+
   /** The indexes of an action on aliases. */
   static IndexExpression concrete(List<String> parts) {
     return new IndexExpression(
@@ -57,47 +64,55 @@ public record IndexExpression(
     return states.contains("open") || states.contains("all");
   }
 
-  /** Whether it selects the cluster's index. Throws a 404 if it names one that is not there. */
-  boolean selects(@Nullable IndexInfo index) {
-    boolean selected = false;
+  /**
+   * The indexes that it selects, in order of name. Throws a 404 if it names one that is not there.
+   */
+  List<OpenIndex> select(Catalog catalog) {
+    List<OpenIndex> plain =
+        parts.size() == 1 && throughAliases ? catalog.resolve(parts.getFirst()) : List.of();
+    if (!plain.isEmpty()) {
+      return plain;
+    }
+    var selected = new TreeSet<>(Comparator.comparing(OpenIndex::name));
     for (String part : parts) {
       boolean excludes = part.startsWith("-");
       boolean wildcard = part.indexOf('*') >= 0;
-      if (index != null
-          && (expands || !wildcard)
-          && matches(new Glob(excludes ? part.substring(1) : part), index)) {
-        selected = !excludes;
-      } else if (!wildcard && !excludes && !ignoreUnavailable) {
-        throw index != null && OpenIndex.answersTo(index, part)
-            ? ApiException.badRequest(
+      List<OpenIndex> matched =
+          expands || !wildcard
+              ? matching(new Glob(excludes ? part.substring(1) : part), catalog)
+              : List.of();
+      if (excludes) {
+        matched.forEach(selected::remove);
+      } else if (wildcard || ignoreUnavailable || !matched.isEmpty()) {
+        selected.addAll(matched);
+      } else {
+        throw catalog.resolve(part).isEmpty()
+            ? ApiException.noSuchIndex(part)
+            : ApiException.badRequest(
                 "The provided expression ["
                     + part
-                    + "] matches an alias, specify the corresponding concrete indices instead.")
-            : ApiException.noSuchIndex(part);
+                    + "] matches an alias, specify the corresponding concrete indices instead.");
       }
     }
-    if (!selected && !allowNone) {
+    if (selected.isEmpty() && !allowNone) {
       throw ApiException.noSuchIndex(String.join(",", parts));
     }
-    return selected;
+    return List.copyOf(selected);
   }
 
-  private boolean matches(Glob pattern, IndexInfo index) {
-    return pattern.matches(index.name())
-        || (throughAliases
-            && OpenIndex.of(index)
-                .schema()
-                .aliases()
-                .propertyStream()
-                .anyMatch(alias -> pattern.matches(alias.getKey())));
+  private List<OpenIndex> matching(Glob pattern, Catalog catalog) {
+    return catalog.names().stream()
+        .filter(name -> pattern.matches(name) && (throughAliases || catalog.index(name) != null))
+        .flatMap(name -> catalog.resolve(name).stream())
+        .toList();
   }
 
-  /** As {@link #selects}, but false in place of a 404. */
-  boolean selectsQuietly(@Nullable IndexInfo index) {
+  /** As {@link #select}, but none in place of an error. */
+  List<OpenIndex> selectQuietly(Catalog catalog) {
     try {
-      return selects(index);
+      return select(catalog);
     } catch (ApiException notFound) {
-      return false;
+      return List.of();
     }
   }
 }

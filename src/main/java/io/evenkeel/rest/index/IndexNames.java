@@ -21,9 +21,8 @@ final class IndexNames {
     }
   }
 
-  static void checkAlias(String alias, String index) {
-    String problem =
-        alias.equals(index) ? "an index exists with the same name as the alias" : problem(alias);
+  static void checkAlias(String alias) {
+    String problem = problem(alias);
     if (problem != null) {
       throw invalid("alias", alias, problem);
     }

@@ -8,19 +8,21 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
-import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Finds, creates and changes the cluster's one index. */
+/** Finds, creates and changes the cluster's indexes. */
 public final class Indexes {
 
   /** That of an index with no settings and no fields. */
@@ -28,43 +30,90 @@ public final class Indexes {
 
   private final Coordination coordination;
   private final InstantSource clock;
+  private volatile Catalog known = Catalog.EMPTY;
 
   public Indexes(Coordination coordination, InstantSource clock) {
     this.coordination = coordination;
     this.clock = clock;
   }
 
-  /** The index, if the expression selects it. Fails with a 404 if it names another. */
-  public CompletableFuture<Optional<OpenIndex>> select(IndexExpression expression) {
-    IndexInfo known = coordination.map().index();
-    if (known != null && expression.selectsQuietly(known)) {
-      return completedFuture(Optional.of(OpenIndex.of(known)));
-    }
-    return latest()
-        .thenApply(
-            index ->
-                expression.selects(index.orElse(null))
-                    ? index.map(OpenIndex::of)
-                    : Optional.empty());
+  /** The indexes as this router knows them, which may trail the coordinators. */
+  public Catalog catalog() {
+    return catalogOf(coordination.map());
   }
 
-  /** The index of exactly that name or alias. Fails with a 404 if there is none. */
-  public CompletableFuture<OpenIndex> named(String name) {
-    IndexInfo known = coordination.map().index();
-    if (known != null && OpenIndex.answersTo(known, name)) {
-      return completedFuture(OpenIndex.of(known));
+  public Catalog catalogOf(ClusterMap map) {
+    Catalog last = known;
+    if (!last.infos().equals(map.indexes())) {
+      last = new Catalog(map.indexes());
+      known = last;
     }
-    return latest().thenApply(index -> open(name, index));
+    return last;
+  }
+
+  /**
+   * The indexes that the expression selects, in order of name. Fails with a 404 if it names one
+   * that is not there.
+   */
+  public CompletableFuture<List<OpenIndex>> select(IndexExpression expression) {
+    List<OpenIndex> selected = expression.selectQuietly(catalog());
+    return selected.isEmpty() ? latest().thenApply(expression::select) : completedFuture(selected);
+  }
+
+  /** The same, after asking the coordinators for changes that this router may lack. Blocks. */
+  public List<OpenIndex> selectLatest(IndexExpression expression) {
+    return expression.select(latest().join());
+  }
+
+  /**
+   * Whether, as far as this router knows, the expression still selects these, with the same
+   * mappings.
+   */
+  public boolean stillSelects(IndexExpression expression, List<OpenIndex> selected) {
+    return expression.selectQuietly(catalog()).equals(selected);
+  }
+
+  /**
+   * The index of exactly that name or alias. Fails with a 404 if there is none, and a 400 if
+   * several.
+   */
+  public CompletableFuture<OpenIndex> named(String name) {
+    OpenIndex index = catalog().toRead(name);
+    return index != null
+        ? completedFuture(index)
+        : latest().thenApply(latest -> orThrow(latest.toRead(name), () -> latest.unreadable(name)));
+  }
+
+  /**
+   * Reads from the index of that name or alias. If the servers' replies show that the name had come
+   * to mean another index, it reads again.
+   */
+  public <T> CompletableFuture<T> reading(
+      String name, Function<OpenIndex, CompletableFuture<T>> read) {
+    return named(name)
+        .thenCompose(
+            used -> {
+              CompletableFuture<T> first = read.apply(used);
+              return first
+                  .handle((_, _) -> coordination.catchUpWithServers())
+                  .thenCompose(Function.identity())
+                  .thenCompose(
+                      _ -> {
+                        OpenIndex now = catalog().toRead(name);
+                        return now != null && now.id() == used.id()
+                            ? first
+                            : named(name).thenCompose(read);
+                      });
+            });
   }
 
   /**
    * The index with that id, and not a later one of its name. Throws a 404 if it is gone. Blocks.
    */
   public OpenIndex withId(String name, long id) {
-    IndexInfo known = coordination.map().index();
-    Optional<IndexInfo> index =
-        known != null && known.id() == id ? Optional.of(known) : latest().join();
-    return open(name, index.filter(info -> info.id() == id));
+    OpenIndex index = catalog().index(id);
+    return orThrow(
+        index != null ? index : latest().join().index(id), () -> ApiException.noSuchIndex(name));
   }
 
   /** Blocks until this router knows of every change made so far, and says whether it does. */
@@ -72,57 +121,65 @@ public final class Indexes {
     return coordination.catchUp().join();
   }
 
-  /** The name of the index that this router knows by that name or alias, or else the same. */
+  /** The name of the index that this router would send writes to that name to, or else the same. */
   public String concrete(String name) {
-    IndexInfo known = coordination.map().index();
-    return known != null && OpenIndex.answersTo(known, name) ? known.name() : name;
+    OpenIndex index = catalog().toWrite(name);
+    return index == null ? name : index.name();
   }
 
   /** Whether this router knows of no later mapping, and no deletion. */
   public boolean isCurrent(OpenIndex index) {
-    return index.info().equals(coordination.map().index());
+    return index.info().equals(coordination.map().index(index.id()));
   }
 
-  /** The index of that name, created with no mapping if the cluster has none. Blocks. */
-  public OpenIndex namedOrCreated(String name) {
-    IndexInfo known = coordination.map().index();
-    if (known == null || !OpenIndex.answersTo(known, name)) {
-      known = coordination.latest().join().index(); // It may be an alias that was just added.
-    }
-    if (known != null && OpenIndex.answersTo(known, name)) {
-      return OpenIndex.of(known);
-    }
-    tryCreate(name, NO_SCHEMA.withAliases(Json.object()));
-    IndexInfo index = coordination.map().index();
-    if (index != null && !OpenIndex.answersTo(index, name)) {
-      throw onlyOne(name, index);
-    }
-    return open(name, Optional.ofNullable(index));
+  /** The same, once this router has the map that servers' replies have named. Blocks. */
+  public boolean isCurrentOnServers(OpenIndex index) {
+    coordination.catchUpWithServers().join();
+    return isCurrent(index);
   }
 
-  /** Creates the index from a body of settings, mappings and aliases. Blocks. */
+  /**
+   * The index that writes to that name or alias go to. Blocks.
+   *
+   * @param create whether to create it, with no mapping, if there is no such name
+   */
+  public OpenIndex toWrite(String name, boolean create) {
+    OpenIndex index = catalog().toWrite(name);
+    if (index != null) {
+      return index;
+    }
+    coordination.latest().join(); // It may be an alias that was just added.
+    while (create && catalog().resolve(name).isEmpty()) {
+      var change = new CatalogChange(catalog());
+      if (change.before().resolve(name).isEmpty()) {
+        change.create(name, NO_SCHEMA, Json.object(), clock.millis());
+        submit(change);
+      }
+    }
+    Catalog latest = heardOf(coordination.map());
+    return orThrow(latest.toWrite(name), () -> latest.unwritable(name));
+  }
+
+  /** Creates an index from a body of settings, mappings and aliases. Blocks. */
   void create(String name, byte[] body) {
     ObjectNode request = StrictJson.body(body, "parse_exception");
-    ObjectNode aliases = AliasChange.ofNewIndex(name, request.remove("aliases"));
+    ObjectNode aliases = AliasChange.ofNewIndex(request.remove("aliases"));
     Schema schema = Schema.parse(Schema.define(request.toString().getBytes(UTF_8)));
-    if (!tryCreate(name, schema.withAliases(aliases))) {
-      IndexInfo other = coordination.map().index();
-      if (other != null && OpenIndex.of(other).schema().hasAlias(name)) {
-        throw IndexNames.invalid("index", name, "already exists as alias");
-      }
-      throw other != null && !other.name().equals(name)
-          ? onlyOne(name, other)
-          : new ApiException(
-              400, "resource_already_exists_exception", "index [" + name + "] already exists");
-    }
+    change(change -> change.create(name, schema, aliases, clock.millis()));
   }
 
-  private boolean tryCreate(String name, String definition) {
-    IndexNames.check(name);
-    var command =
-        new Command.CreateIndex(
-            name, definition, clock.millis(), ThreadLocalRandom.current().nextLong());
-    return refuseInvalid(coordination.submit(command)).isEmpty();
+  /** Plans a change and makes it, planning again for as long as another comes between. Blocks. */
+  void change(Consumer<CatalogChange> plan) {
+    catchUp();
+    CatalogChange change;
+    do {
+      change = new CatalogChange(catalog());
+      plan.accept(change);
+    } while (!submit(change));
+  }
+
+  private boolean submit(CatalogChange change) {
+    return refuseInvalid(coordination.submit(change.command())).isEmpty();
   }
 
   /** Other rejections mean that another change came first, which the map then shows. */
@@ -131,11 +188,6 @@ public final class Indexes {
       throw ApiException.badRequest(rejected.get().detail());
     }
     return rejected;
-  }
-
-  /** Blocks. */
-  void delete(OpenIndex index) {
-    coordination.apply(new Command.DeleteIndex(index.id()));
   }
 
   /**
@@ -165,32 +217,24 @@ public final class Indexes {
 
   /** The same index with the newest mapping here. Throws a 404 if it has been deleted. */
   public OpenIndex reopen(OpenIndex index) {
-    return open(
-        index.name(),
-        Optional.ofNullable(coordination.map().index()).filter(info -> info.id() == index.id()));
+    return orThrow(catalog().index(index.id()), () -> ApiException.noSuchIndex(index.name()));
   }
 
-  private CompletableFuture<Optional<IndexInfo>> latest() {
-    return coordination.latest().thenApply(Indexes::indexOf);
+  private CompletableFuture<Catalog> latest() {
+    return coordination.latest().thenApply(this::heardOf);
   }
 
-  private static Optional<IndexInfo> indexOf(ClusterMap map) {
+  private Catalog heardOf(ClusterMap map) {
     if (map.version() == 0) {
       throw ApiException.blocked("this router has not heard from the cluster yet");
     }
-    return Optional.ofNullable(map.index());
+    return catalogOf(map);
   }
 
-  private static OpenIndex open(String name, Optional<IndexInfo> index) {
-    return index
-        .filter(info -> OpenIndex.answersTo(info, name))
-        .map(OpenIndex::of)
-        .orElseThrow(() -> ApiException.noSuchIndex(name));
-  }
-
-  private static ApiException onlyOne(String wanted, IndexInfo existing) {
-    return ApiException.badRequest(
-        "cannot create index [%s]: a cluster holds one index at a time, and this one holds [%s]"
-            .formatted(wanted, existing.name()));
+  private static OpenIndex orThrow(@Nullable OpenIndex index, Supplier<ApiException> why) {
+    if (index == null) {
+      throw why.get();
+    }
+    return index;
   }
 }

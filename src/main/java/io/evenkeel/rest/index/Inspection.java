@@ -9,10 +9,9 @@ import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
 import io.evenkeel.rest.Coordination;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiFunction;
 
-/** The endpoints that show the index's mappings and settings. */
+/** The endpoints that show indexes' mappings and settings. */
 public final class Inspection {
   private final Indexes indexes;
 
@@ -44,7 +43,7 @@ public final class Inspection {
             request -> {
               ObjectNode byName = Json.object();
               select(indexes, request.params())
-                  .ifPresent(
+                  .forEach(
                       index -> byName.set(index.name(), describe.apply(index, request.params())));
               return RestResponse.ok(byName);
             }));
@@ -57,7 +56,7 @@ public final class Inspection {
         .params(Coordination.TIMEOUT_PARAMETERS);
   }
 
-  static Optional<OpenIndex> select(Indexes indexes, Params params) {
+  static List<OpenIndex> select(Indexes indexes, Params params) {
     if (!params.flag("local", false)) {
       indexes.catchUp();
     }
@@ -65,7 +64,7 @@ public final class Inspection {
   }
 
   private RestResponse exists(RestRequest request) {
-    return RestResponse.text(select(indexes, request.params()).isPresent() ? 200 : 404, "");
+    return RestResponse.text(select(indexes, request.params()).isEmpty() ? 404 : 200, "");
   }
 
   private static ObjectNode whole(OpenIndex index, Params params) {

@@ -3,8 +3,9 @@ package io.evenkeel.rest.index;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.schema.Schema;
+import java.util.List;
 
-/** The index as of one version of the map, with its mapping parsed. */
+/** An index as of one version of the map, with its mapping parsed. */
 public record OpenIndex(IndexInfo info, Schema schema) {
   static OpenIndex of(IndexInfo info) {
     return new OpenIndex(info, Schema.parse(info.definition()));
@@ -19,8 +20,8 @@ public record OpenIndex(IndexInfo info, Schema schema) {
   }
 
   /** Whether this is the index's name or one of its aliases. */
-  public static boolean answersTo(IndexInfo info, String name) {
-    return info.name().equals(name) || Schema.parse(info.definition()).hasAlias(name);
+  public static List<String> names(List<OpenIndex> indexes) {
+    return indexes.stream().map(OpenIndex::name).toList();
   }
 
   /** Differs from that of every other index that the cluster has held. */

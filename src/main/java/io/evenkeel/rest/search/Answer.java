@@ -24,8 +24,13 @@ import org.jspecify.annotations.Nullable;
  * A search's result, as JSON.
  *
  * @param result null if the request's wildcards selected no index
+ * @param origins in a search of several indexes, each hit's own index's answer; otherwise none
  */
-record Answer(String index, @Nullable SearchResult result, @Nullable Scrolled scrolled) {
+record Answer(
+    String index,
+    @Nullable SearchResult result,
+    @Nullable Scrolled scrolled,
+    List<Answer> origins) {
   static final Answer NO_INDEX = new Answer("", null);
 
   private static final int QUICK_BYTES = 256 * 1024;
@@ -34,7 +39,7 @@ record Answer(String index, @Nullable SearchResult result, @Nullable Scrolled sc
   record Scrolled(long total, int shownSorts) {}
 
   Answer(String index, @Nullable SearchResult result) {
-    this(index, result, null);
+    this(index, result, null, List.of());
   }
 
   /** The URL parameters that change only how an answer is written. */
@@ -102,8 +107,10 @@ record Answer(String index, @Nullable SearchResult result, @Nullable Scrolled sc
         result == null ? 0 : result.maxScore());
     json.writeArrayFieldStart("hits");
     if (result != null) {
-      for (SearchResult.Shown shown : result.page()) {
-        writeHit(json, result, result.request(), shown, style);
+      for (int i = 0; i < result.page().size(); i++) {
+        Answer own = origins.isEmpty() ? this : origins.get(i);
+        SearchResult whole = Objects.requireNonNull(own.result);
+        own.writeHit(json, whole, whole.request(), result.page().get(i), style);
       }
     }
     json.writeEndArray();

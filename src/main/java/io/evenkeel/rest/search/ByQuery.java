@@ -8,11 +8,15 @@ import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
 import io.evenkeel.query.SearchParser;
+import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Refresher;
 import io.evenkeel.rest.Shards;
+import io.evenkeel.rest.document.Destination;
 import io.evenkeel.rest.document.Rewrites;
 import io.evenkeel.rest.index.IndexExpression;
+import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.rest.search.ByQueryRequest.Kind;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.store.Listing;
@@ -23,15 +27,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One {@code _delete_by_query} or {@code _update_by_query}. It pages through the matches in order
- * of id, and fetches each page while it writes the last. A hit is the current version of a listing
- * that still matches, and its write holds only for that version, so no edit made since is ever
- * undone.
+ * One {@code _delete_by_query}, {@code _update_by_query} or {@code _reindex}. It pages through the
+ * matches in order of id, and fetches each page while it writes the last. A hit is the current
+ * version of a listing that still matches, and a delete or update holds only for that version, so
+ * no edit made since is ever undone.
  */
 public final class ByQuery implements Operation {
   /** The pauses before whatever met an overload is tried again. */
@@ -39,45 +44,57 @@ public final class ByQuery implements Operation {
       Stream.of(50, 200, 500, 1000, 2000, 5000, 5000, 5000).map(Duration::ofMillis).toList();
 
   private final ByQueryRequest request;
-  private final @Nullable Matches matches;
+  private final Indexes indexes;
+  private final List<Matches> sources;
   private final Refresher refresher;
   private final ByQueryTally tally;
 
+  /** The index that a reindex writes to, from its first write on. */
+  private @Nullable OpenIndex target;
+
   public static List<Route> routes(Searcher searcher, Refresher refresher, Tasks tasks) {
-    return Stream.of("delete", "update")
-        .map(
-            verb ->
-                Route.blocking(
-                        verb + "_by_query",
-                        Role.WRITE,
-                        http ->
-                            new ByQuery(verb.equals("delete"), http, searcher, refresher)
-                                .answer(http, tasks))
-                    .on("POST", "/{index}/_" + verb + "_by_query")
-                    .params(ByQueryRequest.PARAMETERS)
-                    .params(SearchParser.QUERY_PARAMETERS)
-                    .params(IndexExpression.PARAMETERS)
-                    .body(SearchParser.MAX_BODY_BYTES))
-        .toList();
+    var routes = new ArrayList<Route>();
+    for (Kind kind : Kind.values()) {
+      Route route =
+          Route.blocking(
+                  kind.endpoint.substring(1),
+                  Role.WRITE,
+                  http -> new ByQuery(kind, http, searcher, refresher).answer(http, tasks))
+              .params(ByQueryRequest.PARAMETERS)
+              .body(SearchParser.MAX_BODY_BYTES);
+      routes.add(
+          kind == Kind.REINDEX
+              ? route.on("POST", "/_reindex")
+              : route
+                  .on("POST", "/{index}/" + kind.endpoint)
+                  .params(SearchParser.QUERY_PARAMETERS)
+                  .params(IndexExpression.PARAMETERS));
+    }
+    return routes;
   }
 
-  private ByQuery(boolean deletes, RestRequest http, Searcher searcher, Refresher refresher) {
+  private ByQuery(Kind kind, RestRequest http, Searcher searcher, Refresher refresher) {
     http.memory().add((long) Searches.PARSED_BYTES_PER_BYTE * http.body().length);
-    http.memory().add(deletes ? 0 : Rewrites.HELD_BYTES);
+    http.memory().add(kind == Kind.DELETE ? 0 : Rewrites.HELD_BYTES);
     this.refresher = refresher;
-    request = ByQueryRequest.parse(deletes, http);
+    indexes = searcher.indexes();
+    request = ByQueryRequest.parse(kind, http);
     tally = new ByQueryTally(request);
-    OpenIndex index =
-        searcher.indexes().select(IndexExpression.of(http.params())).join().orElse(null);
-    matches =
-        index == null
-            ? null
-            : new Matches(
-                searcher,
-                index,
-                searcher.clock().millis(),
-                request.search(),
-                request.queryParameters());
+    long nowMillis = searcher.clock().millis();
+    List<OpenIndex> selected = indexes.selectLatest(request.indexes());
+    sources =
+        selected.stream()
+            .map(
+                index ->
+                    new Matches(
+                        searcher, index, nowMillis, request.search(), request.queryParameters()))
+            .toList();
+    Destination destination = request.destination();
+    String written = destination == null ? "" : indexes.concrete(destination.index());
+    if (OpenIndex.names(selected).contains(written)) {
+      throw Invalid.request(
+          "reindex cannot write into an index its reading from [" + written + "]");
+    }
   }
 
   private RestResponse answer(RestRequest http, Tasks tasks) {
@@ -90,16 +107,12 @@ public final class ByQuery implements Operation {
 
   @Override
   public String action() {
-    return "indices:data/write/" + verb() + "/byquery";
+    return request.kind().action;
   }
 
   @Override
   public String description() {
-    return verb() + "-by-query [" + request.indexes() + "]";
-  }
-
-  private String verb() {
-    return request.deletes() ? "delete" : "update";
+    return request.description();
   }
 
   @Override
@@ -109,16 +122,30 @@ public final class ByQuery implements Operation {
 
   @Override
   public String run(Task task) {
-    if (matches != null) {
-      try {
-        writePages(matches, task);
-      } catch (RuntimeException e) {
-        tally.fail(matches.index().name(), Errors.explain(e));
+    String doing = "";
+    try {
+      if (request.kind() == Kind.REINDEX) {
+        refresher
+            .documents()
+            .refreshAll()
+            .join(); // So that it finds every write that came before it.
       }
+      for (Matches matches : sources) {
+        doing = matches.index().name();
+        if (mayGoOn(task)) {
+          writePages(matches, task);
+        }
+      }
+    } catch (RuntimeException e) {
+      tally.fail(doing, Errors.explain(e));
     }
     if (request.refresh()) {
       for (Shards.Failure late : refresher.all().join().failures()) {
-        tally.add("", "", ApiException.unanswered(late.name() + ": " + late.reason()));
+        tally.add(
+            "",
+            "",
+            new Rewrites.Result(
+                ApiException.unanswered(late.name() + ": " + late.reason()), false));
       }
     }
     return tally.result().toString();
@@ -173,19 +200,19 @@ public final class ByQuery implements Operation {
   private void writeBatch(Matches matches, List<Listing> batch, Task task) {
     long startNanos = System.nanoTime();
     tally.beginBatch();
-    var rewrites =
-        new Rewrites(matches.searcher().indexes(), refresher.documents(), matches.index());
+
     List<Listing> left = batch;
     for (int tries = 0; !left.isEmpty(); tries++) {
-      Map<String, ApiException> errors =
-          request.deletes() ? rewrites.delete(left) : rewrites.index(left);
+      Map<String, Rewrites.Result> results = write(matches.index(), left);
       var again = new ArrayList<Listing>();
       for (Listing listing : left) {
-        ApiException error = errors.get(listing.id());
+        Rewrites.Result result = results.get(listing.id());
+        ApiException error = result == null ? null : result.error();
         if (error != null && error.status() == 429 && tries < BACK_OFF.size()) {
           again.add(listing);
-        } else {
-          tally.add(matches.index().name(), listing.id(), error);
+        } else if (result != null) {
+          tally.add(
+              Objects.requireNonNullElse(target, matches.index()).name(), listing.id(), result);
         }
       }
       if (!again.isEmpty()) {
@@ -203,5 +230,17 @@ public final class ByQuery implements Operation {
       tally.throttle(pause);
       task.pause(pause);
     }
+  }
+
+  private Map<String, Rewrites.Result> write(OpenIndex source, List<Listing> found) {
+    var rewrites = new Rewrites(indexes, refresher.documents(), source);
+    Destination destination = request.destination();
+    if (destination == null) {
+      return request.kind() == Kind.DELETE ? rewrites.delete(found) : rewrites.index(found);
+    }
+    if (target == null) {
+      target = indexes.toWrite(destination.index(), true);
+    }
+    return rewrites.copy(found, destination, target);
   }
 }

@@ -1,35 +1,58 @@
 package io.evenkeel.rest.search;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.http.Params;
 import io.evenkeel.http.RestRequest;
 import io.evenkeel.query.SearchParser;
+import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.rest.Invalid;
+import io.evenkeel.rest.document.Destination;
 import io.evenkeel.rest.document.Writes;
+import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.runtime.ApiException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A {@code _delete_by_query} or {@code _update_by_query} as the client stated it.
+ * A {@code _delete_by_query}, {@code _update_by_query} or {@code _reindex} as the client stated it.
  *
- * @param deletes false if it writes each match again, which indexes it under the current mapping
+ * @param destination where a reindex writes; otherwise null
  * @param search the body of the search for its pages, which are in order of id
  * @param perSecond the most listings to write in a second, or -1 for no limit
  */
 record ByQueryRequest(
-    boolean deletes,
-    String indexes,
+    Kind kind,
+    IndexExpression indexes,
+    @Nullable Destination destination,
     ObjectNode search,
     Map<String, String> queryParameters,
     boolean proceedsOnConflict,
     int maxDocs,
     double perSecond,
     boolean refresh) {
+  /** What is done with each match. */
+  enum Kind {
+    DELETE("_delete_by_query", "delete/byquery"),
+    /** Writes it again, which indexes it under the current mapping. */
+    UPDATE("_update_by_query", "update/byquery"),
+    REINDEX("_reindex", "reindex");
+
+    final String endpoint;
+    final String action;
+
+    Kind(String endpoint, String action) {
+      this.endpoint = endpoint;
+      this.action = "indices:data/write/" + action;
+    }
+  }
+
   static final List<String> PARAMETERS =
       List.of(
           "conflicts",
@@ -45,18 +68,51 @@ record ByQueryRequest(
 
   private static final int DEFAULT_PAGE = 1_000;
 
-  static ByQueryRequest parse(boolean deletes, RestRequest request) {
+  static ByQueryRequest parse(Kind kind, RestRequest request) {
     ObjectNode body = request.json();
     Invalid.refuseUnknownFields(
-        deletes ? "[_delete_by_query]" : "[_update_by_query]",
+        "[" + kind.endpoint + "]",
         body,
-        Set.of("query", "conflicts", "max_docs"));
+        kind == Kind.REINDEX
+            ? Set.of("source", "dest", "conflicts", "max_docs")
+            : Set.of("query", "conflicts", "max_docs"));
     var values = new HashMap<>(Json.scalars(body).values());
     values.putAll(request.params().values());
-    var params = new Params(values);
-    if (deletes && !body.has("query") && !params.has("q")) {
-      throw Invalid.request("query is missing");
+    if (kind != Kind.REINDEX) {
+      if (kind == Kind.DELETE && !body.has("query") && !values.containsKey("q")) {
+        throw Invalid.request("query is missing");
+      }
+      return parse(kind, IndexExpression.of(request.params()), null, body, values);
     }
+    ObjectNode source = body.get("source") instanceof ObjectNode given ? given : Json.object();
+    Invalid.refuseUnknownFields("[source]", source, Set.of("index", "query", "size", "_source"));
+    JsonNode named = source.path("index");
+    List<String> indexes =
+        (named.isArray() ? named.valueStream() : Stream.of(named))
+            .filter(JsonNode::isTextual)
+            .flatMap(name -> Stream.of(name.asText().split(",", -1)))
+            .toList();
+    if (indexes.isEmpty()) {
+      throw Invalid.request("use _all if you really want to copy from all existing indexes");
+    }
+    if (source.hasNonNull("size")) {
+      values.put("scroll_size", source.get("size").asText());
+    }
+    return parse(
+        kind,
+        IndexExpression.of(indexes),
+        Destination.parse(body.path("dest"), SourceFilter.parse(source.get("_source"))),
+        source,
+        values);
+  }
+
+  private static ByQueryRequest parse(
+      Kind kind,
+      IndexExpression indexes,
+      @Nullable Destination destination,
+      ObjectNode body,
+      Map<String, String> values) {
+    var params = new Params(values);
     Writes.checkIdleParameters(params);
     params.duration("scroll", Duration.ZERO); // Nothing is held between pages.
     params.choice("slices", "1", "auto"); // Each page is written to all servers at once anyway.
@@ -70,14 +126,21 @@ record ByQueryRequest(
     var queryParameters = new HashMap<>(values);
     queryParameters.keySet().retainAll(SearchParser.QUERY_PARAMETERS);
     return new ByQueryRequest(
-        deletes,
-        params.require("index"),
+        kind,
+        indexes,
+        destination,
         search,
         queryParameters,
         params.choice("conflicts", "abort", "proceed").equals("proceed"),
         maxDocs,
         perSecond(params.get("requests_per_second", "-1")),
         params.flag("refresh", false));
+  }
+
+  String description() {
+    return destination == null
+        ? kind.endpoint.substring(1).replace('_', '-') + " " + indexes.parts()
+        : "reindex from %s to [%s]".formatted(indexes.parts(), destination.index());
   }
 
   private static double perSecond(String text) {

@@ -5,11 +5,15 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Errors;
 import io.evenkeel.http.Json;
 import io.evenkeel.http.RestResponse;
+import io.evenkeel.rest.document.Rewrites;
 import io.evenkeel.runtime.ApiException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** What a delete or update by query has done so far, in OpenSearch's shapes. Thread-safe. */
+/**
+ * What a reindex, or a delete or update by query, has done so far, in OpenSearch's shapes.
+ * Thread-safe.
+ */
 final class ByQueryTally {
   /** A server keeps the results of many tasks in its memory. */
   private static final int MOST_FAILURES_KEPT = 10;
@@ -21,6 +25,7 @@ final class ByQueryTally {
   private @Nullable ApiException refusal;
   private long total;
   private long written;
+  private long created;
   private long conflicts;
   private int batches;
   private int writeRetries;
@@ -35,17 +40,19 @@ final class ByQueryTally {
   }
 
   synchronized void matched(long matches) {
-    total = Math.min(request.maxDocs(), matches);
+    total = Math.min(request.maxDocs(), total + matches);
   }
 
   synchronized void beginBatch() {
     batches++;
   }
 
-  /** Takes the error of one write, or null if it was acknowledged. */
-  synchronized void add(String index, String id, @Nullable ApiException error) {
+  /** Takes the result of one write. */
+  synchronized void add(String index, String id, Rewrites.Result result) {
+    ApiException error = result.error();
     if (error == null) {
       written++;
+      created += result.created() ? 1 : 0;
       return;
     }
     inDoubt |= error.status() == 500;
@@ -96,9 +103,9 @@ final class ByQueryTally {
     ObjectNode counts =
         Json.object()
             .put("total", Math.max(total, Math.min(request.maxDocs(), written + conflicts)))
-            .put("updated", request.deletes() ? 0 : written)
-            .put("created", 0)
-            .put("deleted", request.deletes() ? written : 0)
+            .put("updated", deletes() ? 0 : written - created)
+            .put("created", created)
+            .put("deleted", deletes() ? written : 0)
             .put("batches", batches)
             .put("version_conflicts", conflicts)
             .put("noops", 0);
@@ -129,8 +136,10 @@ final class ByQueryTally {
       throw refusal;
     }
     ObjectNode report = report().set("failures", failures);
-    report.remove("created");
-    if (request.deletes()) {
+    if (request.kind() != ByQueryRequest.Kind.REINDEX) {
+      report.remove("created");
+    }
+    if (deletes()) {
       report.remove("updated");
     }
     if (status == 200 || status == 409 || (written == 0 && !inDoubt)) {
@@ -141,6 +150,10 @@ final class ByQueryTally {
     ObjectNode cause = Errors.cause(new ApiException(500, "partially_applied_exception", reason));
     report.putObject("error").<ObjectNode>setAll(cause).putArray("root_cause").add(cause);
     return RestResponse.json(500, report.put("status", 500));
+  }
+
+  private boolean deletes() {
+    return request.kind() == ByQueryRequest.Kind.DELETE;
   }
 
   private ObjectNode report() {

@@ -60,12 +60,17 @@ public record Scrolls(Searcher searcher) {
     if (params.flag("request_cache", false)) {
       throw Invalid.request("[request_cache] cannot be used in a scroll context");
     }
-    OpenIndex index = searcher.indexes().select(IndexExpression.of(params)).join().orElse(null);
-    if (index == null) {
+    List<OpenIndex> selected = searcher.indexes().selectLatest(IndexExpression.of(params));
+    if (selected.isEmpty()) {
       Answer.Style style = Answer.Style.of(params);
       return RestResponse.object(
           200, json -> Answer.NO_INDEX.writeSearch(json, request.elapsedMillis(), style));
     }
+    if (selected.size() > 1) {
+      throw ApiException.badRequest(
+          "a scroll of several indexes is not supported: " + OpenIndex.names(selected));
+    }
+    OpenIndex index = selected.getFirst();
     var parameters = new HashMap<>(params.values());
     parameters.keySet().retainAll(SearchParser.PARAMETERS);
     ObjectNode body = request.json();
@@ -153,7 +158,8 @@ public record Scrolls(Searcher searcher) {
   private static RestResponse answer(RestRequest request, ScrollId id, SearchResult page) {
     Answer.Style style = Answer.Style.of(request.params());
     String nextId = (page.page().isEmpty() ? id : id.next(id.total(), cursor(page))).encode();
-    var answer = new Answer(id.index(), page, new Answer.Scrolled(id.total(), id.shownSorts()));
+    var answer =
+        new Answer(id.index(), page, new Answer.Scrolled(id.total(), id.shownSorts()), List.of());
     request.memory().add(answer.sourceBytes());
     return RestResponse.object(
         200,

@@ -14,17 +14,21 @@ import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.search.SearchService;
+import io.evenkeel.search.Union;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,12 +59,68 @@ public record Searcher(
       Params params, Function<SearchParser, SearchRequest> parse, Executor caller) {
     boolean partialAllowed = params.flag("allow_partial_search_results", true);
     Set<Integer> only = onlyServers(params, coordination.map());
-    Function<OpenIndex, CompletableFuture<Answer>> run =
-        index ->
-            search(index, clock.millis(), only, parse, caller)
-                .thenApply(result -> answer(index, result, partialAllowed));
-    Supplier<CompletableFuture<Answer>> again = () -> withIndex(params, parse, run);
-    return withIndex(params, parse, index -> againIfChanged(index, run.apply(index), again));
+    var expression = IndexExpression.of(params);
+    Function<List<OpenIndex>, CompletableFuture<Answer>> run =
+        selected ->
+            switch (selected.size()) {
+              case 0 -> completedFuture(withoutIndex(parse));
+              case 1 ->
+                  search(selected.getFirst(), clock.millis(), only, parse, caller)
+                      .thenApply(result -> answer(selected.getFirst(), result, partialAllowed));
+              default -> searchEach(selected, only, parse, caller, partialAllowed);
+            };
+    // This router's map may have lacked a change to the indexes that was acknowledged before the
+    // search began. The servers' replies have made it catch up, so one more search is enough.
+    return indexes
+        .select(expression)
+        .thenCompose(
+            selected -> {
+              CompletableFuture<Answer> first = run.apply(selected);
+              return first
+                  .handle(
+                      (_, _) ->
+                          indexes.stillSelects(expression, selected)
+                              ? first
+                              : indexes.select(expression).thenCompose(run))
+                  .thenCompose(Function.identity());
+            });
+  }
+
+  private CompletableFuture<Answer> searchEach(
+      List<OpenIndex> selected,
+      @Nullable Set<Integer> only,
+      Function<SearchParser, SearchRequest> parse,
+      Executor caller,
+      boolean partialAllowed) {
+    long nowMillis = clock.millis();
+    var asked = new AtomicReference<SearchRequest>();
+    Function<SearchParser, SearchRequest> deeper =
+        parse.andThen(
+            request -> {
+              asked.set(request);
+              return request.fromTheTop();
+            });
+    return Futures.all(
+            selected.stream().map(index -> search(index, nowMillis, only, deeper, caller)).toList())
+        .thenApply(
+            results -> {
+              SearchRequest request = Objects.requireNonNull(asked.get());
+              Union union =
+                  Union.of(
+                      results,
+                      selected.stream().map(OpenIndex::schema).toList(),
+                      request.from(),
+                      request.size());
+              List<Answer> each =
+                  IntStream.range(0, results.size())
+                      .mapToObj(i -> answer(selected.get(i), results.get(i), partialAllowed))
+                      .toList();
+              return new Answer(
+                  String.join(",", OpenIndex.names(selected)),
+                  union.result(),
+                  null,
+                  union.origins().stream().map(each::get).toList());
+            });
   }
 
   /** Checks the parameters that say how to search. Returns the servers to ask, or null for all. */
@@ -68,26 +128,6 @@ public record Searcher(
     params.choice("search_type", "query_then_fetch", "dfs_query_then_fetch"); // Both get DFS.
     params.flag("request_cache", false); // No cache changes an answer.
     return Preference.servers(params.get("preference", ""), map);
-  }
-
-  private CompletableFuture<Answer> withIndex(
-      Params params,
-      Function<SearchParser, SearchRequest> parse,
-      Function<OpenIndex, CompletableFuture<Answer>> run) {
-    return indexes
-        .select(IndexExpression.of(params))
-        .thenCompose(index -> index.map(run).orElseGet(() -> completedFuture(withoutIndex(parse))));
-  }
-
-  /**
-   * This router's map may have lacked a change to the index that was acknowledged before the search
-   * began. The servers' replies have made it catch up, so one more search is enough.
-   */
-  private CompletableFuture<Answer> againIfChanged(
-      OpenIndex used, CompletableFuture<Answer> first, Supplier<CompletableFuture<Answer>> again) {
-    return first
-        .handle((_, _) -> indexes.isCurrent(used) ? first : again.get())
-        .thenCompose(Function.identity());
   }
 
   CompletableFuture<SearchResult> search(

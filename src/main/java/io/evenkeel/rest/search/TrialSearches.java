@@ -1,7 +1,9 @@
 package io.evenkeel.rest.search;
 
 import io.evenkeel.http.Params;
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.runtime.Futures;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 
@@ -23,11 +25,12 @@ public final class TrialSearches {
 
   /** Starts one, unless there is no index, enough are running, or enough have run. */
   public void startOne() {
-    if (searcher.coordination().map().index() != null && atOnce.tryAcquire() && left.tryAcquire()) {
+    List<IndexInfo> indexes = searcher.coordination().map().indexes();
+    if (!indexes.isEmpty() && atOnce.tryAcquire() && left.tryAcquire()) {
       Futures.attempt(
               () ->
                   searcher.search(
-                      new Params(Map.of()),
+                      new Params(Map.of("index", indexes.getFirst().name())),
                       parser -> parser.search(new byte[0], SEARCH),
                       Runnable::run))
           .whenComplete((_, _) -> atOnce.release());

@@ -191,7 +191,7 @@ class ShareCounterTest {
   }
 
   private long indexId() {
-    return Objects.requireNonNull(maps.current().index()).id();
+    return maps.current().indexes().getFirst().id();
   }
 
   private void assertExact() {
@@ -242,7 +242,7 @@ class ShareCounterTest {
 
   /** Has the search index catch up with the store. */
   private void index() {
-    IndexInfo info = maps.current().index();
+    IndexInfo info = maps.current().indexes().stream().findAny().orElse(null);
     var delta = new Delta();
     for (int group = 0; group < GROUPS; group++) {
       for (Listing each : store.groups.get(group).values()) {

@@ -40,8 +40,7 @@ final class Run {
 
   private static final Pattern REFRESHES_OFF = Pattern.compile("refresh_interval\":\"?-1");
   private static final Pattern UNSUPPORTED =
-      Pattern.compile(
-          "not support|unsupported|unrecognized parameter|one index at a time|no column");
+      Pattern.compile("not support|unsupported|unrecognized parameter|no column");
 
   private final SpecFiles spec;
   private final ClusterClient client;
@@ -132,7 +131,6 @@ final class Run {
         (head && response.status() == 404)
             || arguments.path("ignore").toString().contains(Integer.toString(response.status()));
     judge(api, response, expectedError == null ? null : expectedError.asText(), tolerated);
-    refuseFailedBulkItems();
   }
 
   /** A refusal counts as one even where the test expects a 400, unless it expects those words. */
@@ -150,15 +148,6 @@ final class Run {
     if (!asExpected) {
       throw new Stop(
           Kind.DIFFERS, detail + (expectedError == null ? "" : ", not " + expectedError));
-    }
-  }
-
-  /** Later steps would only show that the listings are missing, and not why. */
-  private void refuseFailedBulkItems() {
-    for (JsonNode error : last.path("items").findValues("error")) {
-      if (error.path("reason").asText().contains("one index at a time")) {
-        throw new Stop(Kind.REFUSED, error.path("reason").asText());
-      }
     }
   }
 

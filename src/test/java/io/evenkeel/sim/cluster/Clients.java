@@ -112,7 +112,7 @@ final class Clients {
     int kind = random.nextInt(10);
     WriteResult.Written known = id.known();
     if (kind < 2) {
-      return WriteOp.delete(ledger.indexId, id.id, unconditional(id));
+      return WriteOp.delete(ledger.indexId, 1, id.id, unconditional(id));
     } else if (kind == 2 && id.external && id.floor() > 0) {
       return index(ledger, id, new Condition.External(1 + random.nextInt(id.floor()), false));
     } else if (kind == 2 && !id.external && known != null) {

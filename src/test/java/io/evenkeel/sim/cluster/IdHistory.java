@@ -60,7 +60,7 @@ final class IdHistory {
   IdHistory(String id, boolean external) {
     this.id = id;
     this.external = external;
-    writes.add(new Write(0, WriteOp.delete(0, id, Condition.NONE)));
+    writes.add(new Write(0, WriteOp.delete(0, 1, id, Condition.NONE)));
     writes.getFirst().fate = Fate.ACKNOWLEDGED;
   }
 

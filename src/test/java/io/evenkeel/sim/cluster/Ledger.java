@@ -30,6 +30,6 @@ final class Ledger {
 
   /** Whether a node with this map works on this index, and its answers count. */
   boolean isCurrentIn(ClusterMap map) {
-    return !closed && map.laidOut() && map.index() != null && map.index().id() == indexId;
+    return !closed && map.laidOut() && map.index(indexId) != null;
   }
 }

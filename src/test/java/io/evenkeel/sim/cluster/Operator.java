@@ -74,7 +74,7 @@ final class Operator {
                           node.execute(
                               () -> {
                                 unanswered--;
-                                then.accept(map.index().id());
+                                then.accept(map.indexes().getLast().id());
                               }));
         });
   }

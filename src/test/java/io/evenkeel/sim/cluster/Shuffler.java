@@ -21,10 +21,10 @@ final class Shuffler {
   void moveSome(double chance) {
     ClusterMap map = cluster.map();
     for (Group group : map.groups()) {
-      if (map.index() != null && (chance > 0 || !group.leavingOwners().isEmpty())) {
+      if (!map.indexes().isEmpty() && (chance > 0 || !group.leavingOwners().isEmpty())) {
         SimServer leader = cluster.at(map.server(group.leader())).run();
         if (leader != null && !leader.node().isPaused()) {
-          moveSome(leader, group, map.index().id(), chance);
+          moveSome(leader, group, map.indexes().getFirst().id(), chance);
         }
       }
     }

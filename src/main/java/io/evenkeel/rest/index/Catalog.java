@@ -1,0 +1,105 @@
+package io.evenkeel.rest.index;
+
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.runtime.ApiException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The indexes of one version of the map, by name and by alias. Immutable. */
+public final class Catalog {
+  static final Catalog EMPTY = new Catalog(List.of());
+
+  private final List<IndexInfo> infos;
+  private final SortedMap<String, OpenIndex> byName = new TreeMap<>();
+
+  /** What each name and each alias stands for, in order of name. */
+  private final Map<String, List<OpenIndex>> meanings = new HashMap<>();
+
+  Catalog(List<IndexInfo> infos) {
+    this.infos = infos;
+    infos.forEach(info -> byName.put(info.name(), OpenIndex.of(info)));
+    for (OpenIndex index : byName.values()) {
+      meanings.put(index.name(), List.of(index));
+      index
+          .schema()
+          .aliases()
+          .forEachEntry(
+              (alias, _) ->
+                  meanings.merge(
+                      alias,
+                      List.of(index),
+                      (some, more) -> Stream.concat(some.stream(), more.stream()).toList()));
+    }
+  }
+
+  List<IndexInfo> infos() {
+    return infos;
+  }
+
+  /** In order of name. */
+  Collection<OpenIndex> all() {
+    return byName.values();
+  }
+
+  /** The index whose own name that is. */
+  @Nullable OpenIndex index(String name) {
+    return byName.get(name);
+  }
+
+  @Nullable OpenIndex index(long id) {
+    return all().stream().filter(index -> index.id() == id).findAny().orElse(null);
+  }
+
+  /** The indexes that have that name or alias. */
+  public List<OpenIndex> resolve(String name) {
+    return meanings.getOrDefault(name, List.of());
+  }
+
+  /** Every name and alias. */
+  Set<String> names() {
+    return meanings.keySet();
+  }
+
+  /** The one index that a read by id of that name goes to, or null if there is no such one. */
+  @Nullable OpenIndex toRead(String name) {
+    List<OpenIndex> found = resolve(name);
+    return found.size() == 1 ? found.getFirst() : null;
+  }
+
+  /** The index that writes to that name go to, or null if there is none. */
+  public @Nullable OpenIndex toWrite(String name) {
+    List<OpenIndex> found = resolve(name);
+    for (OpenIndex index : found) {
+      if (index.schema().aliasOptions(name).path("is_write_index").asBoolean(found.size() == 1)) {
+        return index;
+      }
+    }
+    return null;
+  }
+
+  /** Why {@link #toRead} gives none. */
+  ApiException unreadable(String name) {
+    return resolve(name).isEmpty()
+        ? ApiException.noSuchIndex(name)
+        : ApiException.badRequest(
+            "alias [%s] has more than one index associated with it %s, can't execute a single index op"
+                .formatted(name, OpenIndex.names(resolve(name))));
+  }
+
+  /** Why {@link #toWrite} gives none. */
+  ApiException unwritable(String name) {
+    return resolve(name).isEmpty()
+        ? ApiException.noSuchIndex(name)
+        : ApiException.badRequest(
+            "no write index is defined for alias ["
+                + name
+                + "]. The write index may be explicitly disabled using is_write_index=false or the alias points to multiple indices without one being designated as a write index");
+  }
+}

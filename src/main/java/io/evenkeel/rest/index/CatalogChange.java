@@ -1,0 +1,141 @@
+package io.evenkeel.rest.index;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.client.Json;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.WordKeys;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A change to the indexes and their aliases, which is made in one version of the map or not at all.
+ * It is checked against one catalog, and the coordinators take it only while theirs is the same.
+ */
+final class CatalogChange {
+  private final Catalog before;
+
+  /** The aliases that each index will have, by its name. */
+  private final SortedMap<String, ObjectNode> aliases = new TreeMap<>();
+
+  private Command.ChangeIndexes.@Nullable NewIndex created;
+
+  CatalogChange(Catalog before) {
+    this.before = before;
+    before.all().forEach(index -> aliases.put(index.name(), index.schema().aliases()));
+  }
+
+  Catalog before() {
+    return before;
+  }
+
+  void create(String name, Schema schema, ObjectNode ownAliases, long nowMillis) {
+    IndexNames.check(name);
+    if (before.index(name) != null) {
+      throw new ApiException(
+          400, "resource_already_exists_exception", "index [" + name + "] already exists");
+    } else if (!before.resolve(name).isEmpty()) {
+      throw IndexNames.invalid("index", name, "already exists as alias");
+    }
+    String definition = Schema.parse(schema.withAliases(ownAliases)).inWordSpace(freeWordSpace());
+    created = new Command.ChangeIndexes.NewIndex(name, definition, nowMillis);
+    aliases.put(name, ownAliases);
+  }
+
+  /** At random, so that placement has most likely forgotten the last index that had it. */
+  private int freeWordSpace() {
+    int[] free =
+        IntStream.range(0, WordKeys.SPACES)
+            .filter(
+                space ->
+                    before.all().stream().noneMatch(index -> index.schema().wordSpace() == space))
+            .toArray();
+    return free[ThreadLocalRandom.current().nextInt(free.length)];
+  }
+
+  void delete(OpenIndex index) {
+    aliases.remove(index.name());
+  }
+
+  /** The index's aliases, to be edited. Throws a 404 if this change deletes it. */
+  ObjectNode aliasesOf(OpenIndex index) {
+    ObjectNode found = aliases.get(index.name());
+    if (found == null) {
+      throw ApiException.noSuchIndex(index.name());
+    }
+    return found;
+  }
+
+  /** Throws a 400 if a name would mean two things. */
+  Command command() {
+    checkAliases();
+    Set<String> touched = touchedAliases();
+    var redefined = new TreeMap<Long, String>();
+    var deleted = new ArrayList<Long>();
+    for (OpenIndex index : before.all()) {
+      ObjectNode next = aliases.get(index.name());
+      if (next == null) {
+        deleted.add(index.id());
+      } else if (touched.stream()
+          .anyMatch(alias -> next.has(alias) || before.resolve(alias).contains(index))) {
+        // Even if its own aliases stay. The new mapping version is what makes its servers turn away
+        // a router that has the old meaning.
+        redefined.put(index.id(), index.schema().withAliases(next));
+      }
+    }
+    return new Command.ChangeIndexes(
+        ThreadLocalRandom.current().nextLong(),
+        IndexInfo.mappingVersions(before.infos()),
+        created,
+        redefined,
+        deleted);
+  }
+
+  /** The aliases that some index gains, loses, or has with other options. */
+  private Set<String> touchedAliases() {
+    var names = new HashSet<>(aliases.keySet());
+    before.all().forEach(index -> names.add(index.name()));
+    var touched = new HashSet<String>();
+    for (String name : names) {
+      OpenIndex index = before.index(name);
+      ObjectNode old = index == null ? Json.object() : index.schema().aliases();
+      ObjectNode next = aliases.getOrDefault(name, Json.object());
+      Stream.concat(old.propertyStream(), next.propertyStream())
+          .map(Map.Entry::getKey)
+          .filter(alias -> !old.path(alias).equals(next.path(alias)))
+          .forEach(touched::add);
+    }
+    return touched;
+  }
+
+  private void checkAliases() {
+    var writers = new HashMap<String, String>();
+    aliases.forEach(
+        (index, own) ->
+            own.forEachEntry(
+                (alias, options) -> {
+                  if (aliases.containsKey(alias)) {
+                    throw IndexNames.invalid(
+                        "alias", alias, "an index exists with the same name as the alias");
+                  }
+                  String other =
+                      options.path("is_write_index").asBoolean() ? writers.put(alias, index) : null;
+                  if (other != null) {
+                    throw ApiException.badRequest(
+                        "alias [%s] has more than one write index [%s,%s]"
+                            .formatted(alias, other, index));
+                  }
+                }));
+  }
+}
