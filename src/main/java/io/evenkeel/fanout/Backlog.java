@@ -1,5 +1,6 @@
 package io.evenkeel.fanout;
 
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.wire.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,18 +20,29 @@ final class Backlog {
   /**
    * Jobs that stay together: one search, or at a relay one router's frame.
    *
+   * @param asOf the oldest version of the map that will do
    * @param answered gets the merged frame, and the place in it of each of the jobs
    * @param expired runs instead, if the deadline passes before they are sent
    */
   record Ticket(
       List<PackedJob> jobs,
+      ClusterMap asOf,
       long deadlineNanos,
       BiConsumer<Merged, int[]> answered,
       Runnable expired) {}
 
+  /**
+   * Tickets that agree on this can share a frame.
+   *
+   * @param mapVersion at a relay, the version that the router's other ranges use too. A router puts
+   *     0, or each of the ten versions in a second would cut a frame in two
+   */
+  record Kind(Scope scope, long indexId, long mapVersion) {}
+
   /** The tickets of one frame. */
   static final class Batch {
-    final Scope.At scope;
+    final Kind kind;
+    ClusterMap asOf = ClusterMap.EMPTY;
     final List<Ticket> expired = new ArrayList<>();
     private final List<Ticket> tickets = new ArrayList<>();
     private final List<int[]> places = new ArrayList<>();
@@ -38,8 +50,8 @@ final class Backlog {
     private final Map<PackedJob, Integer> placeOf = new HashMap<>();
     private long waitNanos;
 
-    private Batch(Scope.At scope) {
-      this.scope = scope;
+    private Batch(Kind kind) {
+      this.kind = kind;
     }
 
     private void add(Ticket ticket, long nowNanos) {
@@ -56,6 +68,7 @@ final class Backlog {
         }
       }
       tickets.add(ticket);
+      asOf = ticket.asOf.version() >= asOf.version() ? ticket.asOf : asOf;
       places.add(own);
       waitNanos = Math.max(waitNanos, ticket.deadlineNanos - nowNanos);
     }
@@ -86,12 +99,12 @@ final class Backlog {
     }
   }
 
-  private final SequencedMap<Scope.At, Deque<Ticket>> waiting = new LinkedHashMap<>();
+  private final SequencedMap<Kind, Deque<Ticket>> waiting = new LinkedHashMap<>();
   private int jobs;
 
   /** Returns how many jobs waited before. */
-  synchronized int add(Scope.At scope, Ticket ticket) {
-    waiting.computeIfAbsent(scope, _ -> new ArrayDeque<>()).add(ticket);
+  synchronized int add(Kind kind, Ticket ticket) {
+    waiting.computeIfAbsent(kind, _ -> new ArrayDeque<>()).add(ticket);
     jobs += ticket.jobs.size();
     return jobs - ticket.jobs.size();
   }
@@ -100,9 +113,9 @@ final class Backlog {
     return jobs;
   }
 
-  /** Takes about that many jobs of one scope. Scopes take turns. Some job must be waiting. */
+  /** Takes about that many jobs of one kind. Kinds take turns. Some job must be waiting. */
   synchronized Batch take(int most, long nowNanos) {
-    Map.Entry<Scope.At, Deque<Ticket>> oldest = waiting.pollFirstEntry();
+    Map.Entry<Kind, Deque<Ticket>> oldest = waiting.pollFirstEntry();
     Deque<Ticket> tickets = oldest.getValue();
     var batch = new Batch(oldest.getKey());
     while (!tickets.isEmpty() && batch.size() < most) {

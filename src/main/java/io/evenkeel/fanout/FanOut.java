@@ -63,16 +63,16 @@ public final class FanOut {
   }
 
   /**
-   * Answers the job by the deadline, and names the owners that gave no answer. It fails only with
+   * Answers the job by the deadline, as of that map or a later one, and names the owners that gave no answer. It fails only with
    * the {@link ApiException} of a plan that a server could not run.
    */
   public CompletableFuture<Answer> search(
       Job job, long indexId, ClusterMap asOf, Scope scope, long deadlineNanos) {
     var answer = new CompletableFuture<Answer>();
     submit(
-        new Scope.At(scope, indexId, asOf),
+        new Backlog.Kind(scope, indexId, 0),
         new Backlog.Ticket(
-            List.of(PackedJob.of(job)),
+            List.of(PackedJob.of(job)), asOf,
             deadlineNanos,
             (merged, places) -> unpack(job, merged, places[0], answer),
             () -> answer.complete(unanswered(owners(asOf, scope)))));
@@ -100,8 +100,8 @@ public final class FanOut {
   }
 
   /** Only the first job of a frame wakes the loop, and the one that fills it. */
-  void submit(Scope.At scope, Backlog.Ticket ticket) {
-    int before = backlog.add(scope, ticket);
+  void submit(Backlog.Kind kind, Backlog.Ticket ticket) {
+    int before = backlog.add(kind, ticket);
     if (before == 0 || (before < lane.jobs && before + ticket.jobs().size() >= lane.jobs)) {
       loop.execute(this::sendSoon);
     }
@@ -131,8 +131,8 @@ public final class FanOut {
     if (batch.size() == 0) {
       return;
     }
-    Units.Cut cut = units.of(batch.scope.map(), batch.scope.scope());
-    if (batch.scope.scope().equals(Scope.ALL)) {
+    Units.Cut cut = units.of(batch.asOf, batch.kind.scope());
+    if (batch.kind.scope().equals(Scope.ALL)) {
       lastOwners = Math.max(1, cut.owners().size());
     }
     Pace.Flight flight = pace.sent(loop.nowNanos(), batch.size(), batch.waitNanos());

@@ -56,8 +56,8 @@ final class Gather {
     frame =
         new Frame(
             peers.calls.self(),
-            batch.scope.map().version(),
-            batch.scope.indexId(),
+            batch.asOf.version(),
+            batch.kind.indexId(),
             lane == Lane.COSTLY,
             batch.waitNanos(),
             batch.packedJobs());
