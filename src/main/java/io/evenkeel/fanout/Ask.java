@@ -104,12 +104,15 @@ final class Ask {
   void check() {
     long ageNanos = gather.ageNanos() - sentAtNanos;
     if (!settled && open && ageNanos >= Lateness.GRACE_NANOS) {
-      peers.lateness.doubt(address, false);
       int hops = units.getFirst() instanceof Unit.Range ? 2 : 1;
+      double allowances = gather.allowancesTaken(ageNanos, hops, peers.lateness.isLate(address));
+      if (allowances >= 1 || ageNanos >= 3 * Lateness.GRACE_NANOS) {
+        peers.lateness.doubt(address, false);
+      }
       if (peers.lateness.isLost(address)) {
         failed(false);
-      } else if (gather.isOverdue(ageNanos, hops, peers.lateness.isLate(address))) {
-        hedge(ageNanos);
+      } else if (allowances >= 1) {
+        hedge(ageNanos, allowances);
       }
     }
     if (second != null && matters()) {
@@ -118,15 +121,15 @@ final class Ask {
   }
 
   /** A costly frame's time says little about its server, so only a cheap one makes it late. */
-  private void hedge(long ageNanos) {
+  private void hedge(long ageNanos, double allowancesTaken) {
     if (!overdue) {
       overdue = true;
       peers.get(server).overdue++;
       debt = gather.frame.costly() ? null : peers.lateness.overdue(address, false);
     }
     // Older frames get at the budget first, and hopeless ones can keep it empty for seconds.
-    boolean mayOverdraw = attempt.parent() == null && gather.isStuck(ageNanos);
-    if (second == null && (mayOverdraw || peers.lateness.budget().allowsMore())) {
+    boolean mustAsk = attempt.parent() == null && gather.isStuck(ageNanos);
+    if (second == null && (mustAsk || peers.lateness.budget().allows(allowancesTaken))) {
       HEDGED.inc(units.getFirst().owners().size());
       second = new Attempt(gather, this);
       // About half of a request's cost is fixed, and half follows its shares.

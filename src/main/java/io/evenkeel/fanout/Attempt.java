@@ -1,5 +1,9 @@
 package io.evenkeel.fanout;
 
+import static java.util.Comparator.comparingDouble;
+
+import java.util.Comparator;
+import java.util.function.ToDoubleFunction;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
@@ -22,6 +26,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Attempt {
   private static final int NOBODY = -1;
+
+  /** A cover costs several times its owner's work, so only one in this many is covered for being slow. */
+  private static final int OWNERS_PER_RELIEVED = 12;
+
+  /** A server's first cover costs it the most, so one that has some counts as this much quicker. */
+  private static final double COVERING_ADVANTAGE = 1.5;
 
   private final Gather gather;
   private final Peers peers;
@@ -71,7 +81,7 @@ final class Attempt {
       asks.get(i).check();
     }
     long waitedNanos = gather.ageNanos() - postponedAtNanos;
-    if (!postponed.isEmpty() && waitedNanos >= 2 * Lateness.GRACE_NANOS && matters()) {
+    if (!postponed.isEmpty() && waitedNanos >= 5 * Lateness.GRACE_NANOS && matters()) {
       List<Unit> units = List.copyOf(postponed);
       postponed.clear();
       units.forEach(gather::forgiveFailures);
@@ -105,22 +115,25 @@ final class Attempt {
     ClusterMap map = peers.map();
     Map<Integer, List<Unit>> byServer = new LinkedHashMap<>();
     List<Unit> displaced = new ArrayList<>();
+    Set<Address> relieved = peers.lateness.toRelieve(gather.cut.relayed() ? Integer.MAX_VALUE : Math.ceilDiv(gather.cut.owners().size(), OWNERS_PER_RELIEVED));
     for (Unit unit : units) {
       int first = unit.firstChoice();
-      if (mayAsk(first, unit) && unit.expects(first, map) && !isLate(first)) {
+      if (mayAsk(first, unit) && unit.expects(first, map) && !relieved.contains(peers.address(first))) {
         byServer.computeIfAbsent(first, _ -> new ArrayList<>()).add(unit);
       } else {
         displaced.add(unit);
       }
     }
     Set<Integer> covered = new HashSet<>();
+    Set<Integer> covering = new HashSet<>();
     for (Unit unit : displaced) {
-      int server = choose(unit, map, byServer.keySet());
+      int server = choose(unit, map, covering);
       if (server == NOBODY) {
         postponeOrGiveUp(unit);
         continue;
       }
       byServer.computeIfAbsent(server, _ -> new ArrayList<>()).add(unit);
+      covering.add(server);
       if (server != unit.firstChoice() && covered.add(unit.firstChoice())) {
         peers.get(unit.firstChoice()).covered++;
       }
@@ -144,10 +157,10 @@ final class Attempt {
   }
 
   /**
-   * Prefers a server that is not late, then one that should be able to answer, and then one that is
-   * being asked anyway.
+   * Prefers a server that is not late, then one that should be able to answer, and then for a share
+   * the quickest. So a slow machine's work goes to those with time to spare.
    */
-  private int choose(Unit unit, ClusterMap map, Set<Integer> asked) {
+  private int choose(Unit unit, ClusterMap map, Set<Integer> covering) {
     int best = NOBODY;
     int bestRank = Integer.MAX_VALUE;
     List<Integer> candidates = unit.candidates(map);
@@ -156,15 +169,12 @@ final class Attempt {
       int server = candidates.get(place);
       Address address = peers.address(server);
       int rank =
-          (place < unit.regulars() ? 0 : 8)
-              + (peers.lateness.isLate(address) ? 4 : 0)
-              + (unit.expects(server, map) ? 0 : 2)
-              + (asked.contains(server) && unit instanceof Unit.Single ? 0 : 1);
+          (place < unit.regulars() ? 0 : 4)
+              + (peers.lateness.isLate(address) ? 2 : 0)
+              + (unit.expects(server, map) ? 0 : 1);
       boolean better =
-          rank < bestRank
-              || (rank == bestRank
-                  && unit instanceof Unit.Single
-                  && gathersPasses(unit, asked, map.server(server), map.server(best)));
+          rank < bestRank || (rank == bestRank && unit instanceof Unit.Single && best != unit.firstChoice()
+           && quickest(covering).compare(server, best) < 0);
       if (better && mayAsk(server, unit) && !peers.lateness.isLost(address)) {
         best = server;
         bestRank = rank;
@@ -173,16 +183,10 @@ final class Attempt {
     return best;
   }
 
-  /** Where each cover is a pass of its own, neighbours in one zone need the fewest between them. */
-  private static boolean gathersPasses(
-      Unit unit, Set<Integer> asked, ServerInfo server, ServerInfo rival) {
-    return unit instanceof Unit.Single
-        && !asked.contains(server.id())
-        && server.zone().compareTo(rival.zone()) < 0;
-  }
-
-  private boolean isLate(int server) {
-    return peers.lateness.isLate(peers.address(server));
+  /** Among equals, neighbours in one zone need the fewest covers between them. */
+  private Comparator<Integer> quickest(Set<Integer> covering) {
+    ToDoubleFunction<Integer> millis = server -> Math.floor(peers.get(server).usualNanos / 1e6 / (covering.contains(server) ? COVERING_ADVANTAGE : 1));
+    return comparingDouble(millis).thenComparing(server -> peers.map().server(server).zone());
   }
 
   private boolean mayAsk(int server, Unit unit) {
@@ -196,7 +200,7 @@ final class Attempt {
   private void postponeOrGiveUp(Unit unit) {
     boolean hopeless =
         (gather.isOutdated() && peers.map().version() > gather.frame.mapVersion())
-            || (unit instanceof Unit.Single && gather.isRelayed())
+            || (unit instanceof Unit.Single && gather.cut.relayed())
             || peers.outages.meet(unit)
             || gather.ageNanos() >= peers.lateness.patienceNanos();
     (hopeless ? givenUp : postponed).add(unit);

@@ -22,8 +22,8 @@ final class Gather {
 
   final Peers peers;
   final Frame frame;
+  final Units.Cut cut;
   private final Backlog.Batch batch;
-  private final Units.Cut cut;
   private final Pace.Flight flight;
   private final Runnable whenRoom;
   private final Attempt root;
@@ -89,16 +89,16 @@ final class Gather {
   }
 
   /**
-   * A request is measured against the frame's median one. Until there is one, the frame may just be
+   * A request is overdue from 1 on. It is measured against the frame's median one. Until there is one, the frame may just be
    * slow everywhere, and asking twice would feed that. But one request among few can be most of the
    * frame, and a frame that a later one has passed is in no queue.
    */
-  boolean isOverdue(long ageNanos, int hops, boolean peerIsLate) {
-    if (medianNanos >= 0) {
-      return ageNanos >= Lateness.allowanceNanos(medianNanos, hops);
+  double allowancesTaken(long ageNanos, int hops, boolean peerIsLate) {
+    if (medianNanos < 0 && firstRequests >= MANY_REQUESTS && !flight.isOvertaken()) {
+      return 0;
     }
-    return (firstRequests < MANY_REQUESTS || flight.isOvertaken())
-        && (peerIsLate || isStuck(ageNanos));
+    boolean measurable = medianNanos >= 0 || peerIsLate || isStuck(ageNanos);
+    return measurable ? (double) ageNanos / Lateness.allowanceNanos(Math.max(0, medianNanos), hops) : 0;
   }
 
   boolean isStuck(long ageNanos) {
@@ -107,7 +107,7 @@ final class Gather {
 
   /** Notes an answer, whether or not it will count. */
   void answered(int server, long tookNanos) {
-    peers.get(server).answered(medianNanos < 0 ? 0 : Math.max(0, tookNanos - medianNanos));
+    peers.get(server).answered(tookNanos);
     if (++firstAnswers == Math.ceilDiv(firstRequests, 2)) {
       reachMedian(tookNanos);
     }
@@ -136,10 +136,6 @@ final class Gather {
 
   void forgiveFailures(Unit unit) {
     failures.remove(unit);
-  }
-
-  boolean isRelayed() {
-    return cut.units().getFirst() instanceof Unit.Range;
   }
 
   boolean isOutdated() {

@@ -11,12 +11,13 @@ import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.WatchedClock;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.TreeMap;
 
 /** What all the frames of a fan-out share. Only {@link #figures} may be called off the loop. */
 final class Peers {
-  /** The lateness that is reported is a moving average over about this many frames. */
-  private static final int FRAMES_AVERAGED = 64;
+  /** A server's usual time is a moving average over about this many frames. */
+  private static final int FRAMES_AVERAGED = 16;
 
   /** What is kept about one server. Other threads may read stale figures. */
   static final class Peer {
@@ -24,10 +25,10 @@ final class Peers {
     long asked;
     long overdue;
     long covered;
-    private double latenessNanos;
+    double usualNanos;
 
-    void answered(long nanosAfterMedian) {
-      latenessNanos += (nanosAfterMedian - latenessNanos) / FRAMES_AVERAGED;
+    void answered(long tookNanos) {
+      usualNanos += (tookNanos - usualNanos) / FRAMES_AVERAGED;
     }
   }
 
@@ -38,7 +39,7 @@ final class Peers {
   final Lateness lateness;
   final Outages outages;
   final AnswerMerger merger = new AnswerMerger();
-  private final Map<Integer, Peer> byServer = new ConcurrentSkipListMap<>();
+  private final Map<Integer, Peer> byServer = new ConcurrentHashMap<>();
 
   Peers(Loop loop, Calls calls, MapSource maps) {
     this.loop = loop;
@@ -64,16 +65,18 @@ final class Peers {
   }
 
   List<PeerFigures> figures() {
-    return byServer.entrySet().stream()
+    var known = new TreeMap<>(byServer);
+    double[] usual = known.values().stream().mapToDouble(peer -> peer.usualNanos).sorted().toArray();
+    return known.entrySet().stream()
         .filter(each -> !RelayProcesses.includes(each.getKey()))
-        .map(each -> figures(each.getKey(), each.getValue()))
+        .map(each -> figures(each.getKey(), each.getValue(), usual[usual.length / 2]))
         .toList();
   }
 
-  private PeerFigures figures(int server, Peer peer) {
+  private PeerFigures figures(int server, Peer peer, double medianNanos) {
     return new PeerFigures(
         server,
-        peer.latenessNanos / 1e6,
+        Math.max(0, peer.usualNanos - medianNanos) / 1e6,
         lateness.isLate(address(server)),
         peer.asked,
         peer.overdue,

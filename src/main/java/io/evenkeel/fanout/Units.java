@@ -15,7 +15,7 @@ final class Units {
   private static final int CUTS_KEPT = 8;
 
   /** The owners in a scope, and the units that their shares make up. */
-  record Cut(List<Integer> owners, List<Unit> units) {}
+  record Cut(List<Integer> owners, List<Unit> units, boolean relayed) {}
 
   private final Address self;
   private final int directOwners;
@@ -45,7 +45,7 @@ final class Units {
           }
           boolean direct = scope.only() != null || owners.size() <= directOwners;
           List<Integer> ids = List.copyOf(owners.keySet());
-          return new Cut(ids, direct ? shares(owners) : ranges(asOf, ids));
+          return new Cut(ids, direct ? shares(owners) : ranges(asOf, ids), !direct);
         });
   }
 

@@ -1,5 +1,9 @@
 package io.evenkeel.runtime;
 
+import static java.util.Comparator.comparingLong;
+
+import java.util.HashSet;
+import java.util.Set;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +27,7 @@ import java.util.function.Predicate;
  */
 public final class Lateness {
   /** No request is overdue sooner, for each hop that it makes. */
-  public static final long GRACE_NANOS = Duration.ofMillis(25).toNanos();
+  public static final long GRACE_NANOS = Duration.ofMillis(10).toNanos();
 
   private static final Duration PING_PERIOD = Duration.ofMillis(100);
 
@@ -53,6 +57,7 @@ public final class Lateness {
   /** An overdue request. It keeps its peer late until it is settled. */
   public final class Debt {
     private final Doubt doubt;
+    private final long sinceNanos = loop.nowNanos();
     private int periodsLeft;
 
     private Debt(Doubt doubt, int periods) {
@@ -72,6 +77,7 @@ public final class Lateness {
     final Ping ping;
     final List<Debt> debts = new ArrayList<>();
     boolean owesPong = true;
+    long pingedAtNanos;
     int silentPeriods;
     int unwantedPeriods;
 
@@ -111,6 +117,28 @@ public final class Lateness {
   /** Whether it is late for ignoring a ping, and not just for work that it owes. */
   public boolean isSilent(Address peer) {
     return is(peer, doubt -> doubt.silentPeriods > 0);
+  }
+
+  /**
+   * The late peers whose work should go to others, though that costs more: all that have stopped,
+   * and that many of those that are only slow, the longest late first. Without the limit, the extra
+   * work would make more peers late, until all were.
+   */
+  public synchronized Set<Address> toRelieve(int mostSlow) {
+    Set<Address> relieved = new HashSet<>();
+    List<Debt> slow = new ArrayList<>();
+    for (Doubt doubt : doubts.values()) {
+      boolean stalled = doubt.owesPong && loop.nowNanos() - doubt.pingedAtNanos > 2 * GRACE_NANOS;
+      if (doubt.silentPeriods > 0 || (stalled && !doubt.debts.isEmpty())) {
+        doubt.unwantedPeriods = 0;
+        relieved.add(doubt.ping.peer);
+      } else if (!doubt.debts.isEmpty()) {
+        slow.add(doubt.debts.getFirst());
+      }
+    }
+    slow.sort(comparingLong(debt -> debt.sinceNanos));
+    slow.stream().limit(mostSlow).forEach(debt -> relieved.add(debt.doubt.ping.peer));
+    return relieved;
   }
 
   public boolean isLost(Address peer) {
@@ -181,6 +209,7 @@ public final class Lateness {
   /** Pings are sent without the lock, because forwarding asks about other peers. */
   private Doubt doubtOf(Address peer, boolean forwardable) {
     var fresh = new Doubt(new Ping(peer, forwardable));
+    fresh.pingedAtNanos = loop.nowNanos();
     Doubt held = doubts.putIfAbsent(peer, fresh);
     if (held != null) {
       return held;
@@ -208,6 +237,7 @@ public final class Lateness {
       doubts.remove(doubt.ping.peer);
       return false;
     }
+    doubt.pingedAtNanos = doubt.owesPong ? doubt.pingedAtNanos : loop.nowNanos();
     doubt.owesPong = true;
     return true;
   }

@@ -16,6 +16,11 @@ public final class RetryBudget {
 
   private static final double IDLE_SAVINGS = EARNED_EACH_SECOND * SAVED_SECONDS;
 
+  /** Enough to ask again for the two or three frames that a server takes with it when it stops. */
+  private static final double OVERDRAFT_PER_ALLOWANCE = 10;
+
+  private static final double MOST_OVERDRAFT = 50;
+
   private final Clock clock;
   private double saved = IDLE_SAVINGS;
   private long updatedAtNanos;
@@ -30,10 +35,14 @@ public final class RetryBudget {
     saved = savedNow() + weight * EARNED_FRACTION;
   }
 
-  /** Whether an overdue request may be made again now. What that costs may overdraw the budget. */
-  public synchronized boolean allowsMore() {
+  /**
+   * Whether a request may be made again, now that it has taken that many times its allowance. The
+   * later it is, the deeper it may overdraw. So when many are a little late, the budget goes to the
+   * latest, and they cannot use up what a sudden failure needs.
+   */
+  public synchronized boolean allows(double allowancesTaken) {
     saved = savedNow();
-    return saved > 0;
+    return saved > -Math.min((allowancesTaken - 1) * OVERDRAFT_PER_ALLOWANCE, MOST_OVERDRAFT);
   }
 
   /** Notes requests that are made in the place of an overdue one. */
@@ -43,8 +52,10 @@ public final class RetryBudget {
 
   private double savedNow() {
     long nowNanos = clock.nowNanos();
-    double kept = StrictMath.exp((updatedAtNanos - nowNanos) / 1e9 / SAVED_SECONDS);
+    double seconds = (nowNanos - updatedAtNanos) / 1e9;
     updatedAtNanos = nowNanos;
-    return IDLE_SAVINGS + (saved - IDLE_SAVINGS) * kept;
+    return saved < 0
+        ? Math.min(IDLE_SAVINGS, saved + seconds * EARNED_EACH_SECOND)
+        : IDLE_SAVINGS + (saved - IDLE_SAVINGS) * StrictMath.exp(-seconds / SAVED_SECONDS);
   }
 }

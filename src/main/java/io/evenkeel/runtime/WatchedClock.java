@@ -17,7 +17,7 @@ public final class WatchedClock implements Clock {
   @Override
   public long nowNanos() {
     long nowNanos = real.nowNanos();
-    watchedNanos += Math.min(nowNanos - readAtNanos, Lateness.GRACE_NANOS / 2);
+    watchedNanos += Math.min(nowNanos - readAtNanos, Lateness.GRACE_NANOS);
     readAtNanos = nowNanos;
     return watchedNanos;
   }

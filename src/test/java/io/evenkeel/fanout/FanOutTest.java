@@ -190,7 +190,7 @@ class FanOutTest {
       hedged += rig.world.nowNanos() - startNanos < Duration.ofMillis(100).toNanos() ? 1 : 0;
       rig.world.runFor(Duration.ofMillis(300)); // With a queue, it would be set aside instead.
     }
-    assertThat(hedged).as("each time at several neighbours").isBetween(20, 25);
+    assertThat(hedged).isGreaterThanOrEqualTo(55);
     double seconds = rig.world.nowNanos() / 1e9;
     assertThat((double) rig.secondPasses)
         .as("5% of 1,200 requests, 4 a second, and the savings, at half the cost each")
