@@ -2,18 +2,17 @@ package io.evenkeel.fanout;
 
 import static java.util.Comparator.comparingDouble;
 
-import java.util.Comparator;
-import java.util.function.ToDoubleFunction;
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Lateness;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class Attempt {
   private static final int NOBODY = -1;
 
-  /** A cover costs several times its owner's work, so only one in this many is covered for being slow. */
+  /**
+   * A cover costs several times its owner's work, so only one in this many is covered for being
+   * slow.
+   */
   private static final int OWNERS_PER_RELIEVED = 12;
 
   /** A server's first cover costs it the most, so one that has some counts as this much quicker. */
@@ -115,10 +117,16 @@ final class Attempt {
     ClusterMap map = peers.map();
     Map<Integer, List<Unit>> byServer = new LinkedHashMap<>();
     List<Unit> displaced = new ArrayList<>();
-    Set<Address> relieved = peers.lateness.toRelieve(gather.cut.relayed() ? Integer.MAX_VALUE : Math.ceilDiv(gather.cut.owners().size(), OWNERS_PER_RELIEVED));
+    Set<Address> relieved =
+        peers.lateness.toRelieve(
+            gather.cut.relayed()
+                ? Integer.MAX_VALUE
+                : Math.ceilDiv(gather.cut.owners().size(), OWNERS_PER_RELIEVED));
     for (Unit unit : units) {
       int first = unit.firstChoice();
-      if (mayAsk(first, unit) && unit.expects(first, map) && !relieved.contains(peers.address(first))) {
+      if (mayAsk(first, unit)
+          && unit.expects(first, map)
+          && !relieved.contains(peers.address(first))) {
         byServer.computeIfAbsent(first, _ -> new ArrayList<>()).add(unit);
       } else {
         displaced.add(unit);
@@ -173,8 +181,11 @@ final class Attempt {
               + (peers.lateness.isLate(address) ? 2 : 0)
               + (unit.expects(server, map) ? 0 : 1);
       boolean better =
-          rank < bestRank || (rank == bestRank && unit instanceof Unit.Single && best != unit.firstChoice()
-           && quickest(covering).compare(server, best) < 0);
+          rank < bestRank
+              || (rank == bestRank
+                  && unit instanceof Unit.Single
+                  && best != unit.firstChoice()
+                  && quickest(covering).compare(server, best) < 0);
       if (better && mayAsk(server, unit) && !peers.lateness.isLost(address)) {
         best = server;
         bestRank = rank;
@@ -185,7 +196,12 @@ final class Attempt {
 
   /** Among equals, neighbours in one zone need the fewest covers between them. */
   private Comparator<Integer> quickest(Set<Integer> covering) {
-    ToDoubleFunction<Integer> millis = server -> Math.floor(peers.get(server).usualNanos / 1e6 / (covering.contains(server) ? COVERING_ADVANTAGE : 1));
+    ToDoubleFunction<Integer> millis =
+        server ->
+            Math.floor(
+                peers.get(server).usualNanos
+                    / 1e6
+                    / (covering.contains(server) ? COVERING_ADVANTAGE : 1));
     return comparingDouble(millis).thenComparing(server -> peers.map().server(server).zone());
   }
 

@@ -63,8 +63,8 @@ public final class FanOut {
   }
 
   /**
-   * Answers the job by the deadline, as of that map or a later one, and names the owners that gave no answer. It fails only with
-   * the {@link ApiException} of a plan that a server could not run.
+   * Answers the job by the deadline, as of that map or a later one, and names the owners that gave
+   * no answer. It fails only with the {@link ApiException} of a plan that a server could not run.
    */
   public CompletableFuture<Answer> search(
       Job job, long indexId, ClusterMap asOf, Scope scope, long deadlineNanos) {
@@ -72,7 +72,8 @@ public final class FanOut {
     submit(
         new Backlog.Kind(scope, indexId, 0),
         new Backlog.Ticket(
-            List.of(PackedJob.of(job)), asOf,
+            List.of(PackedJob.of(job)),
+            asOf,
             deadlineNanos,
             (merged, places) -> unpack(job, merged, places[0], answer),
             () -> answer.complete(unanswered(owners(asOf, scope)))));

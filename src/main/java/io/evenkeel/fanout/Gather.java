@@ -89,16 +89,18 @@ final class Gather {
   }
 
   /**
-   * A request is overdue from 1 on. It is measured against the frame's median one. Until there is one, the frame may just be
-   * slow everywhere, and asking twice would feed that. But one request among few can be most of the
-   * frame, and a frame that a later one has passed is in no queue.
+   * A request is overdue from 1 on. It is measured against the frame's median one. Until there is
+   * one, the frame may just be slow everywhere, and asking twice would feed that. But one request
+   * among few can be most of the frame, and a frame that a later one has passed is in no queue.
    */
   double allowancesTaken(long ageNanos, int hops, boolean peerIsLate) {
     if (medianNanos < 0 && firstRequests >= MANY_REQUESTS && !flight.isOvertaken()) {
       return 0;
     }
     boolean measurable = medianNanos >= 0 || peerIsLate || isStuck(ageNanos);
-    return measurable ? (double) ageNanos / Lateness.allowanceNanos(Math.max(0, medianNanos), hops) : 0;
+    return measurable
+        ? (double) ageNanos / Lateness.allowanceNanos(Math.max(0, medianNanos), hops)
+        : 0;
   }
 
   boolean isStuck(long ageNanos) {

@@ -11,8 +11,8 @@ import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.WatchedClock;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** What all the frames of a fan-out share. Only {@link #figures} may be called off the loop. */
 final class Peers {
@@ -66,7 +66,8 @@ final class Peers {
 
   List<PeerFigures> figures() {
     var known = new TreeMap<>(byServer);
-    double[] usual = known.values().stream().mapToDouble(peer -> peer.usualNanos).sorted().toArray();
+    double[] usual =
+        known.values().stream().mapToDouble(peer -> peer.usualNanos).sorted().toArray();
     return known.entrySet().stream()
         .filter(each -> !RelayProcesses.includes(each.getKey()))
         .map(each -> figures(each.getKey(), each.getValue(), usual[usual.length / 2]))

@@ -58,9 +58,11 @@ public final class Relay {
     }
     var reply = new CompletableFuture<Reply>();
     fanOut.submit(
-        new Backlog.Kind(new Scope(ask.first(), ask.last(), null), ask.frame().indexId(), asOf.version()),
+        new Backlog.Kind(
+            new Scope(ask.first(), ask.last(), null), ask.frame().indexId(), asOf.version()),
         new Backlog.Ticket(
-            ask.frame().jobs(), asOf,
+            ask.frame().jobs(),
+            asOf,
             mapWait.loop().nowNanos() + ask.frame().waitNanos(),
             (merged, places) -> reply.complete(reply(ask, merged, places)),
             () -> reply.complete(mapWait.refusal())));

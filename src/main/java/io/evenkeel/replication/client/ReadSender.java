@@ -315,7 +315,8 @@ final class ReadSender {
     }
     List<Lookup> waiting =
         message.lookups.stream().filter(each -> each.open() && each.lastServer == server).toList();
-    if (waiting.isEmpty() || lateness.budget().allows((double) (now - message.atNanos) / allowanceNanos())) {
+    if (waiting.isEmpty()
+        || lateness.budget().allows((double) (now - message.atNanos) / allowanceNanos())) {
       lateness.budget().spend(waiting.isEmpty() ? 0 : WEIGHT);
       message.retried = true;
       waiting.forEach(lookup -> route(map, lookup));

@@ -164,7 +164,7 @@ final class WideSearches {
               fanOut
                   .search(
                       job,
-                      asOf.indexes().getFirst().id(),
+                      asOf.indexes().isEmpty() ? 0 : asOf.indexes().getFirst().id(),
                       asOf,
                       Scope.ALL,
                       node.nowNanos() + FanOut.LONGEST_WAIT.toNanos())
