@@ -18,7 +18,6 @@ import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.index.shelf.Shelf;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.plan.Plan;
-import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.query.result.Glossary;
 import io.evenkeel.query.result.Hit;
@@ -85,11 +84,6 @@ public final class IndexBenchmark implements Callable<Integer> {
 
   @Option(names = "--hits", description = "asked of this server for a page of ten")
   int hits = 3;
-
-  @Option(
-      names = "--threshold",
-      description = "send the value of the server's own Nth hit with each search; 0 beats its best")
-  Integer thresholdRank;
 
   @Option(names = "--searches", description = "in each round")
   int searchesPerRound = 10_000;
@@ -275,7 +269,6 @@ public final class IndexBenchmark implements Callable<Integer> {
 
   private void round(List<ShownSegment> shown, SearchParser parser, int round) throws IOException {
     List<Asked> asked = searches(parser, round);
-    List<SortValue> thresholds = asked.stream().map(each -> threshold(shown, each)).toList();
     long[] took = new long[asked.size()];
     long allocatedBefore = THREADS.getCurrentThreadAllocatedBytes();
     long cpuBefore = THREADS.getCurrentThreadCpuTime();
@@ -286,7 +279,7 @@ public final class IndexBenchmark implements Callable<Integer> {
         long started = System.nanoTime();
         Plan plan = PLANS.decode(asked.get(i).plan);
         out.begin(plan);
-        Kernel.search(shown, plan, thresholds.get(i), out);
+        Kernel.search(shown, plan, out);
         out.end();
         took[i] = System.nanoTime() - started;
       }
@@ -306,21 +299,6 @@ public final class IndexBenchmark implements Callable<Integer> {
         check(shown, PLANS.decode(asked.get(i).plan), asked.get(i).shape);
       }
     }
-  }
-
-  /** Stands in for a first round on other servers, which hold listings like these. */
-  private SortValue threshold(List<ShownSegment> shown, Asked asked) {
-    Plan plan = PLANS.decode(asked.plan);
-    int rank = thresholdRank == null ? 1 : Math.max(1, thresholdRank);
-    List<Hit> best = Kernel.search(shown, plan.withTopN(rank)).hits();
-    if (thresholdRank == null || best.size() < rank || plan.sort().size() > 1) {
-      return null;
-    }
-    Hit last = best.getLast();
-    if (plan.sort().isEmpty()) {
-      return SortValue.ofDouble(last.score() * (thresholdRank == 0 ? 1.01f : 1));
-    }
-    return SortValue.of(last.sort().getFirst().number() + (thresholdRank == 0 ? 1 : 0));
   }
 
   private void check(List<ShownSegment> shown, Plan plan, String shape) {

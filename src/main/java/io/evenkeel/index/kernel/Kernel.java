@@ -13,7 +13,6 @@ import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
-import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.query.result.Glossary;
 import io.evenkeel.query.result.PackedAnswers;
@@ -34,15 +33,9 @@ public final class Kernel {
 
   /** Writes the total, the hits and the aggregations. It is quickest with the largest first. */
   public static void search(List<ShownSegment> segments, Plan plan, AnswerWriter out) {
-    search(segments, plan, null, out);
-  }
-
-  /** The same, without hits that sort after a value that the page is known to reach. */
-  public static void search(
-      List<ShownSegment> segments, Plan plan, @Nullable SortValue threshold, AnswerWriter out) {
     Kernel kernel = OWN.get();
     try {
-      kernel.run(segments, plan, threshold, out);
+      kernel.run(segments, plan, out);
     } finally {
       kernel.scratch.clear();
       kernel.matches.clear();
@@ -59,14 +52,10 @@ public final class Kernel {
     return answers.read(answers.offsets(1)[0], plan);
   }
 
-  private void run(
-      List<ShownSegment> segments, Plan plan, @Nullable SortValue threshold, AnswerWriter out) {
+  private void run(List<ShownSegment> segments, Plan plan, AnswerWriter out) {
     lookups.touch(plan.query(), segments);
     var compiler = new Compiler(scratch);
     Ranking ranking = plan.topN() == 0 ? null : new Ranking(plan, scratch);
-    if (ranking != null && threshold != null) {
-      ranking.requireUpTo(threshold);
-    }
     long total = 0;
     for (int i = 0; i < segments.size(); i++) {
       total += search(segments.get(i), plan, compiler, ranking);

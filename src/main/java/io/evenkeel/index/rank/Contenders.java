@@ -27,7 +27,6 @@ final class Contenders {
 
   private int bestCount;
   private int wanted;
-  private long threshold;
   private long flip;
   private long cursor;
   private boolean hasCursor;
@@ -48,7 +47,6 @@ final class Contenders {
 
   private void reset(TopRows rows, int hits, boolean descending, @Nullable SortValue after) {
     top = rows;
-    threshold = Long.MAX_VALUE;
     wanted = hits;
     flip = descending ? -1 : 0;
     hasCursor = after != null;
@@ -56,11 +54,6 @@ final class Contenders {
     best = ArrayUtil.growNoCopy(best, hits);
     bestCount = 0;
     size = 0;
-  }
-
-  /** Rules out every match that sorts after a value. */
-  void requireUpTo(SortValue value) {
-    threshold = value.number() ^ flip;
   }
 
   private boolean hasEnough() {
@@ -73,13 +66,13 @@ final class Contenders {
 
   /** No match with a rank above this can be a hit. */
   private long limit() {
-    return Math.min(top().limit(), hasEnough() ? best[0] : threshold);
+    return Math.min(top().limit(), hasEnough() ? best[0] : Long.MAX_VALUE);
   }
 
   /** The last hit's value under the first key, or null while there are too few to say. */
   @Nullable SortValue last(Row.Source source) {
     if (top().isDecidedByRank() && wanted > 0) {
-      return limit() < Long.MAX_VALUE ? SortValue.of(limit() ^ flip) : null;
+      return hasEnough() || top().isFull() ? SortValue.of(limit() ^ flip) : null;
     }
     settle(source);
     return top().isFull() ? top().worst().values().getFirst() : null;

@@ -54,11 +54,6 @@ public final class Ranking {
         Contenders.start(top, collapsed ? 0 : plan.topN(), keys.getFirst().descending(), after);
   }
 
-  /** Leaves out hits that sort after a value of the only key, which must be a score or a number. */
-  public void requireUpTo(SortValue threshold) {
-    contenders.requireUpTo(threshold);
-  }
-
   /** Considers the slots of a segment that the query has just matched. It uses the set up. */
   public void offer(ShownSegment shown, Clause query, Slots matches, int count) {
     List<Measure> measures = new ArrayList<>(keys.size());
