@@ -46,6 +46,16 @@ class KernelAgreementTest {
     agree(schema, 14_000, _ -> Sample.random(random).json(), () -> plans.plan().query(), random);
   }
 
+  /** Most matches are ruled out by a bound on the functions, and never scored. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource(Seeds.SOURCE)
+  void agreesOnTheBestOfRescoredMatches(long seed) {
+    var random = new Random(seed);
+    var plans = new RandomPlans(random);
+    Schema schema = Schema.parse(IndexedServer.indexInfo(1, Sample.MAPPINGS).definition());
+    agree(schema, 6_000, _ -> Sample.random(random).json(), () -> plans.rescored(1), random);
+  }
+
   @ParameterizedTest(name = "seed {0}")
   @MethodSource(Seeds.SOURCE)
   void agreesOnPhrasesInTextWithGapsAndStackedTerms(long seed) {

@@ -89,9 +89,13 @@ final class RandomPlans {
                   .sorted()
                   .toList());
       case 4 -> new Node.Prefix("body", Sample.word(random));
-      case 5 -> new Node.FunctionScore(node(Math.max(0, depth - 1)), rescoring());
+      case 5 -> rescored(Math.max(0, depth - 1));
       default -> phrase();
     };
+  }
+
+  Node rescored(int depth) {
+    return new Node.FunctionScore(node(depth), rescoring());
   }
 
   private Rescoring rescoring() {
@@ -100,6 +104,12 @@ final class RandomPlans {
     List<Rescoring.Formula> formulas =
         List.of(
             new Rescoring.Formula.One(),
+            new Rescoring.Formula.FieldValue(
+                oneOf(Sample.NUMBERS),
+                false,
+                0.001f,
+                Rescoring.Modifier.SQUARE,
+                random.nextInt(9000)),
             new Rescoring.Formula.NumberDecay(oneOf(Sample.NUMBERS), false, 700, curve),
             new Rescoring.Formula.DistanceDecay(oneOf(Sample.POINTS), at[0], at[1], curve));
     return new Rescoring(

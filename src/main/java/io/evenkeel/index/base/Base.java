@@ -7,6 +7,7 @@ import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Selection;
 import io.evenkeel.index.segment.Sight;
 import io.evenkeel.index.segment.TermField;
+import io.evenkeel.index.segment.TieLeaders;
 import io.evenkeel.schema.LuceneLayout;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,6 +32,7 @@ public final class Base extends Segment {
   private final List<Role> roles;
   private final long idEntries;
   private final long rows;
+  private final TieLeaders tieLeaders;
   private final Map<String, TermField> terms = new HashMap<>();
   private final Map<String, NumberField> numbers = new HashMap<>();
   private final Map<String, List<Children>> children = new HashMap<>();
@@ -50,6 +52,7 @@ public final class Base extends Segment {
                 .orElseThrow()
                 .entries();
     rows = start + contents.rows();
+    tieLeaders = TieLeaders.of(this);
     contents.terms().forEach(f -> terms.put(f.name(), new BaseTerms(f, start, size)));
     contents.numbers().forEach(f -> numbers.put(f.name(), new BaseNumbers(f, start, size)));
     for (Contents.Nested part : contents.nested()) {
@@ -125,6 +128,11 @@ public final class Base extends Segment {
   @Override
   public long tieBreak(int slot) {
     return row(slot, 0);
+  }
+
+  @Override
+  public TieLeaders tieLeaders() {
+    return tieLeaders;
   }
 
   @Override

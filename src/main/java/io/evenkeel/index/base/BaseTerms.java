@@ -242,6 +242,11 @@ final class BaseTerms extends TermField implements PhraseIndex {
   }
 
   @Override
+  public boolean isColumn() {
+    return width > 0;
+  }
+
+  @Override
   public IntsRef keywords(int[] matches, int from, int to, TokenBuffer buffer) {
     if (width == 0) {
       return super.keywords(matches, from, to, buffer);

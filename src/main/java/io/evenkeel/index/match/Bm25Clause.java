@@ -52,6 +52,12 @@ final class Bm25Clause extends Scoring {
     scratch.ints.release(mark);
   }
 
+  /** A listing has a keyword once, and keywords have no length. */
+  @Override
+  public boolean isFlat() {
+    return !field.isText() && occurrences instanceof PostingsClause;
+  }
+
   @Override
   public void keepReaching(float target, Slots slots) {
     super.keepReaching(target, slots);

@@ -60,6 +60,11 @@ public abstract class Clause {
     Arrays.fill(out, 0, count, 0);
   }
 
+  /** Whether it is sure that all its matches have one score. */
+  public boolean isFlat() {
+    return ceiling == 0;
+  }
+
   /** May remove, from slots that it matched, any that score less than the target. */
   public void keepReaching(float target, Slots slots) {
     if (ceiling < target) {

@@ -2,6 +2,7 @@ package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Segment;
+import io.evenkeel.index.segment.Slots;
 import io.evenkeel.query.plan.Rescoring;
 import io.evenkeel.query.plan.Rescoring.Formula;
 import io.evenkeel.schema.LuceneLayout;
@@ -17,11 +18,14 @@ final class FunctionClause extends Scoring {
   private final Rescoring rescoring;
   private final IntToDoubleFunction[] functions;
   private final Scratch scratch;
+  private final double mostFactor;
 
   /** {@code filters} has a choice for each of the rescoring's parts, and requires none. */
   FunctionClause(
       Clause query, AnyOf filters, Rescoring rescoring, Segment segment, Scratch scratch) {
-    super(AllOf.of(query, filters), Float.POSITIVE_INFINITY);
+    double most = FunctionBounds.most(rescoring, segment);
+    super(AllOf.of(query, filters), ceiling(rescoring, query, most));
+    mostFactor = most;
     this.query = query;
     this.filters = filters;
     this.rescoring = rescoring;
@@ -32,13 +36,35 @@ final class FunctionClause extends Scoring {
             .toArray(IntToDoubleFunction[]::new);
   }
 
+  private static float ceiling(Rescoring rescoring, Clause query, double mostFactor) {
+    return Double.isFinite(mostFactor + query.ceiling)
+        ? (float) join(rescoring, query.ceiling, mostFactor) * Sum.SLACK
+        : Float.POSITIVE_INFINITY;
+  }
+
+  @Override
+  public void keepReaching(float target, Slots slots) {
+    super.keepReaching(target, slots);
+    double least = target / Sum.SLACK;
+    double own =
+        switch (rescoring.boostMode()) {
+          case MULTIPLY -> least / mostFactor;
+          case SUM -> least - mostFactor;
+          case AVG -> 2 * least - mostFactor;
+          case REPLACE, MAX, MIN -> 0;
+        };
+    if (own > 0 && Float.isFinite(ceiling) && !slots.isEmpty()) {
+      query.keepReaching((float) own, slots);
+    }
+  }
+
   @Override
   public void score(int[] slots, int count, float[] out) {
     query.score(slots, count, out);
     scratch.budget.spend(count * functions.length);
     for (int i = 0; i < count; i++) {
       double factor = Math.min(combined(slots[i]), rescoring.maxBoost());
-      double score = Math.min(Float.MAX_VALUE, join(out[i], factor));
+      double score = Math.min(Float.MAX_VALUE, join(rescoring, out[i], factor));
       out[i] = score > 0 ? (float) score : 0;
     }
   }
@@ -71,7 +97,7 @@ final class FunctionClause extends Scoring {
     };
   }
 
-  private double join(double score, double factor) {
+  private static double join(Rescoring rescoring, double score, double factor) {
     return switch (rescoring.boostMode()) {
       case MULTIPLY -> score * factor;
       case REPLACE -> factor;

@@ -1,5 +1,6 @@
 package io.evenkeel.index.match;
 
+import io.evenkeel.index.segment.Slots;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.apache.lucene.search.DocIdSetIterator;
@@ -8,41 +9,46 @@ import org.apache.lucene.search.TwoPhaseIterator;
 import org.jspecify.annotations.Nullable;
 
 /** A query that Lucene runs over the segment, asked only about what the other clauses left. */
-final class LuceneClause extends Filter {
+final class LuceneClause extends Clause {
   private final Scorer scorer;
   private final DocIdSetIterator candidates;
   private final @Nullable TwoPhaseIterator check;
   private final boolean scored;
+  private final Scratch scratch;
   private final SlotValues scores = new SlotValues();
 
   LuceneClause(Scorer scorer, boolean scored, Scratch scratch) {
-    super(ASKS_LUCENE, scored ? Float.POSITIVE_INFINITY : 0, scratch);
+    super(ASKS_LUCENE, scored ? Float.POSITIVE_INFINITY : 0);
+    this.scratch = scratch;
     this.scorer = scorer;
     this.scored = scored;
     check = scorer.twoPhaseIterator();
     candidates = check == null ? scorer.iterator() : check.approximation();
   }
 
+  /** Each side skips to the other's next slot, so the rarer one sets the cost. */
   @Override
-  protected int keep(int[] slots, int count) {
-    int mark = scratch.ints.mark();
-    int[] scoreBits = scratch.ints.take();
-    int kept = 0;
+  public void match(Slots in, Slots out) {
+    int mark = scratch.sets.mark();
+    Slots found = scratch.sets.take();
+    found.clear();
     try {
-      for (int i = 0; i < count; i++) {
-        int slot = slots[i];
+      for (int slot = in.next(0); slot >= 0; ) {
+        scratch.budget.spend(1);
         int next = candidates.docID() < slot ? candidates.advance(slot) : candidates.docID();
         if (next == slot && (check == null || check.matches())) {
-          scoreBits[kept] = scored ? Float.floatToRawIntBits(scorer.score()) : 0;
-          slots[kept++] = slot;
+          found.add(slot >>> 6, 1L << slot);
+          if (scored) {
+            scores.add(slot, Float.floatToRawIntBits(scorer.score()));
+          }
         }
+        slot = in.next(Math.max(next, slot + 1));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    scores.add(slots, scoreBits, scored ? kept : 0);
-    scratch.ints.release(mark);
-    return kept;
+    out.set(found);
+    scratch.sets.release(mark);
   }
 
   @Override

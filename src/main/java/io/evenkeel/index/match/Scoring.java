@@ -19,6 +19,11 @@ abstract class Scoring extends Clause {
       public void score(int[] slots, int count, float[] out) {
         Arrays.fill(out, 0, count, score);
       }
+
+      @Override
+      public boolean isFlat() {
+        return true;
+      }
     };
   }
 

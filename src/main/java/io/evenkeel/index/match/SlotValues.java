@@ -14,6 +14,11 @@ final class SlotValues {
     values.add(theirValues, 0, count);
   }
 
+  void add(int slot, int value) {
+    slots.add(slot);
+    values.add(value);
+  }
+
   /** As the other {@code read}, for values that are the bits of floats. */
   void read(int[] wanted, int count, float[] out, Scratch scratch) {
     int mark = scratch.ints.mark();

@@ -54,6 +54,16 @@ final class Sum extends Scoring {
   }
 
   @Override
+  public boolean isFlat() {
+    for (int i = 0; i < parts.size(); i++) {
+      if (!parts.get(i).isFlat()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
   public void keepReaching(float target, Slots slots) {
     super.keepReaching(target, slots);
     for (int i = 0; i < parts.size() && !slots.isEmpty(); i++) {

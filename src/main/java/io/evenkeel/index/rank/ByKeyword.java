@@ -74,16 +74,19 @@ final class ByKeyword extends Measure {
       return;
     }
     int cut = field.ceiling(new BytesRef(text), bytes);
+    int missingPlace = key.missing().number() > 0 ? field.size() + 1 : -1;
     TermField terms = field;
     new Filter(scratch) {
       @Override
       protected int keep(int[] slots, int count) {
+        int[] column =
+            terms.isColumn() ? terms.keywords(slots, 0, count, scratch.tokens).ints : null;
         int kept = 0;
         for (int i = 0; i < count; i++) {
-          int number = pick(terms, slots[i]);
-          boolean beyond = upwards ? number >= cut : number <= cut;
+          int number = column == null ? pick(terms, slots[i]) : column[i] - 1;
+          int place = number < 0 ? missingPlace : number;
           slots[kept] = slots[i];
-          kept += (number < 0 ? (key.missing().number() > 0) == upwards : beyond) ? 1 : 0;
+          kept += (upwards ? cut - 1 - place : place - cut - 1) >>> 31;
         }
         return kept;
       }

@@ -32,6 +32,7 @@ public final class Ranking {
   private final List<SortKey> keys;
   private final Scratch scratch;
   private final @Nullable SortValue after;
+  private final boolean byScoreAlone;
   private final TopRows top;
   private final Contenders contenders;
 
@@ -49,6 +50,8 @@ public final class Ranking {
     this.scratch = scratch;
     keys = plan.sort().isEmpty() ? BY_SCORE : plan.sort();
     after = plan.after().isEmpty() ? null : plan.after().getFirst();
+    byScoreAlone =
+        keys.size() == 1 && keys.getFirst() instanceof SortKey.Score && after == null && !collapsed;
     top = new TopRows(plan, keys, collapsed);
     contenders =
         Contenders.start(top, collapsed ? 0 : plan.topN(), keys.getFirst().descending(), after);
@@ -61,26 +64,43 @@ public final class Ranking {
       measures.add(Measure.of(keys.get(i), shown.segment(), query, scratch));
     }
     var source = new Row.Source(shown, measures);
-    Measure first = measures.getFirst();
     if (after != null) {
-      first.keepFrom(after, matches);
+      measures.getFirst().keepFrom(after, matches);
     }
-    SortValue guess =
-        count > MATCHES_WORTH_GUESSING * plan.topN()
-            ? first.guess((1.5f * plan.topN() + 4) / count, after)
-            : null;
-    SortValue last = contenders.last(source);
-    if (guess != null && (last == null || keys.getFirst().compare(guess, last) < 0)) {
-      int mark = scratch.sets.mark();
-      Slots likely = scratch.sets.take();
+    int mark = scratch.sets.mark();
+    Slots spare = scratch.sets.take();
+    if (count <= MATCHES_WORTH_GUESSING * plan.topN()) {
+      collect(source, query, matches);
+    } else if (byScoreAlone && query.isFlat()) {
+      shown.segment().tieLeaders().keepFirst(plan.topN(), matches, count, spare);
+      collect(source, query, matches);
+    } else {
+      collectLikelyFirst(source, query, matches, count, spare);
+    }
+    scratch.sets.release(mark);
+    contenders.settle(source);
+  }
+
+  private void collectLikelyFirst(
+      Row.Source source, Clause query, Slots matches, int count, Slots likely) {
+    Measure first = source.measures().getFirst();
+    SortValue guess = first.guess((1.5f * plan.topN() + 4) / count, after);
+    if (guess != null && !hasHitsUpTo(guess, source)) {
       likely.set(matches);
       first.keepUpTo(guess, likely);
       matches.andNot(likely);
       collect(source, query, likely);
-      scratch.sets.release(mark);
+      if (hasHitsUpTo(guess, source)) {
+        return;
+      }
     }
     collect(source, query, matches);
-    contenders.settle(source);
+  }
+
+  /** Whether no match that sorts after the value can still be a hit. */
+  private boolean hasHitsUpTo(SortValue value, Row.Source source) {
+    SortValue last = contenders.last(source);
+    return last != null && keys.getFirst().compare(value, last) >= 0;
   }
 
   private void collect(Row.Source source, Clause query, Slots candidates) {

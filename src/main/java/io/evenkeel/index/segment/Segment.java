@@ -33,6 +33,10 @@ public abstract class Segment {
   /** {@code Hashes.tieBreak} of the listing. */
   public abstract long tieBreak(int slot);
 
+  public TieLeaders tieLeaders() {
+    return TieLeaders.NONE;
+  }
+
   /** Returns the listing's id, which is valid until the buffer is used again. */
   public abstract BytesRef id(int slot, BytesRefBuilder buffer);
 

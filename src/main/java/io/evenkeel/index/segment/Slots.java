@@ -88,6 +88,29 @@ public final class Slots {
     return (int) ((runs >>> (slot >>> RUN_SHIFT)) & (words[slot >>> 6] >>> slot) & 1);
   }
 
+  /** Its first slot from that one on, or -1. */
+  public int next(int from) {
+    int run = from >>> RUN_SHIFT;
+    if (run >= summaries.length) {
+      return -1;
+    }
+    long slots = words[from >>> 6] & (-1L << from) & -((runs >>> run) & 1);
+    if (slots != 0) {
+      return (from & -Long.SIZE) + lowest(slots);
+    }
+    long later = summary(run) & (-2L << (from >>> 6));
+    if (later == 0) {
+      long laterRuns = runs & (-2L << run);
+      if (laterRuns == 0) {
+        return -1;
+      }
+      run = lowest(laterRuns);
+      later = summaries[run];
+    }
+    int word = (run << 6) + lowest(later);
+    return (word << 6) + lowest(words[word]);
+  }
+
   /** Adds some slots of a word. */
   public void add(int word, long slots) {
     int run = word >>> 6;

@@ -111,6 +111,11 @@ public abstract class TermField {
   /** The average length for which {@link Postings#peak} was worked out. */
   public abstract float averageLength();
 
+  /** Whether {@link #keywords} gives exactly one number for each slot. */
+  public boolean isColumn() {
+    return false;
+  }
+
   /** Each keyword of some slots, as its number plus one. There may be zeros among them. */
   public IntsRef keywords(int[] slots, int from, int to, TokenBuffer buffer) {
     var each = new TokenBuffer();
