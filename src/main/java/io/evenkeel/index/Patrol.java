@@ -1,6 +1,7 @@
 package io.evenkeel.index;
 
 import io.evenkeel.index.base.FoldPace;
+import io.evenkeel.runtime.Background;
 import java.time.Duration;
 import java.util.function.Supplier;
 
@@ -44,7 +45,7 @@ final class Patrol {
       running = true;
       suspect = false;
       startedNanos = nowNanos;
-      Thread.ofPlatform().name("patrol").daemon().start(() -> run(new FoldPace(() -> !urgent)));
+      Background.threads("patrol").newThread(() -> run(new FoldPace(() -> !urgent))).start();
     }
     return false;
   }

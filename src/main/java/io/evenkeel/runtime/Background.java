@@ -1,10 +1,15 @@
 package io.evenkeel.runtime;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.util.Objects.requireNonNullElse;
 
+import java.io.File;
+import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
 import java.util.concurrent.ThreadFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +23,9 @@ public final class Background {
 
   /** Such a thread gets a tenth of a core that it shares with one other. */
   private static final int NICENESS = Integer.getInteger("evenkeel.niceness", 10);
+
+  /** The C library's PRIO_PROCESS, which on Linux names one thread. */
+  private static final int BY_ID = 0;
 
   private Background() {}
 
@@ -34,20 +42,51 @@ public final class Background {
                 });
   }
 
-  /** Makes the calling thread give way, for the rest of its life. */
-  @SuppressWarnings("restricted")
+  /**
+   * Makes the calling thread give way, for the rest of its life. Threads that it starts inherit
+   * that, so it must start none that others wait for.
+   */
   public static void enter() {
+    lower(0);
+  }
+
+  /**
+   * Makes the JVM's optimizing compiler give way. Whenever a server does something for the first
+   * time, such as taking a copy, that compiler wants a whole core for seconds. Call this once, when
+   * the code that matters most has been compiled.
+   */
+  public static void addCompiler() {
+    for (File thread : requireNonNullElse(new File("/proc/self/task").listFiles(), new File[0])) {
+      try {
+        if (Files.readString(thread.toPath().resolve("comm")).startsWith("C2 Compiler")) {
+          lower(Integer.parseInt(thread.getName()));
+        }
+      } catch (IOException _) {
+        // That thread has ended.
+      }
+    }
+  }
+
+  /** Takes a thread's id in the kernel, or 0 for the caller. */
+  private static void lower(int thread) {
     if (!System.getProperty("os.name").equals("Linux")) {
       return;
     }
-    Linker linker = Linker.nativeLinker();
-    MethodHandle nice =
-        linker.downcallHandle(
-            linker.defaultLookup().findOrThrow("nice"), FunctionDescriptor.of(JAVA_INT, JAVA_INT));
     try {
-      var _ = (int) nice.invokeExact(NICENESS);
+      int now = (int) libc("getpriority", JAVA_INT, JAVA_INT).invokeExact(BY_ID, thread);
+      var _ =
+          (int)
+              libc("setpriority", JAVA_INT, JAVA_INT, JAVA_INT)
+                  .invokeExact(BY_ID, thread, now + NICENESS);
     } catch (Throwable failure) {
       LOG.warn("A thread's priority could not be lowered", failure);
     }
+  }
+
+  @SuppressWarnings("restricted")
+  private static MethodHandle libc(String function, MemoryLayout... parameters) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow(function), FunctionDescriptor.of(JAVA_INT, parameters));
   }
 }

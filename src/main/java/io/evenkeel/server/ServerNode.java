@@ -2,6 +2,7 @@ package io.evenkeel.server;
 
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
+import io.evenkeel.fanout.Lane;
 import io.evenkeel.fanout.Relay;
 import io.evenkeel.fanout.ShareServer;
 import io.evenkeel.forward.ForwardingNetwork;
@@ -202,10 +203,16 @@ public final class ServerNode implements AutoCloseable {
         vitals,
         tree,
         new VitalsMeter.Sources(shares::work, ranges::figures, () -> Resources.of(node.data())));
+    CompilerPriority.lowerOnceWarm(vitals, () -> shares.work(Lane.CHEAP).searches());
     Logbook.start(vitals, network, calls);
 
     Publisher.start(
-        loop("statistics"), calls, tree, maps, index::readServed, pool("term-counts", 1));
+        loop("statistics"),
+        calls,
+        tree,
+        maps,
+        index::readServed,
+        pool("term-counts", 1, Background::enter));
   }
 
   private ThreadLoop loop(String name) {

@@ -1,14 +1,13 @@
 package io.evenkeel.store;
 
 import static io.evenkeel.store.Disk.Table.RECORDS;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Niceness;
 import io.evenkeel.sim.SimWorld;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -288,26 +287,11 @@ class RocksDiskTest {
 
   @Test
   @EnabledOnOs(OS.LINUX)
-  void flushesAndCompactionsGiveWayToOtherThreads() throws IOException {
+  void flushesAndCompactionsGiveWayToOtherThreads() {
     RocksDisk.open(folder()).close();
 
-    var nicenesses = new ArrayList<Integer>();
-    for (File thread : requireNonNull(new File("/proc/self/task").listFiles())) {
-      try {
-        String stat = Files.readString(thread.toPath().resolve("stat"));
-        if (stat.matches("(?s).*\\(rocksdb:(low|high).*")) {
-          nicenesses.add(nicenessIn(stat));
-        }
-      } catch (IOException _) {
-        // That thread has ended.
-      }
-    }
-    int own = nicenessIn(Files.readString(Path.of("/proc/thread-self/stat")));
-    assertThat(nicenesses).containsExactly(Math.min(19, own + 10), Math.min(19, own + 10));
-  }
-
-  private static int nicenessIn(String stat) {
-    return Integer.parseInt(stat.substring(stat.lastIndexOf(')')).split(" ", -1)[17]);
+    assertThat(Niceness.of("rocksdb:low")).containsExactly(Niceness.lowered());
+    assertThat(Niceness.of("rocksdb:high")).containsExactly(Niceness.lowered());
   }
 
   private static byte[] noise(int length) {

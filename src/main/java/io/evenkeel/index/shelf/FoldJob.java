@@ -19,7 +19,12 @@ import java.util.function.Function;
 /** A fold on a thread of its own. Its sources go on being searched, and losing listings. */
 @SuppressWarnings("ReferenceEquality") // Identity is what is meant.
 final class FoldJob {
-  private static final Executor THREADS = Executors.newCachedThreadPool(Background.threads("fold"));
+  private static final Executor BACKGROUND =
+      Executors.newCachedThreadPool(Background.threads("fold"));
+
+  /** These are other threads, because a thread cannot get its priority back. */
+  private static final Executor URGENT =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("fold-urgent").daemon().factory());
 
   private static final Counter LISTINGS =
       Counter.builder()
@@ -30,25 +35,36 @@ final class FoldJob {
 
   private final List<LiveSegment> sources;
   private final FoldPace pace;
+  private final boolean urgent;
   private final CompletableFuture<Fold> result = new CompletableFuture<>();
 
-  /** Starts at once. The caller must hold the sources until it is done. */
-  FoldJob(List<LiveSegment> sources, Path file, FoldPace pace, Runnable whenDone) {
+  /**
+   * Starts at once. The caller must hold the sources until it is done.
+   *
+   * @param urgent whether writes may come to wait for it, so that it must not give way
+   */
+  FoldJob(List<LiveSegment> sources, Path file, FoldPace pace, boolean urgent, Runnable whenDone) {
+    this.urgent = urgent;
     this.sources = List.copyOf(sources);
     this.pace = pace;
-    THREADS.execute(
-        () -> {
-          try {
-            result.complete(Fold.write(this.sources, file, pace));
-          } catch (IOException | RuntimeException | InternalError e) {
-            result.completeExceptionally(e);
-          }
-          whenDone.run();
-        });
+    (urgent ? URGENT : BACKGROUND)
+        .execute(
+            () -> {
+              try {
+                result.complete(Fold.write(this.sources, file, pace));
+              } catch (IOException | RuntimeException | InternalError e) {
+                result.completeExceptionally(e);
+              }
+              whenDone.run();
+            });
   }
 
   boolean reads(Segment segment) {
     return sources.stream().anyMatch(source -> source.segment() == segment);
+  }
+
+  boolean isUrgent() {
+    return urgent;
   }
 
   boolean isDone() {

@@ -73,6 +73,9 @@ public final class Shelf implements AutoCloseable {
   private long rateAtNanos;
   private long baseChanges;
 
+  /** Whether the last delta was sealed because it was full, as when writes pour in. */
+  private boolean pouring;
+
   /** Whether the next delta is about to need the room of one that is being folded. */
   private volatile boolean pressed;
 
@@ -215,6 +218,7 @@ public final class Shelf implements AutoCloseable {
   }
 
   private void seal(long nowNanos) {
+    pouring = delta.fullness() >= 1;
     sealed.add(open());
     delta = delta.fullness() >= 1 ? delta.nextAsLarge() : new Delta();
     open = new Held(LiveSegment.of(delta.view()));
@@ -241,14 +245,17 @@ public final class Shelf implements AutoCloseable {
         (live.segment() instanceof Base ? bases : deltas).add(live);
       }
     }
-    if (folds.size() < (deltas.isEmpty() ? 1 : 2)) {
+    // A full delta never queues behind folds that give way, so add() waits for none of those.
+    boolean urgent = pouring && !deltas.isEmpty();
+    if (folds.size() < (deltas.isEmpty() ? 1 : 2)
+        || (urgent && folds.stream().noneMatch(FoldJob::isUrgent))) {
       double ratio = policy.ratio(changesPerSecond);
       int most = folds.isEmpty() && deltas.isEmpty() ? Segment.MAX_SLOTS : MOST_IN_SMALL_FOLD;
       List<LiveSegment> chosen = FoldPolicy.choose(deltas, bases, ratio, most);
       if (!chosen.isEmpty()) {
         BooleanSupplier hurry = deltas.isEmpty() ? () -> crowded : () -> pressed;
         var pace = new FoldPace(() -> !hurry.getAsBoolean() && host.searched.getAsBoolean());
-        folds.add(new FoldJob(chosen, folder.newFile(), pace, host.wake));
+        folds.add(new FoldJob(chosen, folder.newFile(), pace, urgent, host.wake));
       }
     }
     pressed = isBehind() || delta.fullness() > 0.8;
