@@ -21,13 +21,17 @@ final class HashBaseline {
     this.servers = servers;
     byte[] creation = ("{\"mappings\": " + Corpus.mapping() + "}").getBytes(UTF_8);
     Schema schema = Schema.parse(Schema.define(creation));
+    Map<Long, int[]> byHash = new HashMap<>();
     for (long number = 0; number < corpus.size(); number++) {
       Job job = corpus.job(number);
       int server = (int) Math.unsignedMultiplyHigh(Hashes.of(job.id()), servers);
       PlacementWords words =
           schema.analyse(job.json(), Integer.MAX_VALUE).words(schema.wordSpace());
       for (int i = 0; i < words.hashes().length; i++) {
-        counts(new String(words.spelling(i), UTF_8))[server]++;
+        int index = i;
+        byHash
+            .computeIfAbsent(
+                words.hashes()[i], _ -> counts(new String(words.spelling(index), UTF_8)))[server]++;
       }
     }
   }

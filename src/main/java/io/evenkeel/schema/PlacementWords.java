@@ -9,38 +9,55 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * A listing's distinct placement words, field by field: the terms of its text, and each keyword as
- * {@code field=value}.
+ * A listing's distinct placement words: the terms of its text, and each keyword as {@code
+ * field=value}.
  */
 public final class PlacementWords {
   public static final PlacementWords NONE = new PlacementWords(List.of(), 0);
 
-  private final List<FieldTokens> fields;
-  private final long[] hashes;
+  /** In a set that is mostly empty, a word that it lacks is found out at the first cell. */
+  private static final int SPARE_CELLS = 128;
 
-  /** For each word, the index of its field above its place in that field's spellings. */
-  private final long[] places;
+  private final List<FieldTokens> fields;
+  private final int space;
+  private final long[] hashes;
 
   PlacementWords(List<FieldTokens> fields, int space) {
     this.fields = fields;
-    int most = 0;
-    for (FieldTokens field : fields) {
-      most += field.terms();
+    this.space = space;
+    int all = 0;
+    int largest = 0;
+    for (int i = 0; i < fields.size(); i++) {
+      all += fields.get(i).terms();
+      largest = fields.get(i).terms() > fields.get(largest).terms() ? i : largest;
     }
-    var seen = new LongHashSet(most);
-    long[] found = new long[most];
-    places = new long[most];
+    long[] found = new long[all];
     int size = 0;
-    for (int index = 0; index < fields.size(); index++) {
-      FieldTokens field = fields.get(index);
-      var in = new ByteReader(field.spellings());
-      while (field.kind() != FieldTokens.Kind.OTHER_EXACT && in.remaining() > 0) {
-        places[size] = (long) index << 32 | in.position();
-        found[size] = WordKeys.of(space, hashOfNext(field, in));
-        size += seen.add(found[size]) ? 1 : 0;
+    if (all > 0) {
+      // A field's own terms are distinct, so those of the one that comes last need not be kept.
+      var seen = new LongHashSet(all - fields.get(largest).terms() + SPARE_CELLS);
+      for (int i = 1; i <= fields.size(); i++) {
+        size =
+            collect(
+                fields.get((largest + i) % fields.size()), seen, i < fields.size(), found, size);
       }
     }
     hashes = Arrays.copyOf(found, size);
+  }
+
+  /** Adds the field's words that are not yet seen after the first so many, and counts them all. */
+  private int collect(FieldTokens field, LongHashSet seen, boolean keep, long[] found, int first) {
+    int size = first;
+    for (var in = wordsOf(field); in.remaining() > 0; ) {
+      found[size] = WordKeys.of(space, hashOfNext(field, in));
+      size += (keep ? seen.add(found[size]) : !seen.contains(found[size])) ? 1 : 0;
+    }
+    return size;
+  }
+
+  private static ByteReader wordsOf(FieldTokens field) {
+    boolean has = field.kind() != FieldTokens.Kind.OTHER_EXACT;
+    return new ByteReader(field.spellings(), has ? field.spellings().length : 0);
   }
 
   private static long hashOfNext(FieldTokens field, ByteReader in) {
@@ -63,11 +80,17 @@ public final class PlacementWords {
     return hashes;
   }
 
-  /** The word with the hash at that index, in UTF-8. */
+  /** The word with the hash at that index, in UTF-8. It takes as long as finding them all. */
   public byte[] spelling(int index) {
-    FieldTokens field = fields.get((int) (places[index] >>> 32));
-    var in = new ByteReader(field.spellings());
-    in.seek((int) places[index]);
-    return next(field, in);
+    for (FieldTokens field : fields) {
+      for (var in = wordsOf(field); in.remaining() > 0; ) {
+        int start = in.position();
+        if (WordKeys.of(space, hashOfNext(field, in)) == hashes[index]) {
+          in.seek(start);
+          return next(field, in);
+        }
+      }
+    }
+    throw new IllegalStateException("a word is in none of its listing's fields");
   }
 }

@@ -136,8 +136,11 @@ class KernelAgreementTest {
     int large = count * 9 / 10;
     List<LiveSegment> first = new ArrayList<>(SmallIndex.deltas(schema, all.subList(0, large / 2)));
     first = new ArrayList<>(SmallIndex.folded(first));
-    first.addAll(SmallIndex.deltas(schema, all.subList(large / 2, large)));
-    List<LiveSegment> segments = new ArrayList<>(SmallIndex.folded(killEvery(7, first)));
+    first.addAll(SmallIndex.deltas(schema, all.subList(large / 2, large - 20)));
+    first = new ArrayList<>(SmallIndex.folded(killEvery(7, first)));
+    // This fold carries most listings. More terms die in it than come, so some get new numbers.
+    first.addAll(SmallIndex.deltas(schema, all.subList(large - 20, large)));
+    List<LiveSegment> segments = new ArrayList<>(SmallIndex.folded(killEvery(53, first)));
     segments.addAll(SmallIndex.folded(SmallIndex.deltas(schema, all.subList(large, count - 200))));
     segments.addAll(SmallIndex.deltas(schema, all.subList(count - 200, count)));
     List<LiveSegment> searched = killEvery(31, segments);
@@ -146,7 +149,8 @@ class KernelAgreementTest {
             schema,
             all.stream()
                 .filter(each -> each.seqNo() % 31 != 0)
-                .filter(each -> each.seqNo() % 7 != 0 || each.seqNo() >= large)
+                .filter(each -> each.seqNo() % 7 != 0 || each.seqNo() >= large - 20)
+                .filter(each -> each.seqNo() % 53 != 0 || each.seqNo() >= large)
                 .toList());
     int found = 0;
     for (int search = 0; search < 400; search++) {

@@ -193,7 +193,7 @@ class SchemaTest {
       words.add(new String(found.spelling(i), UTF_8));
     }
 
-    assertThat(words).containsExactly("night", "nurse", "café", "city=Austin");
+    assertThat(words).containsExactlyInAnyOrder("night", "nurse", "café", "city=Austin");
     assertThat(JOBS.check(listing).words())
         .isEqualTo(found.hashes())
         .isEqualTo(words.stream().mapToLong(JOBS::keyOf).toArray());

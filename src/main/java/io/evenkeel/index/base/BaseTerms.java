@@ -181,8 +181,18 @@ final class BaseTerms extends TermField implements PhraseIndex {
   }
 
   private @Nullable Postings postingsIfAny(int key, Postings.Buffer buffer) {
+    long entry = entryIfAny(key);
+    return entry == 0 ? null : Entry.postings(this, entry, buffer);
+  }
+
+  /** The address of a key's entry, or 0. */
+  long entryIfAny(int key) {
     long entry = entry(key);
-    return entry == entries ? null : Entry.postings(this, entry, buffer);
+    return entry == entries ? 0 : entry;
+  }
+
+  Keys keys() {
+    return keys;
   }
 
   @Override

@@ -28,6 +28,8 @@ final class Detail {
   private static final byte[] FREQUENCIES = new byte[CODE_MASK + 1];
   private static final byte[] FIRST_HINTS = new byte[CODE_MASK + 1];
 
+  private static final int[] FREQUENCIES_AND_HINTS = new int[CODE_MASK + 1];
+
   static {
     int code = 0;
     for (int frequency = 1; frequency <= MOST_FREQUENCY; frequency++) {
@@ -35,6 +37,8 @@ final class Detail {
       for (int hint = 0; hint < HINTS; hint += hintsPerCode, code++) {
         FREQUENCIES[code] = (byte) frequency;
         FIRST_HINTS[code] = (byte) hint;
+        FREQUENCIES_AND_HINTS[code] =
+            frequency == MOST_FREQUENCY ? Integer.MAX_VALUE : frequency * HINTS + hint;
         for (int same = hint; same < hint + hintsPerCode; same++) {
           CODES[frequency * HINTS + same] = (byte) code;
         }
@@ -58,6 +62,11 @@ final class Detail {
   /** The other bits, from the frequency times {@link #HINTS} plus the hint. */
   static int ofTerm(int frequencyAndHint) {
     return CODES[Math.min(frequencyAndHint, CODES.length - 1)];
+  }
+
+  /** What {@link #ofTerm} would turn into the same bits, with the highest frequency that would. */
+  static int frequencyAndHint(int detail) {
+    return FREQUENCIES_AND_HINTS[detail & CODE_MASK];
   }
 
   static int frequency(int detail) {

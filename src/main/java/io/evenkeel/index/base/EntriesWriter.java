@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a field's {@linkplain Entry entries} as one section, from its sightings. */
 final class EntriesWriter implements AutoCloseable {
@@ -27,6 +28,10 @@ final class EntriesWriter implements AutoCloseable {
   /** For each of the slots, its peak above its {@link Detail}. */
   private final int[] details;
 
+  // The sighted postings, while they wait to be merged with a trunk's.
+  private final int[] sightedSlots;
+  private final int[] sightedDetails;
+
   private final Arena arena = Arena.ofConfined();
   private final MemorySegment buffer;
 
@@ -44,8 +49,10 @@ final class EntriesWriter implements AutoCloseable {
     this.norms = norms;
     this.averageLength = averageLength;
     normFloor = Detail.normFloor(averageLength);
-    slots = new int[norms.length];
-    details = new int[norms.length];
+    slots = new int[norms.length + 1];
+    details = new int[norms.length + 1];
+    sightedSlots = new int[norms.length];
+    sightedDetails = new int[norms.length];
     int bytes = WRITTEN_AT_ONCE + Math.min(MOST_ENTRY_BYTES, (64 << 10) + 4 * norms.length);
     buffer = arena.allocate(bytes, 64);
     for (int i = 0; i < usualPeaks.length; i++) {
@@ -58,9 +65,28 @@ final class EntriesWriter implements AutoCloseable {
     return Math.min(0xFF, (int) (saturation * Entry.PEAK_STEPS) + 1);
   }
 
-  /** Writes a key's entry from that many sightings at an address, and returns its place. */
-  int write(int key, BytesRef term, long sightings, int length) throws IOException {
-    int count = gather(sightings, length);
+  /**
+   * Takes a key's postings from that many sightings at an address and any trunk, and counts them.
+   */
+  int gather(@Nullable Trunk trunk, Keys keys, int key, long sightings, int length) {
+    int carried = trunk == null ? 0 : trunk.read(keys, key, slots, details);
+    if (carried == 0) {
+      return gather(sightings, length, slots, details);
+    }
+    int sighted = gather(sightings, length, sightedSlots, sightedDetails);
+    for (int next = sighted - 1, from = carried - 1; next >= 0; next--) {
+      for (; from >= 0 && slots[from] > sightedSlots[next]; from--) {
+        slots[from + next + 1] = slots[from];
+        details[from + next + 1] = details[from];
+      }
+      slots[from + next + 1] = sightedSlots[next];
+      details[from + next + 1] = sightedDetails[next];
+    }
+    return carried + sighted;
+  }
+
+  /** Writes a key's entry from the postings that were gathered, and returns its place. */
+  int write(int key, BytesRef term, int count) throws IOException {
     int peak = describe(count);
     long runs = 0;
     for (int i = 0; i < count; i++) {
@@ -88,7 +114,7 @@ final class EntriesWriter implements AutoCloseable {
   }
 
   /** Lists the distinct slots, each with its frequency times the hints plus its first hint. */
-  private int gather(long sightings, int length) {
+  private static int gather(long sightings, int length, int[] slots, int[] details) {
     int last = -1;
     int lastSlot = -1;
     int frequencyAndHint = 0;

@@ -30,21 +30,27 @@ public record Fold(Base base, Seating seating) {
    * @param sources with 1 to {@link Segment#MAX_SLOTS} live listings in all
    */
   public static Fold write(List<LiveSegment> sources, Path path, FoldPace pace) throws IOException {
+    // A fold follows the places in a file unchecked, so damage could stop the process.
+    check(sources, pace);
     var seating = new Seating(sources, pace);
     try {
       try (var out = new FileWriter(path, pace)) {
         out.finish(Contents.CODEC.encode(write(seating, out, pace)));
       }
       // Damage must not pass into a new file, whose checksum would then vouch for it.
-      for (LiveSegment source : sources) {
-        if (source.segment() instanceof Base base && !base.isIntact(pace)) {
-          throw new IOException(base.path() + " is damaged");
-        }
-      }
+      check(sources, pace);
       return new Fold(Base.open(path, pace), seating);
     } catch (IOException | RuntimeException e) {
       Files.deleteIfExists(path);
       throw e;
+    }
+  }
+
+  private static void check(List<LiveSegment> sources, FoldPace pace) throws IOException {
+    for (LiveSegment source : sources) {
+      if (source.segment() instanceof Base base && !base.isIntact(pace)) {
+        throw new IOException(base.path() + " is damaged");
+      }
     }
   }
 

@@ -18,6 +18,11 @@ record Keys(int terms, int paired) {
     return new Keys(terms, Math.min(terms, Math.min(MOST_PAIRED, (int) Math.sqrt(slots))));
   }
 
+  /** Whether that many paired terms are nearly as many as these, and no more than all the terms. */
+  boolean canMakeDoWith(int otherPaired) {
+    return 5 * otherPaired >= 4 * paired && otherPaired <= terms;
+  }
+
   int pair(int first, int second) {
     return terms + first * paired + second;
   }

@@ -30,10 +30,7 @@ final class TermsWriter {
     this.pace = pace;
     slots = seating.size();
     vocabulary = new Vocabulary(seating, name, pace);
-    keys =
-        vocabulary.isText()
-            ? Keys.ofText(vocabulary.size(), slots)
-            : new Keys(vocabulary.size(), 0);
+    keys = vocabulary.keys();
     norms = new byte[slots];
     places = new int[keys.size()];
   }
@@ -100,21 +97,26 @@ final class TermsWriter {
   private Contents.Texts writeUnits(FileWriter out, Sightings sightings) throws IOException {
     long section = out.section();
     int[] starts = new int[slots + 1];
+    Trunk trunk = vocabulary.trunk();
     char[] units = new char[UNITS_AT_ONCE];
     int end = 0;
     for (int slot = 0; slot < slots; slot++) {
-      IntsRef tokens = vocabulary.tokens(slot);
       norms[slot] = vocabulary.norm(slot);
-      units = ArrayUtil.grow(units, end + 2 * tokens.length);
       int start = end;
-      for (int i = 0; i < tokens.length; i++) {
-        end = Units.write(tokens.ints[i], units, end);
+      if (trunk != null && trunk.carries(slot)) {
+        end += trunk.unitCount(slot);
+        units = ArrayUtil.grow(units, end);
+        trunk.copyUnits(slot, units, start);
+      } else {
+        IntsRef tokens = vocabulary.tokens(slot);
+        units = ArrayUtil.grow(units, end + 2 * tokens.length);
+        end = Units.write(tokens.ints, tokens.length, units, start);
+        if (tokens.length > 0) {
+          sight(slot, tokens.ints, tokens.length, end - start, sightings);
+          sightings.spillIfFull(pace);
+        }
       }
       starts[slot + 1] = starts[slot] + end - start;
-      if (tokens.length > 0) {
-        sight(slot, tokens.ints, tokens.length, end - start, sightings);
-        sightings.spillIfFull(pace);
-      }
       if (end >= UNITS_AT_ONCE || slot == slots - 1) {
         out.append(MemorySegment.ofArray(units).asSlice(0, 2L * end));
         end = 0;
@@ -158,6 +160,7 @@ final class TermsWriter {
     int[] starts = new int[Sightings.KEYS_IN_PILE + 1];
     var term = new BytesRef();
     var noTerm = new BytesRef();
+    Trunk trunk = vocabulary.trunk();
     try (var entries =
         new EntriesWriter(out, norms, BaseTerms.averageLength(sums.listings(), sums.tokens()))) {
       for (int pile = 0; pile < sightings.piles(); pile++) {
@@ -166,10 +169,11 @@ final class TermsWriter {
         for (int place = 0; place < Sightings.KEYS_IN_PILE; place++) {
           int key = sightings.key(pile, place);
           int length = starts[place + 1] - starts[place];
-          if (length > 0) {
+          if (length > 0 || (trunk != null && key < keys.size())) {
+            int count = entries.gather(trunk, keys, key, sorted + 4L * starts[place], length);
             BytesRef spelling = key < keys.terms() ? vocabulary.term(key, term) : noTerm;
-            places[key] = entries.write(key, spelling, sorted + 4L * starts[place], length);
-            pace.steps(1 + length / 256);
+            places[key] = count == 0 ? 0 : entries.write(key, spelling, count);
+            pace.steps(1 + count / 256);
           }
         }
       }

@@ -13,6 +13,10 @@ final class Units {
 
   private static final long LOW_BITS = 0x7FFF * EACH;
   private static final int HIGH = 0xC000;
+
+  /** So many terms take one unit. */
+  static final int SHORT_TERMS = HIGH;
+
   private static final int LOW = 0xE000;
   private static final int HALF_BITS = 13;
   private static final int HALF = (1 << HALF_BITS) - 1;
@@ -29,6 +33,15 @@ final class Units {
     out[at] = (char) ((value & ~two) | ((HIGH | value >>> HALF_BITS) & two));
     out[at + 1] = (char) (LOW | (value & HALF));
     return at + 1 - two;
+  }
+
+  /** The same for the first tokens of an array. */
+  static int write(int[] tokens, int length, char[] out, int at) {
+    int end = at;
+    for (int i = 0; i < length; i++) {
+      end = write(tokens[i], out, end);
+    }
+    return end;
   }
 
   /** How many units a token takes. */

@@ -8,17 +8,26 @@ import io.evenkeel.index.segment.TokenBuffer;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The terms of one field in a new base, and its listings' tokens in their new numbers. Keywords are
- * numbered in byte order, and text from its commonest term down.
+ * numbered in byte order, and text from its commonest term down, or as in a {@link Trunk} while
+ * that is nearly as good.
  */
 final class Vocabulary {
+  /** A trunk's numbers must give pairs, and single units, to this part of what the best would. */
+  private static final double NEARLY = 0.97;
+
+  private static final int DEAD = -1;
+
   private final Seating seating;
   private final TermField[] fields;
   private final BytesRefBuilder bytes = new BytesRefBuilder();
@@ -30,6 +39,8 @@ final class Vocabulary {
 
   private final MergedTerms.Sums sums;
   private final boolean text;
+  private final Keys keys;
+  private final @Nullable Trunk trunk;
   private final int[] rankOfNumber;
   private final int[] numberOfRank;
   private final TokenBuffer buffer = new TokenBuffer();
@@ -42,18 +53,32 @@ final class Vocabulary {
     text = Arrays.stream(fields).anyMatch(field -> field != null && field.isText());
     renumbering = new int[fields.length][];
     Arrays.setAll(renumbering, i -> new int[fields[i] == null ? 0 : fields[i].size()]);
+    Arrays.stream(renumbering).forEach(ranks -> Arrays.fill(ranks, DEAD));
     sums = MergedTerms.visit(sources, name, new Collector(pace));
-    rankOfNumber = text ? commonestFirst() : new int[size()];
-    if (!text) {
-      Arrays.setAll(rankOfNumber, rank -> rank);
+    int[] best = text ? commonestFirst() : IntStream.range(0, size()).toArray();
+    Keys fresh = text ? Keys.ofText(size(), seating.size()) : new Keys(size(), 0);
+    Trunk largest = Trunk.of(seating, name);
+    int[] kept = largest == null ? best : keeping(renumbering[largest.source()]);
+    if (largest != null
+        && fresh.canMakeDoWith(largest.paired())
+        && isNearly(kept, best, largest.paired())
+        && isNearly(kept, best, Units.SHORT_TERMS)) {
+      largest.leaveTermsFrom(size());
+      trunk = largest;
+      keys = new Keys(size(), largest.paired());
+      rankOfNumber = kept;
+    } else {
+      trunk = null;
+      keys = fresh;
+      rankOfNumber = best;
     }
     numberOfRank = new int[size()];
     for (int number = 0; number < size(); number++) {
       numberOfRank[rankOfNumber[number]] = number;
     }
     for (int[] ranks : renumbering) {
-      for (int i = 0; i < ranks.length && size() > 0; i++) {
-        ranks[i] = numberOfRank[ranks[i]];
+      for (int i = 0; i < ranks.length; i++) {
+        ranks[i] = ranks[i] == DEAD ? DEAD : numberOfRank[ranks[i]];
       }
     }
   }
@@ -93,6 +118,39 @@ final class Vocabulary {
       ranks[next[seating.size() - listingsByRank.get(rank)]++] = rank;
     }
     return ranks;
+  }
+
+  /** The ranks by number, where a source's terms keep theirs if they can and others fill gaps. */
+  private int[] keeping(int[] ranksInSource) {
+    int[] ranks = Arrays.copyOf(ranksInSource, size());
+    Arrays.fill(ranks, Math.min(size(), ranksInSource.length), size(), DEAD);
+    var numbered = new BitSet(size());
+    Arrays.stream(ranks).filter(rank -> rank != DEAD).forEach(numbered::set);
+    for (int number = 0, rank = -1; number < size(); number++) {
+      if (ranks[number] == DEAD) {
+        rank = numbered.nextClearBit(rank + 1);
+        ranks[number] = rank;
+      }
+    }
+    return ranks;
+  }
+
+  /** Whether the first terms of one numbering are nearly as common as those of the best. */
+  private boolean isNearly(int[] ranks, int[] best, int first) {
+    return postingsOf(ranks, first) >= NEARLY * postingsOf(best, first);
+  }
+
+  private long postingsOf(int[] ranks, int first) {
+    return Arrays.stream(ranks, 0, Math.min(first, size())).mapToLong(listingsByRank::get).sum();
+  }
+
+  Keys keys() {
+    return keys;
+  }
+
+  /** Null unless its terms have kept their numbers. */
+  @Nullable Trunk trunk() {
+    return trunk;
   }
 
   boolean isText() {

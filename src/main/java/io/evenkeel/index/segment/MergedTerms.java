@@ -1,9 +1,10 @@
 package io.evenkeel.index.segment;
 
 import java.util.List;
-import java.util.PriorityQueue;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.PriorityQueue;
 
 /** Walks the terms that one field has in the live slots of several segments, in byte order. */
 public final class MergedTerms {
@@ -46,7 +47,18 @@ public final class MergedTerms {
 
     int compareTo(Cursor other) {
       int order = Long.compareUnsigned(prefix, other.prefix);
-      return order != 0 ? order : term.compareTo(other.term);
+      if (order != 0) {
+        return order;
+      }
+      return term.length <= Long.BYTES || other.term.length <= Long.BYTES
+          ? term.length - other.term.length
+          : term.compareTo(other.term);
+    }
+
+    boolean spells(long otherPrefix, BytesRef other) {
+      return prefix == otherPrefix
+          && term.length == other.length
+          && (term.length <= Long.BYTES || term.bytesEquals(other));
     }
 
     private void touch(int from, int to) {
@@ -65,10 +77,9 @@ public final class MergedTerms {
         number = field.numberAt(rank);
         if (counts[number] > 0) {
           term = field.termAt(rank, buffer);
-          prefix = 0;
-          for (int i = 0; i < Math.min(Long.BYTES, term.length); i++) {
-            prefix |= (term.bytes[term.offset + i] & 0xFFL) << (56 - Byte.SIZE * i);
-          }
+          buffer.grow(Long.BYTES);
+          long bytes = (long) BitUtil.VH_BE_LONG.get(buffer.bytes(), 0);
+          prefix = term.length < Long.BYTES ? bytes & ~(-1L >>> (Byte.SIZE * term.length)) : bytes;
           return true;
         }
       }
@@ -79,7 +90,13 @@ public final class MergedTerms {
   private MergedTerms() {}
 
   public static Sums visit(List<LiveSegment> segments, String name, Visitor visitor) {
-    var cursors = new PriorityQueue<Cursor>(Cursor::compareTo);
+    var cursors =
+        new PriorityQueue<Cursor>(segments.size()) {
+          @Override
+          protected boolean lessThan(Cursor a, Cursor b) {
+            return a.compareTo(b) < 0;
+          }
+        };
     int listings = 0;
     long tokens = 0;
     for (int i = 0; i < segments.size(); i++) {
@@ -95,20 +112,20 @@ public final class MergedTerms {
       }
     }
     var term = new BytesRefBuilder();
-    while (!cursors.isEmpty()) {
-      term.copyBytes(cursors.element().term);
-      long prefix = cursors.element().prefix;
+    while (cursors.size() > 0) {
+      term.copyBytes(cursors.top().term);
+      long prefix = cursors.top().prefix;
       int count = 0;
       do {
-        Cursor cursor = cursors.remove();
+        Cursor cursor = cursors.top();
         count += cursor.counts[cursor.number];
         visitor.from(cursor.segment, cursor.number);
         if (cursor.advance()) {
-          cursors.add(cursor);
+          cursors.updateTop();
+        } else {
+          cursors.pop();
         }
-      } while (!cursors.isEmpty()
-          && cursors.element().prefix == prefix
-          && cursors.element().term.bytesEquals(term.get()));
+      } while (cursors.size() > 0 && cursors.top().spells(prefix, term.get()));
       visitor.term(term.get(), count);
     }
     return new Sums(listings, tokens);
