@@ -164,16 +164,20 @@ public final class Coordination {
   }
 
   /**
-   * Completes once this router's map is as new as that of any server which has replied to it, or
-   * after a second.
+   * Completes once this router's map is as new as that of any server which has replied to it. Fails
+   * with a 503 if that takes long.
    */
-  public CompletableFuture<ClusterMap> catchUpWithServers() {
-    ClusterMap known = maps.current();
+  public CompletableFuture<?> catchUpWithServers() {
     long heard = maps.newestHeard();
-    return heard <= known.version()
-        ? CompletableFuture.completedFuture(known)
+    return heard <= maps.current().version()
+        ? CompletableFuture.completedFuture(null)
         : maps.atLeast(heard)
-            .completeOnTimeout(known, CATCH_UP_WAIT.toMillis(), TimeUnit.MILLISECONDS);
+            .orTimeout(CATCH_UP_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+            .exceptionally(
+                _ -> {
+                  throw ApiException.blocked(
+                      "the servers have a newer map than this router, and it has yet to arrive");
+                });
   }
 
   /** Completes with whether this router has been shown to know of every change made so far. */

@@ -10,10 +10,12 @@ import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
 import io.evenkeel.store.IndexProgress;
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.ListingId;
 import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.RecordReader;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,7 +26,8 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   private static final Duration CRAWL_STEP = Duration.ofMillis(400);
 
   private static final class Held {
-    final Map<String, Listing> listings = new TreeMap<>();
+    final Map<ListingId, Listing> listings =
+        new TreeMap<>(Comparator.comparingLong(ListingId::indexId).thenComparing(ListingId::id));
     final List<Change> waiting = new ArrayList<>();
     boolean reset = true;
     long applied;
@@ -56,11 +59,15 @@ public final class SimIndex implements ChangeListener, IndexProgress {
 
   /** What a search of the group would find now, in either role, without tombstones. */
   public List<Listing> searchable(int group) {
+    return searchable(group, indexIds().getFirst());
+  }
+
+  public List<Listing> searchable(int group, long indexId) {
     Held held = groups.get(group);
     return held == null
         ? List.of()
         : held.listings.values().stream()
-            .filter(listing -> !listing.deleted() && listing.indexId() == indexId())
+            .filter(listing -> !listing.deleted() && listing.indexId() == indexId)
             .toList();
   }
 
@@ -123,23 +130,25 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   private void refresh(int group, Held held) {
     if (held.reset) {
       held.reset = false;
-      try (var scan = store.scan(group, indexId())) {
-        held.applied = scan.position();
-        for (Listing listing; (listing = scan.next()) != null; ) {
-          held.listings.put(listing.id(), listing);
+      for (long indexId : indexIds()) {
+        try (var scan = store.scan(group, indexId)) {
+          held.applied = scan.position();
+          for (Listing listing; (listing = scan.next()) != null; ) {
+            held.listings.put(listing.fullId(), listing);
+          }
         }
       }
     }
     for (Change change : held.waiting) {
-      held.listings.compute(change.latest().id(), (_, _) -> change.after());
+      held.listings.compute(change.latest().fullId(), (_, _) -> change.after());
     }
     held.waiting.clear();
     held.searchable = held.applied;
   }
 
-  private long indexId() {
-    IndexInfo index = maps.current().indexes().stream().findAny().orElse(null);
-    return index != null ? index.id() : 0;
+  private List<Long> indexIds() {
+    List<IndexInfo> indexes = maps.current().indexes();
+    return indexes.isEmpty() ? List.of(0L) : indexes.stream().map(IndexInfo::id).toList();
   }
 
   @Override

@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** The endpoints that change and show the indexes' other names. */
 public record Aliases(Indexes indexes, Coordination coordination) {
@@ -94,6 +95,9 @@ public record Aliases(Indexes indexes, Coordination coordination) {
     ObjectNode action = request.json();
     if (!action.has("index")) {
       params.list("index").forEach(action.withArrayProperty("indices")::add);
+    } else if (action.get("index").isTextual()) {
+      Stream.of(action.remove("index").asText().split(",", -1))
+          .forEach(action.withArrayProperty("indices")::add);
     }
     if (!action.has("alias") && params.has("name")) {
       action.put("alias", params.get("name"));

@@ -83,7 +83,7 @@ public record IndexExpression(
               : List.of();
       if (excludes) {
         matched.forEach(selected::remove);
-      } else if (wildcard || ignoreUnavailable || !matched.isEmpty()) {
+      } else if ((wildcard ? allowNone : ignoreUnavailable) || !matched.isEmpty()) {
         selected.addAll(matched);
       } else {
         throw catalog.resolve(part).isEmpty()

@@ -95,8 +95,8 @@ public final class Indexes {
             used -> {
               CompletableFuture<T> first = read.apply(used);
               return first
-                  .handle((_, _) -> coordination.catchUpWithServers())
-                  .thenCompose(Function.identity())
+                  .handle((_, _) -> null)
+                  .thenCompose(_ -> coordination.catchUpWithServers())
                   .thenCompose(
                       _ -> {
                         OpenIndex now = catalog().toRead(name);

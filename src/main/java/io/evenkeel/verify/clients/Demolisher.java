@@ -4,8 +4,6 @@ import io.evenkeel.local.Wait;
 import io.evenkeel.verify.history.BlockKind;
 import io.evenkeel.verify.history.Change;
 import io.evenkeel.verify.history.Change.Condition;
-import io.evenkeel.verify.history.Event.Awaited;
-import io.evenkeel.verify.history.Promise;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -66,9 +64,6 @@ final class Demolisher {
   }
 
   private boolean insist(String what, BooleanSupplier attempt) {
-    boolean came = Wait.until(Observer.RECOVERY_LIMIT, attempt);
-    long now = session.recorder().now();
-    session.recorder().add(new Awaited(now, Promise.RECOVERS, came, "the index being " + what));
-    return came;
+    return session.insist("the index being " + what, attempt);
   }
 }

@@ -99,7 +99,7 @@ public record Listings(String index, String run, int anchors) {
   private static String query(String block, int shade) {
     return switch (BlockKind.of(block)) {
       // Every revision passes the filter, which servers cache and must keep up to date.
-      case PLAIN, POSTED ->
+      case PLAIN, POSTED, ALIASED ->
           """
           {"bool": {"must": %s, "filter": {"range": {"number": {"gte": 1}}}}}"""
               .formatted(allOf(shaded(block, shade)));

@@ -65,7 +65,7 @@ public final class Observer {
     String word = worst.path("word").asText();
     healthyLooks = healthy ? healthyLooks + 1 : 0;
     boolean counts = healthy && healthyLooks % LOOKS_PER_COUNT == 0 && !word.isEmpty();
-    double counted = counts && !session.listings().isGuest() ? countedRatio(word) : 0;
+    double counted = counts && !session.listings().isGuest() ? countedRatio(worst) : 0;
     healthy &= soundness.isHealthy(status(router));
     double ratio = worst.path("ratio").asDouble();
     long moved = balance.path("moved").asLong();
@@ -96,12 +96,17 @@ public final class Observer {
   }
 
   private List<Integer> hitsOn(String server, Question question) {
-    var request = Request.post(onlyOn(server, "/_search"), session.listings().census(question));
+    var request =
+        Request.post(
+            onlyOn(server, session.listings().index(), "/_search"),
+            session.listings().census(question));
     return Session.anchors(routers.send(request).body());
   }
 
-  private String onlyOn(String server, String endpoint) {
-    return session.listings().path(endpoint)
+  private static String onlyOn(String server, String index, String endpoint) {
+    return "/"
+        + Request.escape(index)
+        + endpoint
         + "?allow_partial_search_results=false&preference=_only_nodes:"
         + Request.escape(server);
   }
@@ -161,20 +166,26 @@ public final class Observer {
   /** The cluster's own figure must hold, and so must a count of every word on each server. */
   private boolean isBalanced() {
     JsonNode worst = balance(routers.any()).path("worst");
-    double counted = worst.has("word") ? countedRatio(worst.path("word").asText()) : 0;
+    double counted = worst.has("word") ? countedRatio(worst) : 0;
     List<String> uneven =
-        Listings.vocabulary().filter(word -> countedRatio(word) > Health.PROMISED_RATIO).toList();
+        Listings.vocabulary()
+            .filter(word -> countedRatio(session.listings().index(), word) > Health.PROMISED_RATIO)
+            .toList();
     lastSeen = "Worst: %s, counted as %.2fx. Above 1.3x: %s".formatted(worst, counted, uneven);
     return counted > 0
         && uneven.isEmpty()
         && Math.max(counted, worst.path("ratio").asDouble()) <= Health.PROMISED_RATIO;
   }
 
+  private double countedRatio(JsonNode reported) {
+    return countedRatio(reported.path("index").asText(), reported.path("word").asText());
+  }
+
   /** Returns 0 if some server could not be counted, or the word is too rare for the promise. */
-  private double countedRatio(String word) {
+  private double countedRatio(String index, String word) {
     LongSummaryStatistics counts =
         servers(routers).stream()
-            .gather(Gatherers.mapConcurrent(COUNTS_AT_ONCE, server -> count(server, word)))
+            .gather(Gatherers.mapConcurrent(COUNTS_AT_ONCE, server -> count(server, index, word)))
             .mapToLong(count -> count)
             .summaryStatistics();
     return counts.getMin() < 0 || counts.getAverage() < LEAST_MEAN
@@ -183,10 +194,11 @@ public final class Observer {
   }
 
   /** Returns -1 if the server's listings could not all be counted. */
-  private long count(String server, String word) {
+  private long count(String server, String index, String word) {
     String[] parts = word.split("=", 2);
     var term = parts.length == 2 ? Map.of(parts[0], parts[1]) : Map.of("text", word);
-    var request = Request.post(onlyOn(server, "/_count"), Map.of("query", Map.of("term", term)));
+    var request =
+        Request.post(onlyOn(server, index, "/_count"), Map.of("query", Map.of("term", term)));
     return routers.send(request).body().path("count").asLong(-1);
   }
 

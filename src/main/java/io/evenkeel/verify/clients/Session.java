@@ -3,9 +3,11 @@ package io.evenkeel.verify.clients;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.Json;
 import io.evenkeel.client.Request;
+import io.evenkeel.local.Wait;
 import io.evenkeel.verify.clients.Routers.Reply;
 import io.evenkeel.verify.history.Change;
 import io.evenkeel.verify.history.Event;
+import io.evenkeel.verify.history.Event.Awaited;
 import io.evenkeel.verify.history.Event.Call;
 import io.evenkeel.verify.history.Event.Census;
 import io.evenkeel.verify.history.Event.Count;
@@ -18,6 +20,7 @@ import io.evenkeel.verify.history.Event.Search;
 import io.evenkeel.verify.history.Event.Shown;
 import io.evenkeel.verify.history.Event.Sweep;
 import io.evenkeel.verify.history.Event.Write;
+import io.evenkeel.verify.history.Promise;
 import io.evenkeel.verify.history.Question;
 import io.evenkeel.verify.history.Recorder;
 import java.util.ArrayList;
@@ -28,6 +31,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.BooleanSupplier;
 
 /** Sends the requests that are checked, and records each with its reply. */
 public final class Session {
@@ -60,6 +64,11 @@ public final class Session {
 
   public Listings listings() {
     return listings;
+  }
+
+  /** A session that works in another index, and shares this one's history. */
+  Session in(Listings other) {
+    return new Session(routers, recorder, other);
   }
 
   /** The blocks that any write has been sent to. */
@@ -178,6 +187,13 @@ public final class Session {
     Reply reply = routers.send(router, Request.delete(listings.path("")));
     boolean confirmed = reply.body().path("acknowledged").asBoolean();
     return recorder.add(new Drop(reply.call(), block, revision, confirmed));
+  }
+
+  /** Tries for as long as a recovery may take, and records whether it succeeded. */
+  boolean insist(String what, BooleanSupplier attempt) {
+    boolean came = Wait.until(Observer.RECOVERY_LIMIT, attempt);
+    recorder.add(new Awaited(recorder.now(), Promise.RECOVERS, came, what));
+    return came;
   }
 
   void refresh(int router) {

@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** All the clients, each on its own thread, until it is closed. */
 public final class Workload implements AutoCloseable {
@@ -37,6 +38,7 @@ public final class Workload implements AutoCloseable {
   private final Session session;
   private final SplittableRandom seeds;
   private final List<CompletableFuture<Void>> clients = new ArrayList<>();
+  private @Nullable Migrator migrator;
   private volatile boolean closed;
   private volatile boolean hushed;
 
@@ -96,9 +98,18 @@ public final class Workload implements AutoCloseable {
     if (!session.listings().isGuest()) {
       keepWriting(FIELD_PAUSE, pioneer::addField);
       keepWriting(BALLAST_PAUSE, population::shiftBallast);
+      startMigrator();
       var exporter = new Exporter(session);
       keep(PAGE_PAUSE, random -> exporter.step(random.nextInt(1, LARGEST_EXPORT_PAGE)));
     }
+  }
+
+  private void startMigrator() {
+    var started = new Migrator(session);
+    started.load();
+    migrator = started;
+    keepWriting(WRITE_PAUSE, started::step);
+    keep(READ_PAUSE, started::read);
   }
 
   /** Stops or resumes the writers, so that a scripted write can be the very last. */
@@ -110,6 +121,9 @@ public final class Workload implements AutoCloseable {
   public void close() {
     closed = true;
     clients.forEach(CompletableFuture::join);
+    if (migrator != null) {
+      migrator.end();
+    }
   }
 
   private void read(int router, String hotBlock, SplittableRandom random) {

@@ -17,7 +17,9 @@ public enum BlockKind {
   /** The same, to an object that ignores unknown fields. */
   LAX,
   /** All that the index holds, while the index is deleted and created again and again. */
-  SOLE;
+  SOLE,
+  /** In a second index, behind an alias that moves from one copy of it to the next. */
+  ALIASED;
 
   private static final Map<String, BlockKind> BY_NAME =
       Arrays.stream(values()).collect(Collectors.toMap(BlockKind::toString, kind -> kind));
@@ -43,6 +45,7 @@ public enum BlockKind {
       case POSTED -> Promise.GENERATED;
       case DYNAMIC, STRICT, LAX -> Promise.MAPPED;
       case SOLE -> Promise.RECREATED;
+      case ALIASED -> Promise.REINDEXED;
     };
   }
 

@@ -18,6 +18,7 @@ public enum Promise {
   GENERATED("Those promises hold with generated ids"),
   MAPPED("They hold for a field that was just added"),
   RECREATED("They hold while the index is deleted and created again"),
+  REINDEXED("They hold through an alias while its index is replaced"),
   CLEAR_ERRORS("A failure is a 429 or 503, or says that its outcome is unknown"),
   RECOVERS("The cluster recovers by itself"),
   LEVELLED("A word above 1.3x is back within 15 s of health"),

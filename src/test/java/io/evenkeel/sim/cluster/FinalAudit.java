@@ -4,6 +4,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.SimServer;
+import io.evenkeel.store.GroupImage;
 import io.evenkeel.store.Listing;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ final class FinalAudit {
         () -> ledger.ids.stream().noneMatch(IdHistory::busy), LIMIT, () -> "a write has no reply");
     cluster.await(this::readsEverything, LIMIT, () -> "some id cannot be read");
     cluster.await(this::copiesAgree, LIMIT, () -> "the copies differ: " + differences());
+    cluster.await(this::holdsOnlyLiveIndexes, LIMIT, () -> "a deleted index is still stored");
     List<Integer> floors = ledger.ids.stream().map(IdHistory::next).toList();
     cluster.await(() -> writesEverything(floors), LIMIT, () -> "some id cannot be written");
   }
@@ -48,6 +50,20 @@ final class FinalAudit {
     }
     clients.overwrite(ledger, unwritten.stream().filter(id -> !id.busy()).toList());
     return unwritten.isEmpty();
+  }
+
+  private boolean holdsOnlyLiveIndexes() {
+    ClusterMap map = cluster.map();
+    for (Group group : map.groups()) {
+      for (int server : group.inSyncServers()) {
+        try (var image = new GroupImage(cluster.at(map.server(server)).run().store(), group.id())) {
+          if (image.state().shares().keySet().stream().anyMatch(map::hasDeleted)) {
+            return false;
+          }
+        }
+      }
+    }
+    return true;
   }
 
   private boolean copiesAgree() {

@@ -1,6 +1,8 @@
 package io.evenkeel.sim.cluster;
 
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapFollower;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.RemoteCoordinators;
@@ -9,6 +11,7 @@ import io.evenkeel.schema.Schema;
 import io.evenkeel.sim.SimNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Sends commands from a node that never fails, and repeats each until its outcome is known. */
@@ -61,21 +64,42 @@ final class Operator {
     return drained.contains(server);
   }
 
-  /** Creates the index, and hands over its id. */
+  /** Creates an index, and hands over its id. */
   void createIndex(Consumer<Long> then) {
+    createIndex("jobs", then);
+  }
+
+  void createIndex(String name, Consumer<Long> then) {
     unanswered++;
+    create(name, node.random().nextLong(), then);
+  }
+
+  /** As a router does, it tries again for as long as its map is behind. */
+  private void create(String name, long request, Consumer<Long> then) {
+    var index = new Command.ChangeIndexes.NewIndex(name, Schema.define(new byte[0]), 0);
+    var seen = IndexInfo.mappingVersions(maps.current().indexes());
     order(
-        new Command.CreateIndex("jobs", Schema.define(new byte[0]), 0, node.random().nextLong()),
+        new Command.ChangeIndexes(request, seen, index, Map.of(), List.of()),
         outcome -> {
-          var _ =
-              maps.atLeast(((Outcome.Applied) outcome).version())
-                  .thenAccept(
-                      map ->
-                          node.execute(
-                              () -> {
-                                unanswered--;
-                                then.accept(map.indexes().getLast().id());
-                              }));
+          if (outcome instanceof Outcome.Rejected rejected) {
+            withMap(rejected.version(), _ -> create(name, request, then));
+          } else {
+            withMap(
+                ((Outcome.Applied) outcome).version(),
+                map -> {
+                  unanswered--;
+                  then.accept(
+                      map.indexes().stream()
+                          .filter(each -> each.name().equals(name))
+                          .findAny()
+                          .orElseThrow()
+                          .id());
+                });
+          }
         });
+  }
+
+  private void withMap(long version, Consumer<ClusterMap> then) {
+    var _ = maps.atLeast(version).thenAccept(map -> node.execute(() -> then.accept(map)));
   }
 }

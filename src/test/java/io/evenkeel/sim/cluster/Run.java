@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * One seed's run. The seed chooses the cluster's shape, the load, which faults occur and how often.
@@ -27,12 +28,17 @@ final class Run {
   private final Clients clients;
   private final Searches searches;
   private final Consumer<String> trace;
-  private Ledger ledger = new Ledger(-1, 0, 0);
+
+  /** One for each index. Half of the seeds have two, with the same ids in both. */
+  private final Ledger[] ledgers;
+
   private boolean faulting = true;
   private boolean loading = true;
 
   Run(long seed, Consumer<String> trace) {
     this.trace = trace;
+    ledgers = new Ledger[1 + Math.floorMod(seed, 2)];
+    Arrays.setAll(ledgers, _ -> new Ledger(-1, 0, 0));
     world = new SimWorld(seed);
     random = world.random();
     world.encodeMessages(random.nextInt(8) == 0);
@@ -61,8 +67,8 @@ final class Run {
   void run() {
     trace.accept(cluster.shape.toString());
     world.invariant(cluster.maps::check);
-    world.invariant(() -> searches.checkNextIndex(ledger));
-    createIndex();
+    world.invariant(() -> searches.checkNextIndex(ledgers));
+    IntStream.range(0, ledgers.length).forEach(this::createIndex);
     cluster.await(
         () -> operator.idle() && cluster.unrest().isEmpty(), RECOVERY_LIMIT, () -> "no start");
     startLoad();
@@ -75,9 +81,11 @@ final class Run {
     loading = false;
     replaceMachines();
     cluster.awaitRest(RECOVERY_LIMIT);
-    new FinalAudit(cluster, clients, ledger).run();
+    for (Ledger ledger : ledgers) {
+      new FinalAudit(cluster, clients, ledger).run();
+    }
     if (wide != null) {
-      new LastFailure(cluster, wide, clients, ledger).run(trace);
+      new LastFailure(cluster, wide, clients, ledgers[0]).run(trace);
     }
     tally.add("simulated seconds", world.nowNanos() / 1_000_000_000);
     tally.add("events", world.events());
@@ -97,25 +105,33 @@ final class Run {
     }
   }
 
-  private void createIndex() {
+  private void createIndex(int place) {
     operator.createIndex(
-        id -> ledger = new Ledger(id, random.nextInt(4, 40), cluster.shape.groups()));
+        "jobs-" + place,
+        id -> ledgers[place] = new Ledger(id, random.nextInt(4, 40), cluster.shape.groups()));
+  }
+
+  private int anyPlace() {
+    return ledgers.length == 1 ? 0 : random.nextInt(ledgers.length);
   }
 
   private void recreateIndex() {
+    int place = anyPlace();
+    Ledger ledger = ledgers[place];
     if (!ledger.closed) {
       trace.accept(Faults.Kind.INDEX_RECREATED.toString());
       ledger.closed = true;
-      operator.order(new Command.DeleteIndex(ledger.indexId), _ -> createIndex());
+      operator.order(new Command.DeleteIndex(ledger.indexId), _ -> createIndex(place));
     }
   }
 
   private void startLoad() {
     var shuffler = new Shuffler(cluster, tally);
     double moveChance = pick(0, 5, 30) / 100.0;
-    cluster.repeat(pick(30, 100, 500), () -> loaded(() -> clients.writeAndChaseSome(ledger)));
-    cluster.repeat(pick(30, 100), () -> loaded(() -> clients.readSome(ledger)));
-    cluster.repeat(100, () -> loaded(() -> searches.search(ledger)));
+    cluster.repeat(
+        pick(30, 100, 500), () -> loaded(() -> clients.writeAndChaseSome(ledgers[anyPlace()])));
+    cluster.repeat(pick(30, 100), () -> loaded(() -> clients.readSome(ledgers[anyPlace()])));
+    cluster.repeat(100, () -> loaded(() -> searches.search(ledgers[anyPlace()])));
     cluster.repeat(500, () -> shuffler.moveSome(loading ? moveChance : 0));
   }
 

@@ -45,8 +45,10 @@ final class Searches {
   }
 
   /** Checks one server's index of one group, taking each pair in turn. It runs after each event. */
-  void checkNextIndex(Ledger ledger) {
+  void checkNextIndex(Ledger... ledgers) {
     turn++;
+    Ledger ledger =
+        ledgers[turn / cluster.servers.size() / cluster.shape.groups() % ledgers.length];
     ServerProcess server = cluster.servers.get(turn % cluster.servers.size());
     int group = turn / cluster.servers.size() % cluster.shape.groups();
     List<Listing> listings = answer(server, ledger, group, server.maps.current().version());
@@ -70,7 +72,7 @@ final class Searches {
   private static @Nullable List<Listing> answer(
       ServerProcess server, Ledger ledger, int group, long mapVersion) {
     return server.answers(ledger, group, mapVersion)
-        ? server.run().index().searchable(group)
+        ? server.run().index().searchable(group, ledger.indexId)
         : null;
   }
 

@@ -99,7 +99,7 @@ final class ServerProcess {
   boolean answers(Ledger ledger, int group, long mapVersion) {
     return run() != null
         && ledger.isCurrentIn(maps.current())
-        && run().replication().canAnswer(group, 0, mapVersion)
+        && run().replication().canAnswer(group, ledger.indexId, mapVersion)
         && maps.current().version() >= mapVersion;
   }
 

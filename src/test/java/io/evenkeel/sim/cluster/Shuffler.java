@@ -2,10 +2,12 @@ package io.evenkeel.sim.cluster;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.replication.Move;
 import io.evenkeel.replication.SimServer;
 import io.evenkeel.store.Listing;
 import java.util.ArrayList;
+import java.util.List;
 
 /** A stand-in for placement: it empties leaving owners' shares, and moves others at random. */
 final class Shuffler {
@@ -24,27 +26,29 @@ final class Shuffler {
       if (!map.indexes().isEmpty() && (chance > 0 || !group.leavingOwners().isEmpty())) {
         SimServer leader = cluster.at(map.server(group.leader())).run();
         if (leader != null && !leader.node().isPaused()) {
-          moveSome(leader, group, map.indexes().getFirst().id(), chance);
+          moveSome(leader, group, map.indexes(), chance);
         }
       }
     }
   }
 
-  private void moveSome(SimServer run, Group group, long indexId, double chance) {
+  private void moveSome(SimServer run, Group group, List<IndexInfo> indexes, double chance) {
     int[] candidates = run.replication().candidates(group.id());
     if (candidates.length == 0) {
       return;
     }
     var moves = new ArrayList<Move>();
-    try (var scan = run.store().scan(group.id(), indexId)) {
-      for (Listing listing = scan.next(); listing != null; listing = scan.next()) {
-        boolean leaving = !group.members().contains(listing.owner().server());
-        if (!listing.deleted() && (leaving || cluster.random().nextDouble() < chance)) {
-          moves.add(
-              new Move(
-                  listing.indexId(),
-                  listing.id(),
-                  candidates[cluster.random().nextInt(candidates.length)]));
+    for (IndexInfo index : indexes) {
+      try (var scan = run.store().scan(group.id(), index.id())) {
+        for (Listing listing = scan.next(); listing != null; listing = scan.next()) {
+          boolean leaving = !group.members().contains(listing.owner().server());
+          if (!listing.deleted() && (leaving || cluster.random().nextDouble() < chance)) {
+            moves.add(
+                new Move(
+                    listing.indexId(),
+                    listing.id(),
+                    candidates[cluster.random().nextInt(candidates.length)]));
+          }
         }
       }
     }

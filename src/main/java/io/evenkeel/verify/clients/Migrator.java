@@ -1,0 +1,169 @@
+package io.evenkeel.verify.clients;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.client.CommandException;
+import io.evenkeel.client.Request;
+import io.evenkeel.local.Wait;
+import io.evenkeel.verify.clients.Routers.Reply;
+import io.evenkeel.verify.history.BlockKind;
+import io.evenkeel.verify.history.Change;
+import io.evenkeel.verify.history.Change.Condition;
+import io.evenkeel.verify.history.Event;
+import io.evenkeel.verify.history.Event.Awaited;
+import io.evenkeel.verify.history.Promise;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Works in a second index through an alias, and replaces that index over and over as the manual
+ * says to: it stops writing, copies the index, switches the alias and deletes the old one. Readers
+ * never stop. The index has some of the first one's anchors under the same ids, so that mixing the
+ * two up would spoil a census. One thread may step while others read.
+ */
+final class Migrator {
+  private static final int BLOCK_SIZE = 40;
+  private static final int WRITES_IN_A_ROUND = 30;
+  private static final int MOST_ANCHORS = 1_000;
+
+  private final Session session;
+  private final Routers routers;
+  private final String alias;
+  private final String block;
+  private int copies;
+  private long revision;
+
+  Migrator(Session main) {
+    Listings first = main.listings();
+    alias = first.index() + "-" + first.run();
+    session = main.in(new Listings(alias, first.run(), Math.min(MOST_ANCHORS, first.anchors())));
+    routers = session.routers();
+    block = BlockKind.ALIASED.block(first.run());
+  }
+
+  void load() {
+    if (!create(0) || !addAlias(0)) {
+      throw new CommandException("The cluster did not take a second index.");
+    }
+    new Population(session).load();
+    writeAll();
+  }
+
+  void step(SplittableRandom random) {
+    for (int i = 0; i < WRITES_IN_A_ROUND; i++) {
+      String id = Change.id(block, random.nextInt(BLOCK_SIZE));
+      Change change =
+          random.nextInt(3) == 0
+              ? Change.delete(id, ++revision, Condition.EXTERNAL)
+              : Change.put(id, ++revision, Condition.EXTERNAL);
+      if (!session.write(routers.any(), List.of(change)).getFirst().acknowledged()) {
+        break;
+      }
+      Wait.sleep(Duration.ofMillis(random.nextInt(100)));
+    }
+    if (writeAll() && create(copies + 1) && copy() && switchAlias(random.nextBoolean())) {
+      copies++;
+      checkCount();
+    }
+  }
+
+  void read(SplittableRandom random) {
+    session.search(routers.any(), block, random.nextInt(Change.ANY_SHADE, Change.SHADES));
+    session.count(routers.any(), block, Change.ANY_SHADE, random.nextBoolean());
+    session.get(routers.any(), block);
+  }
+
+  /** Leaves the cluster without the second index. */
+  void end() {
+    Request all = Request.delete("/" + alias + "-*");
+    insist("deleted", () -> routers.send(all).ok());
+  }
+
+  /**
+   * A copy has no tombstones, so every id gets a version that outranks each write still in doubt.
+   */
+  private boolean writeAll() {
+    return insist(
+        "written",
+        () -> {
+          long next = ++revision;
+          List<Change> all =
+              IntStream.range(0, BLOCK_SIZE)
+                  .mapToObj(n -> Change.put(Change.id(block, n), next, Condition.EXTERNAL))
+                  .toList();
+          return session.write(routers.any(), all).stream().allMatch(Event.Write::acknowledged);
+        });
+  }
+
+  private boolean create(int copy) {
+    var population =
+        new Population(session.in(new Listings(name(copy), session.listings().run(), 0)));
+    return insist("created", () -> population.create().ok());
+  }
+
+  /** What an earlier try has copied is a conflict in the next. */
+  private boolean copy() {
+    String body =
+        """
+      {"source": {"index": "%s", "size": 500}, "conflicts": "proceed",
+       "dest": {"index": "%s", "version_type": "external"}}"""
+            .formatted(name(copies), name(copies + 1));
+    return insist("copied", () -> routers.send(Request.post("/_reindex?refresh", body)).ok());
+  }
+
+  private boolean switchAlias(boolean deleteInTheSameStep) {
+    String away =
+        deleteInTheSameStep
+            ? "\"remove_index\": {\"index\": \"%s\"}".formatted(name(copies))
+            : "\"remove\": {\"index\": \"%s\", \"alias\": \"%s\", \"must_exist\": true}"
+                .formatted(name(copies), alias);
+    Request both =
+        Request.post(
+            "/_aliases",
+            "{\"actions\": [{%s}, {\"add\": {\"index\": \"%s\", \"alias\": \"%s\"}}]}"
+                .formatted(away, name(copies + 1), alias));
+    Request delete = Request.delete("/" + name(copies));
+    // A 404 says that an earlier try did it.
+    return insist("switched", () -> isDone(routers.send(both)))
+        && addAlias(copies + 1)
+        && insist("deleted", () -> isDone(routers.send(delete)));
+  }
+
+  private static boolean isDone(Reply reply) {
+    return reply.ok() || reply.call().status() == 404;
+  }
+
+  /** Also waits until every server is known to have the change. */
+  private boolean addAlias(int copy) {
+    Request add = Request.put("/%s/_alias/%s".formatted(name(copy), alias), "");
+    return insist("named", () -> routers.send(add).body().path("acknowledged").asBoolean());
+  }
+
+  private void checkCount() {
+    JsonNode count =
+        routers
+            .send(
+                Request.get(session.listings().path("/_count?allow_partial_search_results=false")))
+            .body()
+            .path("count");
+    int expected = 2 * session.listings().anchors() + BLOCK_SIZE;
+    if (count.isNumber()) {
+      String what = "%s has %s listings of %d".formatted(name(copies), count, expected);
+      session
+          .recorder()
+          .add(
+              new Awaited(
+                  session.recorder().now(), Promise.REINDEXED, count.asInt() == expected, what));
+    }
+  }
+
+  private String name(int copy) {
+    return alias + "-" + copy;
+  }
+
+  private boolean insist(String what, BooleanSupplier attempt) {
+    return session.insist("the second index being " + what, attempt);
+  }
+}
