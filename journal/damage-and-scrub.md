@@ -32,6 +32,29 @@ that two copies which differ can still be weighed against each other.
 Repair replaces one group and not the whole store. Otherwise three servers, each wrong in a different group, would all
 be emptied.
 
+## Damage that the scrub missed
+
+Eight bytes overwritten in a blob file once went unnoticed for 150 s. We repeated that trial on three servers with 3,000 listings, but
+chose the offset. A record is live if reading its key fails in a copy of the store whose blob checksums are all spoilt. Five seconds after a
+restart, moves had left up to 12% of the file's records dead, and in most starts none.
+
+| Bytes overwritten | The scrub alone (`4e577e9`) | With rounds of the files (`5aa5320`) |
+|---|---|---|
+| In a live record | Found after 3, 6 and 12 s | 6, 11 and 13 s |
+| In a dead record | Missed for 75 s, twice | 6 s |
+| In the file's header | Missed for 75 s | 12 s |
+
+So dead bytes explain the miss, and that was our guess. But the header and the footer are live: RocksDB reads them once, so their damage would
+have waited for the next start, perhaps on several servers at once. Each new leader also began its pass at a random place, which bounds no wait.
+Every member now remembers the place.
+
+| Way to check whole files | Verdict |
+|---|---|
+| RocksDB's `verifyChecksum` | It skips blob files. Kept for the tables. |
+| Its checksums of whole files | The Java binding cannot verify them. |
+| Our own checksum, from the first sight of a file | It trusts whatever happened before that. |
+| Walk the file and check RocksDB's own checksums | Chosen. It depends on the file's layout, so a test flips every byte of a real one. |
+
 ## Refused orders
 
 Seed 83049 had a late copy of a refused `declare-lost` take effect. `drain`, creating the index and pinning words had the same

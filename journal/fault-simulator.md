@@ -106,3 +106,51 @@ late copy cannot be told from a new order. It should carry the version of the ma
 At `099c64a`, seed 105772 left a server in sync that never answered. It had proposed a recovery with a longer log, and at once owed its
 index every entry of that log. Another server won, and those entries were truncated. The debt now begins only when a log has won.
 `RejoinTest` has the case. Seeds 102,000 to 106,999 then passed at `b58f632`.
+
+## Seed 5144
+
+It once ended without rest, with one server left, on a tree from before `eeca527` that was never committed. That run cannot be replayed,
+and the seed passes on the saved trees before and after it, and at `3bcc3de`. A seed's shape does not change: this one has two servers.
+
+| Seeds | The nearest saved tree | `4e577e9` |
+|---|---|---|
+| 6,000 as they are | None failed | |
+| 6,000 of drains, lost servers and bad networks only | None failed | None failed |
+| 5,000 on two servers, with a server started again within a second of its `declare-lost` | 2 failed, with that message | None failed |
+
+In both failures the order was refused, and a late copy made the server gone 0.5 and 5.5 s later. That is the fault of seed 83049.
+
+## The long run at `586a3bb`
+
+Seeds 0 to 99,999 ran once at commit `586a3bb`, in 42 minutes on four to six shared cores: 35 simulated days,
+1.8M faults drawn, 28.5M acknowledged writes, 129M reads and 14.4M complete searches. No answer was wrong and no write was lost.
+Two seeds failed, and both causes have been fixed.
+
+## Messages at 2,000 servers
+
+`Scale` takes 2,000 servers, 8,000 groups and 50 routers through the phases below. It adds the real
+fan-out with its relays, the tree and term statistics, but not placement's counts. Each server gets about
+one write and one read a second, and the cluster 20 searches. Each share counts as a random number of
+matches, so a search's total shows whether every share was answered exactly once.
+
+In one run at commit `346cc23`, all 432 searches were complete and right, and 72,805 writes were acknowledged.
+Searches stop before the power cut, and until then every read was answered. Messages are those sent plus
+received per second, at the busiest node of each kind unless it says mean. Peers are all that a node has
+talked to since the idle phase began.
+
+| Phase | Seconds | Mean server | Server | Router | Coordinator | Server's kB/s | Peers of a server / router / coordinator | Slowest search, ms |
+|---|---|---|---|---|---|---|---|---|
+| First start | 0.8 | 484 | 1,224 | 45 | 21,932 | 34,104 | 177 / 9 / 2,052 |  |
+| Idle | 5.0 | 205 | 433 | 42 | 269 | 16 | 100 / 88 / 101 |  |
+| Writes and reads | 5.0 | 240 | 478 | 441 | 242 | 30 | 124 / 88 / 101 |  |
+| Searches too | 5.0 | 316 | 984 | 504 | 278 | 55 | 130 / 89 / 101 | 3 |
+| Moves in every group | 5.0 | 384 | 1,205 | 465 | 795 | 115 | 133 / 90 / 160 | 4 |
+| A relay frozen for 3 s | 3.3 | 339 | 1,934 | 518 | 414 | 108 | 155 / 90 / 183 | 52 |
+| 20 servers lost, until evicted | 1.5 | 378 | 1,985 | 703 | 1,461 | 350 | 158 / 90 / 602 | 132 |
+| Until green again, with a grace of 5 s | 8.0 | 367 | 1,881 | 483 | 633 | 237 | 164 / 92 / 715 | 28 |
+| Power cut everywhere, until green | 2.0 | 876 | 3,347 | 1,327 | 33,104 | 40,088 | 918 / 98 / 2,002 |  |
+
+The simulated links have no bandwidth limit, so a real start spreads the same bytes over longer. An idle
+server's messages are nearly all heartbeats with its two dozen neighbours, and the busiest server is a
+relay or high in a tree. At 192 servers, `ScaleTest` holds that a server's messages do not grow in step
+with the cluster, and bounds every node's peers. [Between nodes](../docs/network.md#what-still-grows-with-the-cluster) lists what does grow.

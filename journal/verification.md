@@ -177,7 +177,10 @@ file systems that were filled. Four runs of five minutes made 323,000 writes and
 | While one server's index had failed, a leader that shared no group with it refused writes for balance, for 33 s | In a small cluster, no write waits while any group lacks a member. The slowest write in that fault then took 0.3 s. |
 | Simulator seed 63777, one of 54,000: with a relay cut off, a search took over 2 s. Searches from an earlier outage kept the budget for asking twice empty | A stuck request may overdraw it (`966d14d`). 19,000 seeds then passed, that one among them. |
 | A word added to 600 listings of one of nine servers reached 5.6x to 6.5x, and was at 1.30x to 1.44x after 23 s | Health named it as unlevelable. Seven servers can hold those listings, so 1.29x is the best possible. |
-| Eight bytes overwritten in a blob file went unnoticed for 150 s, in 1 of 15 trials. The others took 3 to 42 s | Not traced. Up to 4% of those listings moved after the restart, which leaves dead bytes in that file. In a simulation, the scrub found all of 1,440 planted differences. |
+| Eight bytes overwritten in a blob file went unnoticed for 150 s, in 1 of 15 trials. The others took 3 to 42 s | The scrub passed over replaced values, and a file's two ends. [Every byte is now checked](damage-and-scrub.md#damage-that-the-scrub-missed). |
+
+A refresh that times out was tried on three servers at `5aa5320`, with one's indexing thread suspended. A `PUT` and a `_bulk` each gave 201 after 10.1 s,
+with `_shards.successful: 3` and that server in `failures`. Both listings were found afterwards.
 
 ## Runs before 0.1.0 was released
 
