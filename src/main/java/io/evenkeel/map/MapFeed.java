@@ -15,7 +15,10 @@ import java.util.function.ObjLongConsumer;
 /** The giving side of the map's spread: answers pulls, and pushes each version to its watchers. */
 public final class MapFeed {
   static final Duration WATCH_PERIOD = Duration.ofSeconds(1);
-  private static final long WATCH_NANOS = Duration.ofMillis(3_500).toNanos();
+  
+  /** A watch outlasts two lost renewals. */
+  private static final long WATCH_NANOS = WATCH_PERIOD.toNanos() * 7 / 2;
+
   private static final long DELTAS_KEPT_NANOS = Duration.ofSeconds(30).toNanos();
 
   /** Servers and groups sent per second in answer to pulls: ten maps of 2,000 servers. */

@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 final class Upstreams {
   private static final int ROOTS = 16;
   private static final int WATCHED = 2;
-  private static final long SILENCE_NANOS = Duration.ofMillis(2_500).toNanos();
+  
+  /** One lost answer to a watch is forgiven. */
+  private static final long SILENCE_NANOS = MapFeed.WATCH_PERIOD.toNanos() * 5 / 2;
+
   private static final int MEAN_PERIODS_BEFORE_ROTATION = 60;
 
   private static final class Slot {

@@ -42,6 +42,12 @@ public final class Timing {
   /** The most that is added to either while things are slow all round. */
   public static final long MOST_PATIENCE = 6 * SECOND;
 
+  /** A longer gap between ticks means that this server stalled, so silence proves nothing. */
+  public static final long OWN_STALL = 500 * MILLI;
+
+  /** How long a joiner has to catch up with the last entries, once writes wait for it. */
+  public static final long PLEDGE_LIFE = 10 * SECOND;
+
   /** How long after its acknowledgement a write may be missing from searches. */
   public static final long VISIBILITY = 2 * SECOND;
 
@@ -53,6 +59,24 @@ public final class Timing {
 
   /** How long a leader may admit a write after the router sent it. */
   public static final long ADMISSION = 2 * SECOND;
+
+  /** How long past its expiry an attempt can still be told from a repeat, and so be declined. */
+  public static final long ATTEMPT_MEMORY = 20 * SECOND;
+
+  /** How long a router works out expiries from one reading of a server's clock. */
+  public static final long CLOCK_READING_LIFE = 30 * SECOND;
+
+  /** How long a router waits for word of a write before it sends it again. */
+  public static final long RESEND = SECOND;
+
+  /** How often a leader tells a router that its write is waiting for an index. */
+  public static final long REASSURANCE = 400 * MILLI;
+
+  /** How long a write that waits for balance stays at its leader, before its router is told. */
+  public static final long LONGEST_PARKING = 800 * MILLI;
+
+  /** How long a write may wait for moves to make room for it. */
+  public static final long BALANCE_WAIT = 10 * SECOND;
 
   /** How long a router retries a write that no leader has admitted. */
   public static final long REFUSAL = 4 * SECOND;
@@ -92,6 +116,14 @@ public final class Timing {
         PAIR_LEASE + MOST_PATIENCE <= LEASE + EXTENSION,
         "a fence that outwaits extended leases outwaits a pair's too");
     require(promise(LEASE) + SECOND < REFUSAL, "a failover refuses no write");
+    require(2 * QUIET_TICK.toNanos() < OWN_STALL, "a quiet server does not seem to have stalled");
+    require(OWN_STALL + 2 * HEARTBEAT < SILENCE, "a stall that goes unnoticed evicts nobody");
+    require(2 * REASSURANCE < RESEND, "a write that waits for an index is not sent again");
+    require(LONGEST_PARKING + 2 * TICK.toNanos() < RESEND, "nor is one that waits for balance");
+    require(BALANCE_WAIT < WRITE_DEADLINE, "a write that waits in vain is refused, not unknown");
+    require(PLEDGE_LIFE < WRITE_DEADLINE, "a write outlasts a joiner that cannot catch up");
+    require(2 * drift(CLOCK_READING_LIFE) < ADMISSION, "an old reading leaves time to be admitted");
+    require(WRITE_DEADLINE <= ATTEMPT_MEMORY, "an attempt is known while its router waits");
     require(STALL < WRITE_DEADLINE, "a write outlasts the eviction of a stuck disk");
     require(
         WRITE_DEADLINE <= LONGEST_WRITE && INDEX_STALL < LONGEST_WRITE,
@@ -108,8 +140,13 @@ public final class Timing {
     }
   }
 
-  /** How long a grantor honours a lease of that length, for clocks whose rates differ by 2%. */
+  /** How far two clocks can come apart in that time. Their rates may differ by 2%. */
+  public static long drift(long nanos) {
+    return nanos / 50;
+  }
+
+  /** How long a grantor honours a lease of that length. */
   public static long promise(long leaseNanos) {
-    return leaseNanos + leaseNanos / 50;
+    return leaseNanos + drift(leaseNanos);
   }
 }

@@ -11,6 +11,9 @@
  * when all have released it. A <em>part</em> is the writes of one request that fall in one group.
  * The {@link io.evenkeel.replication.Placer} may make a write wait, and then only the start of its
  * part is logged.
+ *
+ * <p>Each package under it uses only those before it here: {@code leases}, {@code member}, {@code
+ * catchup}, {@code moves}, {@code log}, {@code reads}, {@code server} and {@code client}.
  */
 @NullMarked
 package io.evenkeel.replication;

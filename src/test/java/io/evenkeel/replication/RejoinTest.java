@@ -78,7 +78,7 @@ class RejoinTest {
     startBlankAfterThreeMegabytes(blank);
     rig.server(blank).node().delayTimers(Duration.ofMillis(5));
 
-    assertThat(rig.time(rig::settle)).isBetween(Duration.ofSeconds(12), Duration.ofSeconds(30));
+    assertThat(rig.time(rig::settle)).isBetween(Duration.ofSeconds(24), Duration.ofSeconds(60));
   }
 
   @Test

@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A part that a router has yet to answer, and what it knows of its attempts. */
 final class PendingPart {
-  /** How long a part may wait for moves to make room for it. */
-  private static final long BALANCE_WAIT = 10 * Timing.SECOND;
 
   final Part part;
   final long bytes;
@@ -62,12 +60,12 @@ final class PendingPart {
     lastAttempt = attempt;
     sentEpoch = epoch;
     lastExpiryNanos = nowNanos + Timing.ADMISSION;
-    dueNanos = nowNanos + Timing.SECOND * Math.min(open.size(), 4);
+    dueNanos = nowNanos + Timing.RESEND * Math.min(open.size(), 4);
   }
 
   void reassured(long nowNanos) {
     heardNanos = nowNanos;
-    dueNanos = nowNanos + Timing.SECOND;
+    dueNanos = nowNanos + Timing.RESEND;
   }
 
   /** How long no leader has said that it holds the part. */
@@ -101,7 +99,7 @@ final class PendingPart {
     // Time spent waiting for a busy leader is no part of a failover.
     long leaderless = Math.min(unheardFor(nowNanos), nowNanos - busyNanos);
     return obstacle.isIndexChange()
-        || (obstacle == Obstacle.UNEVEN && declinedLast && nowNanos - startedNanos > BALANCE_WAIT)
+        || (obstacle == Obstacle.UNEVEN && declinedLast && nowNanos - startedNanos > Timing.BALANCE_WAIT)
         || (hopeless && !isBusy() && leaderless > Timing.REFUSAL)
         || unheardFor(nowNanos) > Timing.WRITE_DEADLINE
         || nowNanos - startedNanos > Timing.LONGEST_WRITE;

@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * expiry worked out from it passes on the server no later than it does here.
  */
 final class ServerClocks {
-  /** Beyond this age, the margin for drift would eat too much of the admission time. */
-  private static final long LIFE = 30 * Timing.SECOND;
 
   private record Reading(long boot, long serverNanos, long receivedNanos) {}
 
@@ -44,10 +42,10 @@ final class ServerClocks {
     Reading reading = readings.get(replica.server());
     if (reading == null
         || reading.boot != replica.bootId()
-        || clock.nowNanos() - reading.receivedNanos > LIFE) {
+        || clock.nowNanos() - reading.receivedNanos > Timing.CLOCK_READING_LIFE) {
       return null;
     }
     long elapsed = localNanos - reading.receivedNanos;
-    return reading.serverNanos + elapsed - elapsed / 50;
+    return reading.serverNanos + elapsed - Timing.drift(elapsed);
   }
 }

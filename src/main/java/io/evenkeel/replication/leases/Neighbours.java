@@ -27,8 +27,6 @@ import org.slf4j.LoggerFactory;
 public final class Neighbours {
   private static final Logger LOG = LoggerFactory.getLogger(Neighbours.class);
 
-  /** A longer gap between ticks means that this server stalled, so silence proves nothing. */
-  private static final long OWN_STALL = 500 * Timing.MILLI;
 
   private final Replica self;
   private final Clock clock;
@@ -76,14 +74,14 @@ public final class Neighbours {
     long gap = now - tickedNanos;
     tickedNanos = now;
     patience.stalled(gap);
-    if (gap > OWN_STALL) {
+    if (gap > Timing.OWN_STALL) {
       LOG.warn("This server's heartbeats were held up for {} ms", gap / Timing.MILLI);
       peers.values().forEach(peer -> peer.excuse(gap, now));
     }
     if (now - beatNanos >= Timing.HEARTBEAT - Timing.TICK.toNanos() / 2) {
       List<Neighbour> current = wanted.stream().map(peers::get).toList();
       patience.review(current);
-      if (gap <= OWN_STALL && patience.seemsDeaf(current)) {
+      if (gap <= Timing.OWN_STALL && patience.seemsDeaf(current)) {
         excuseDeafness(current, now);
       }
       beatNanos = now;
@@ -220,7 +218,7 @@ public final class Neighbours {
   public long silenceNanos(Replica replica, boolean paired) {
     Neighbour peer = peers.get(replica);
     long now = clock.nowNanos();
-    if (peer == null || now - tickedNanos > OWN_STALL) {
+    if (peer == null || now - tickedNanos > Timing.OWN_STALL) {
       return 0;
     }
     long patient = peer.hungUp ? 0 : patience.extraNanos();

@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A server's door for writes: it admits each attempt at most once, and only before its expiry. */
 public final class Admissions {
-  /** How long past its expiry an attempt can still be told from a repeat, and so be declined. */
-  private static final long MEMORY = 20 * Timing.SECOND;
 
   private static final long GROUP_BACKLOG_BYTES = 16 << 20;
 
@@ -67,7 +65,7 @@ public final class Admissions {
   private void consider(Address from, WriteAttempt attempt) {
     host.parts.maps().heard(from, attempt.mapVersion());
     boolean remembered =
-        attempt.boot() == host.self.bootId() && host.now() - attempt.expiresNanos() < MEMORY;
+        attempt.boot() == host.self.bootId() && host.now() - attempt.expiresNanos() < Timing.ATTEMPT_MEMORY;
     if (attempt.parts().isEmpty() || !remembered) {
       reply(from, attempt.attempt(), List.of());
     } else if (expiries.putIfAbsent(attempt.attempt(), attempt.expiresNanos()) == null) {
@@ -194,7 +192,7 @@ public final class Admissions {
   }
 
   public void tick() {
-    while (!expiries.isEmpty() && host.now() - expiries.firstEntry().getValue() > MEMORY) {
+    while (!expiries.isEmpty() && host.now() - expiries.firstEntry().getValue() > Timing.ATTEMPT_MEMORY) {
       expiries.pollFirstEntry();
     }
   }

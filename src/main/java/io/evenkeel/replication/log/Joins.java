@@ -20,11 +20,8 @@ import java.util.Set;
  * only then is proposed. One joins at a time.
  */
 final class Joins {
-  private static final long PLEDGE_LIFE = 10 * Timing.SECOND;
   private static final long LONGEST_PAUSE = 30 * Timing.SECOND;
 
-  /** A joiner is caught up when it can search what was committed this long ago. */
-  private static final long CLOSE_BEHIND = 2 * Timing.SECOND;
 
   private record Goal(long position, long setNanos) {}
 
@@ -83,6 +80,7 @@ final class Joins {
     }
   }
 
+  /** A joiner is caught up when it is no further behind than any member may be. */
   private boolean caughtUp(Link link) {
     if (link.durable < 0) {
       return false;
@@ -93,7 +91,7 @@ final class Joins {
       return false;
     }
     goals.put(link.replica, fresh);
-    return host.now() - goal.setNanos < CLOSE_BEHIND;
+    return host.now() - goal.setNanos < Timing.VISIBILITY;
   }
 
   /** A run that keeps dropping out waits twice as long each time, since each drop stalls writes. */
@@ -122,7 +120,7 @@ final class Joins {
       var inSync = new ArrayList<>(group.inSync());
       inSync.add(joiner);
       member.proposer.change(group, group.leader(), inSync, false, name + " has caught up");
-    } else if (host.now() - pledgedNanos > PLEDGE_LIFE) {
+    } else if (host.now() - pledgedNanos > Timing.PLEDGE_LIFE) {
       // Only a new epoch ends a pledge, because a proposal may still be on its way.
       member.proposer.change(group, group.leader(), group.inSync(), false, name + " cannot join");
     }

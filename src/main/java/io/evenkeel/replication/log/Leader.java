@@ -37,7 +37,6 @@ public final class Leader implements Leading {
   private record Waiter(
       long position, long sinceNanos, Receipt receipt, Consumer<Verdict> router) {}
 
-  private static final long REASSURE = 400 * Timing.MILLI;
 
   final Member member;
   private final CopyBudget copies;
@@ -245,12 +244,12 @@ public final class Leader implements Leading {
 
   /** Spares the routers from sending their parts again while an index is slow. */
   private void reassure() {
-    if (host.now() - reassuredNanos >= REASSURE) {
+    if (host.now() - reassuredNanos >= Timing.REASSURANCE) {
       reassuredNanos = host.now();
       waiters.stream()
           .takeWhile(
               each ->
-                  each.position <= log.committed() && reassuredNanos - each.sinceNanos >= REASSURE)
+                  each.position <= log.committed() && reassuredNanos - each.sinceNanos >= Timing.REASSURANCE)
           .forEach(each -> each.router.accept(new Verdict.Waiting(each.receipt.request())));
     }
   }

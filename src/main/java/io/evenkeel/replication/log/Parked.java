@@ -13,8 +13,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * again the moment that there may be room, which is far sooner than their routers could.
  */
 final class Parked {
-  /** A part goes back to its router before that would send it again unasked. */
-  private static final long LONGEST = 800 * Timing.MILLI;
 
   /** Notices the parts that are overdue, and whatever else has changed for them. */
   private static final Duration RETRY = Duration.ofMillis(50);
@@ -74,7 +72,7 @@ final class Parked {
     if (entry.waiter.tryAgain()) {
       return true;
     }
-    boolean overdue = loop.nowNanos() - entry.sinceNanos >= LONGEST;
+    boolean overdue = loop.nowNanos() - entry.sinceNanos >= Timing.LONGEST_PARKING;
     if (overdue) {
       entry.waiter.giveUp();
     }
