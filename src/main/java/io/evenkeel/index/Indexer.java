@@ -1,6 +1,5 @@
 package io.evenkeel.index;
 
-import io.evenkeel.index.shelf.Shelf;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Clock;
@@ -106,7 +105,7 @@ final class Indexer implements AutoCloseable {
     LockSupport.unpark(thread);
   }
 
-  /** Says that a search is starting, for which folds should make room. */
+  /** Says that a search is starting, which ends any rehearsal. */
   void searched() {
     parts.searchedAtNanos().set(clock.nowNanos());
   }
@@ -171,8 +170,7 @@ final class Indexer implements AutoCloseable {
       if (isFailing()) {
         LocalIndex.delete(parts.folder(), edition);
       }
-      var host = new Shelf.Host(this::isSearched, this::folded);
-      var index = new LocalIndex(parts.folder(), edition, parts.self(), host, clock);
+      var index = new LocalIndex(parts.folder(), edition, parts.self(), this::folded, clock);
       follower = new Follower(parts.self(), index, parts.records(), backlog);
       Path folder = LocalIndex.folderOf(parts.folder(), edition);
       var file = new CheckpointFile(folder, parts.clusterId(), parts.self());

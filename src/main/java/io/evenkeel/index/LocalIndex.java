@@ -40,16 +40,16 @@ final class LocalIndex implements AutoCloseable {
   private boolean changed = true;
 
   /** Opens the index's own folder within the server's. */
-  LocalIndex(Path serversFolder, Edition edition, int self, Shelf.Host host, Clock clock)
+  LocalIndex(Path serversFolder, Edition edition, int self, Runnable wake, Clock clock)
       throws IOException {
     this.edition = edition;
     this.self = self;
     this.clock = clock;
     Path folder = folderOf(serversFolder, edition);
-    served = new Shelf(folder.resolve("served"), FoldPolicy.of(true, self), host, clock.nowNanos());
+    served = new Shelf(folder.resolve("served"), FoldPolicy.of(true, self), wake, clock.nowNanos());
     try {
       standby =
-          new Shelf(folder.resolve("standby"), FoldPolicy.of(false, self), host, clock.nowNanos());
+          new Shelf(folder.resolve("standby"), FoldPolicy.of(false, self), wake, clock.nowNanos());
     } catch (IOException | RuntimeException e) {
       served.close();
       throw e;

@@ -1,6 +1,5 @@
 package io.evenkeel.index;
 
-import io.evenkeel.index.base.FoldPace;
 import io.evenkeel.runtime.Background;
 import java.time.Duration;
 import java.util.function.Supplier;
@@ -40,20 +39,19 @@ final class Patrol {
       damaged = false;
       return true;
     }
-    boolean urgent = suspect;
-    if (!running && nowNanos - startedNanos >= (urgent ? PERIOD_IF_SUSPECT : PERIOD).toNanos()) {
+    if (!running && nowNanos - startedNanos >= (suspect ? PERIOD_IF_SUSPECT : PERIOD).toNanos()) {
       running = true;
       suspect = false;
       startedNanos = nowNanos;
-      Background.threads("patrol").newThread(() -> run(new FoldPace(() -> !urgent))).start();
+      Background.threads("patrol").newThread(this::run).start();
     }
     return false;
   }
 
-  private void run(FoldPace pace) {
+  private void run() {
     Snapshot snapshot = snapshots.get();
     try {
-      damaged = !snapshot.isIntact(pace);
+      damaged = !snapshot.isIntact();
     } finally {
       snapshot.release();
       running = false;

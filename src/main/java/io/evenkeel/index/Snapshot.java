@@ -121,9 +121,9 @@ final class Snapshot {
   }
 
   /** Whether every file still has its checksum. */
-  boolean isIntact(FoldPace pace) {
+  boolean isIntact() {
     return segments.stream()
-        .allMatch(live -> !(live.segment() instanceof Base b) || b.isIntact(pace));
+        .allMatch(live -> !(live.segment() instanceof Base b) || b.isIntact(FoldPace.full()));
   }
 
   /** Adds a user, unless the snapshot is closed. */

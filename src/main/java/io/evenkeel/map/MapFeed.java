@@ -15,7 +15,7 @@ import java.util.function.ObjLongConsumer;
 /** The giving side of the map's spread: answers pulls, and pushes each version to its watchers. */
 public final class MapFeed {
   static final Duration WATCH_PERIOD = Duration.ofSeconds(1);
-  
+
   /** A watch outlasts two lost renewals. */
   private static final long WATCH_NANOS = WATCH_PERIOD.toNanos() * 7 / 2;
 

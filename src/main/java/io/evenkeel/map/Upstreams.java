@@ -2,7 +2,6 @@ package io.evenkeel.map;
 
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Loop;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Upstreams {
   private static final int ROOTS = 16;
   private static final int WATCHED = 2;
-  
+
   /** One lost answer to a watch is forgiven. */
   private static final long SILENCE_NANOS = MapFeed.WATCH_PERIOD.toNanos() * 5 / 2;
 

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.index.segment.Slots;
-import io.evenkeel.index.shelf.Shelf;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
 import java.io.IOException;
@@ -25,8 +24,8 @@ class FoldPriorityTest {
   @Test
   void onlyTheFoldOfAFullDeltaKeepsItsPriority() throws Exception {
     var store = new IndexedServer(folder, Sample.MAPPINGS);
-    var host = new Shelf.Host(() -> false, () -> foldedOn.add(Thread.currentThread().getName()));
-    try (var index = new LocalIndex(folder, new Edition(1, 0), 0, host, () -> nowNanos)) {
+    Runnable wake = () -> foldedOn.add(Thread.currentThread().getName());
+    try (var index = new LocalIndex(folder, new Edition(1, 0), 0, wake, () -> nowNanos)) {
       add(500, store, index);
       nowNanos += Duration.ofMinutes(1).toNanos();
       index.maintain();

@@ -15,7 +15,6 @@ import io.evenkeel.index.segment.Identity;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Selection;
 import io.evenkeel.index.segment.ShownSegment;
-import io.evenkeel.index.shelf.Shelf;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AnswerWriter;
@@ -124,8 +123,7 @@ public final class IndexBenchmark implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     corpus = new Corpus(1, (long) SERVERS * listings);
-    var host = new Shelf.Host(() -> false, () -> {});
-    try (var index = new LocalIndex(dir, new Edition(1, 0), 0, host, () -> clockNanos)) {
+    try (var index = new LocalIndex(dir, new Edition(1, 0), 0, () -> {}, () -> clockNanos)) {
       if (index.served().count() == 0) {
         load(index);
         return 0;

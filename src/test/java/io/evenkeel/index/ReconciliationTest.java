@@ -3,7 +3,6 @@ package io.evenkeel.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.index.shelf.Shelf;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.store.Change;
@@ -32,11 +31,7 @@ class ReconciliationTest {
     var store = new IndexedServer(folder, Sample.MAPPINGS);
     try (var follower =
         new Follower(
-            0,
-            new LocalIndex(
-                folder, new Edition(1, 0), 0, new Shelf.Host(() -> false, () -> {}), () -> 0),
-            store,
-            backlog)) {
+            0, new LocalIndex(folder, new Edition(1, 0), 0, () -> {}, () -> 0), store, backlog)) {
       for (int round = 0; round < 5; round++) {
         IntStream.range(0, IDS).forEach(_ -> write(store, random)); // The index misses these.
         IntStream.range(0, IndexedServer.GROUPS).forEach(backlog::reset);

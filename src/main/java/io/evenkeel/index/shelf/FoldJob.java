@@ -34,7 +34,7 @@ final class FoldJob {
           .register();
 
   private final List<LiveSegment> sources;
-  private final FoldPace pace;
+  private final FoldPace pace = new FoldPace();
   private final boolean urgent;
   private final CompletableFuture<Fold> result = new CompletableFuture<>();
 
@@ -43,10 +43,9 @@ final class FoldJob {
    *
    * @param urgent whether writes may come to wait for it, so that it must not give way
    */
-  FoldJob(List<LiveSegment> sources, Path file, FoldPace pace, boolean urgent, Runnable whenDone) {
+  FoldJob(List<LiveSegment> sources, Path file, boolean urgent, Runnable whenDone) {
     this.urgent = urgent;
     this.sources = List.copyOf(sources);
-    this.pace = pace;
     (urgent ? URGENT : BACKGROUND)
         .execute(
             () -> {

@@ -1,7 +1,6 @@
 package io.evenkeel.index.shelf;
 
 import io.evenkeel.index.base.Base;
-import io.evenkeel.index.base.FoldPace;
 import io.evenkeel.index.delta.Delta;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Postings;
@@ -16,7 +15,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -46,19 +44,9 @@ public final class Shelf implements AutoCloseable {
   /** With this many sealed deltas on the heap, the next waits. */
   private static final int MOST_SEALED = 2;
 
-  private static final int CROWD = 24;
-
-  /**
-   * What a shelf needs of its server.
-   *
-   * @param searched whether searches are running, for which folds should make room
-   * @param wake is run, on any thread, when {@link #maintain} has something to do
-   */
-  public record Host(BooleanSupplier searched, Runnable wake) {}
-
   private final BaseFolder folder;
   private final FoldPolicy policy;
-  private final Host host;
+  private final Runnable wake;
 
   /** The bases and the sealed deltas. */
   private final List<Held> sealed = new ArrayList<>();
@@ -76,16 +64,14 @@ public final class Shelf implements AutoCloseable {
   /** Whether the last delta was sealed because it was full, as when writes pour in. */
   private boolean pouring;
 
-  /** Whether the next delta is about to need the room of one that is being folded. */
-  private volatile boolean pressed;
-
-  /** Whether there are so many bases that folding them matters more than resting for searches. */
-  private volatile boolean crowded;
-
-  /** Opens the bases in a folder, with every slot live. */
-  public Shelf(Path path, FoldPolicy policy, Host host, long nowNanos) throws IOException {
+  /**
+   * Opens the bases in a folder, with every slot live.
+   *
+   * @param wake is run, on any thread, when {@link #maintain} has something to do
+   */
+  public Shelf(Path path, FoldPolicy policy, Runnable wake, long nowNanos) throws IOException {
     this.policy = policy;
-    this.host = host;
+    this.wake = wake;
     folder = new BaseFolder(path);
     folder.openAll().forEach(base -> sealed.add(new Held(LiveSegment.of(base))));
     sortSealed();
@@ -253,18 +239,13 @@ public final class Shelf implements AutoCloseable {
       int most = folds.isEmpty() && deltas.isEmpty() ? Segment.MAX_SLOTS : MOST_IN_SMALL_FOLD;
       List<LiveSegment> chosen = FoldPolicy.choose(deltas, bases, ratio, most);
       if (!chosen.isEmpty()) {
-        BooleanSupplier hurry = deltas.isEmpty() ? () -> crowded : () -> pressed;
-        var pace = new FoldPace(() -> !hurry.getAsBoolean() && host.searched.getAsBoolean());
-        folds.add(new FoldJob(chosen, folder.newFile(), pace, urgent, host.wake));
+        folds.add(new FoldJob(chosen, folder.newFile(), urgent, wake));
       }
     }
-    pressed = isBehind() || delta.fullness() > 0.8;
-    crowded = sealed.size() >= CROWD;
     return deltas.size() + bases.size() < idle.size();
   }
 
   private void finish(FoldJob fold) throws IOException {
-    pressed = true;
     folds.remove(fold);
     LiveSegment folded =
         fold.finish(

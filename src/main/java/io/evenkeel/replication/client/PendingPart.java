@@ -99,7 +99,9 @@ final class PendingPart {
     // Time spent waiting for a busy leader is no part of a failover.
     long leaderless = Math.min(unheardFor(nowNanos), nowNanos - busyNanos);
     return obstacle.isIndexChange()
-        || (obstacle == Obstacle.UNEVEN && declinedLast && nowNanos - startedNanos > Timing.BALANCE_WAIT)
+        || (obstacle == Obstacle.UNEVEN
+            && declinedLast
+            && nowNanos - startedNanos > Timing.BALANCE_WAIT)
         || (hopeless && !isBusy() && leaderless > Timing.REFUSAL)
         || unheardFor(nowNanos) > Timing.WRITE_DEADLINE
         || nowNanos - startedNanos > Timing.LONGEST_WRITE;

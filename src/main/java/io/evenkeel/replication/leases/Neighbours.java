@@ -27,7 +27,6 @@ import org.slf4j.LoggerFactory;
 public final class Neighbours {
   private static final Logger LOG = LoggerFactory.getLogger(Neighbours.class);
 
-
   private final Replica self;
   private final Clock clock;
   private final Patience patience;

@@ -65,7 +65,8 @@ public final class Admissions {
   private void consider(Address from, WriteAttempt attempt) {
     host.parts.maps().heard(from, attempt.mapVersion());
     boolean remembered =
-        attempt.boot() == host.self.bootId() && host.now() - attempt.expiresNanos() < Timing.ATTEMPT_MEMORY;
+        attempt.boot() == host.self.bootId()
+            && host.now() - attempt.expiresNanos() < Timing.ATTEMPT_MEMORY;
     if (attempt.parts().isEmpty() || !remembered) {
       reply(from, attempt.attempt(), List.of());
     } else if (expiries.putIfAbsent(attempt.attempt(), attempt.expiresNanos()) == null) {
@@ -192,7 +193,8 @@ public final class Admissions {
   }
 
   public void tick() {
-    while (!expiries.isEmpty() && host.now() - expiries.firstEntry().getValue() > Timing.ATTEMPT_MEMORY) {
+    while (!expiries.isEmpty()
+        && host.now() - expiries.firstEntry().getValue() > Timing.ATTEMPT_MEMORY) {
       expiries.pollFirstEntry();
     }
   }

@@ -22,7 +22,6 @@ import java.util.Set;
 final class Joins {
   private static final long LONGEST_PAUSE = 30 * Timing.SECOND;
 
-
   private record Goal(long position, long setNanos) {}
 
   private record Try(long nanos, long pauseNanos) {}

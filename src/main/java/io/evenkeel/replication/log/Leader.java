@@ -37,7 +37,6 @@ public final class Leader implements Leading {
   private record Waiter(
       long position, long sinceNanos, Receipt receipt, Consumer<Verdict> router) {}
 
-
   final Member member;
   private final CopyBudget copies;
   private final Host host;
@@ -249,7 +248,8 @@ public final class Leader implements Leading {
       waiters.stream()
           .takeWhile(
               each ->
-                  each.position <= log.committed() && reassuredNanos - each.sinceNanos >= Timing.REASSURANCE)
+                  each.position <= log.committed()
+                      && reassuredNanos - each.sinceNanos >= Timing.REASSURANCE)
           .forEach(each -> each.router.accept(new Verdict.Waiting(each.receipt.request())));
     }
   }
