@@ -70,14 +70,14 @@ final class Admitter implements Placer {
     KnownListings known = moves.known(write.group());
     Intent intent = intents.takeGranted(write.step(), write.candidates());
     if (intent == null) {
-      boolean firstTry = !intents.hasWaited(write.step());
-      intent = intend(write, write.step(), known, firstTry);
+
+      intent = intend(write, write.step(), known);
       if (intent == null) {
         learn(write, index);
         return WAIT;
       }
       if (!intent.claims().isEmpty()) {
-        intents.ask(write.group(), withFollowing(intent, write, known, firstTry));
+        intents.ask(write.group(), withFollowing(intent, write, known));
         return WAIT;
       }
     }
@@ -93,11 +93,10 @@ final class Admitter implements Placer {
     return owner.server();
   }
 
-  private List<Intent> withFollowing(
-      Intent first, Write write, KnownListings known, boolean firstTry) {
+  private List<Intent> withFollowing(Intent first, Write write, KnownListings known) {
     var all = new ArrayList<>(List.of(first));
     for (Step step : write.preview().apply(intents.window(write.group()) - 1)) {
-      Intent next = intents.has(step) ? null : intend(write, step, known, firstTry);
+      Intent next = intents.has(step) ? null : intend(write, step, known);
       if (next == null) {
         break;
       }
@@ -107,7 +106,7 @@ final class Admitter implements Placer {
   }
 
   /** Returns null if the words of the listing that it replaces are not known. */
-  private @Nullable Intent intend(Write write, Step step, KnownListings known, boolean firstTry) {
+  private @Nullable Intent intend(Write write, Step step, KnownListings known) {
     WordChange change = changeOf(step, known);
     if (change == null) {
       return null;
@@ -118,9 +117,8 @@ final class Admitter implements Placer {
     Map<Integer, Claim> claims =
         change.claims(owner, desk.hasPassed(write.group(), owner.generation()));
     claims.keySet().removeIf(server -> !loads.binds(server));
-    if (firstTry) {
-      loads.note(change);
-    }
+    // A write that keeps being refused looks like a burst, which hastens the moves for its words.
+    loads.note(change);
     return new Intent(
         step, owner.server(), claims, loads.charge(write.group(), owner.server(), change));
   }

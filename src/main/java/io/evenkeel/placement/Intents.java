@@ -22,9 +22,6 @@ final class Intents {
   /** A grant that its write has not come back for by then is given up. */
   private static final Duration LEASE = Duration.ofSeconds(1);
 
-  /** Claims that follow a refused one are wasted, so a group asks for fewer after a refusal. */
-  private static final int LEAST_WINDOW = 8;
-
   private static final int MOST_WINDOW = 512;
 
   /** All that a write's claims depend on. Whatever else changes, its grant still holds. */
@@ -78,7 +75,11 @@ final class Intents {
     retry.run();
   }
 
-  /** For how many of a request's writes the group should ask at once. */
+  /**
+   * For how many of a request's writes the group should ask at once. Claims that follow a refused
+   * one are given back, and meanwhile keep room from others. So after a refusal it asks for only
+   * one more than it got, and after a success for twice as many.
+   */
   synchronized int window(int group) {
     return windows.getOrDefault(group, MOST_WINDOW);
   }
@@ -90,10 +91,6 @@ final class Intents {
   synchronized boolean isAsking(Step step) {
     Held found = held.get(Key.of(step));
     return found != null && !found.granted;
-  }
-
-  boolean hasWaited(Step step) {
-    return waits.isWaiting(step.idHash());
   }
 
   /** The write's intent if its grant still holds, after which it must be logged. */
@@ -143,8 +140,10 @@ final class Intents {
     if (!granted.isEmpty()) {
       loop.schedule(LEASE, () -> giveUp(granted));
     }
-    if (granted.size() < asked.size() ? asked.size() > 1 : asked.size() >= window(group)) {
-      windows.put(group, Math.clamp(2L * granted.size(), LEAST_WINDOW, MOST_WINDOW));
+    if (granted.size() < asked.size()) {
+      windows.put(group, granted.size() + 1);
+    } else if (asked.size() >= window(group)) {
+      windows.put(group, Math.min(2 * asked.size(), MOST_WINDOW));
     }
   }
 

@@ -59,10 +59,6 @@ final class Waits {
     hurry.run();
   }
 
-  synchronized boolean isWaiting(long idHash) {
-    return waiting.containsKey(idHash);
-  }
-
   synchronized void admitted(long idHash) {
     if (!waiting.isEmpty()) {
       waiting.remove(idHash);

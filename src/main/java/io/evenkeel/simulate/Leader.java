@@ -1,5 +1,6 @@
 package io.evenkeel.simulate;
 
+import com.carrotsearch.hppc.LongArrayList;
 import io.evenkeel.placement.limits.Claim;
 import io.evenkeel.placement.limits.Ledger;
 import io.evenkeel.placement.moves.Planner;
@@ -12,6 +13,8 @@ import io.evenkeel.placement.steering.News;
 import io.evenkeel.placement.steering.Sketch;
 import io.evenkeel.store.Owner;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -41,16 +44,6 @@ final class Leader {
       boolean pressed,
       boolean sketches) {}
 
-  /** What the next census will hear from a run of leaders, as if they were one subtree. */
-  static final class Notes {
-    private final FrequentLongsSketch written = Sketch.open();
-    private long writes;
-
-    News news() {
-      return new News(0, writes, Sketch.of(written), List.of());
-    }
-  }
-
   /** A group that it leads. */
   record Duty(GroupRun group, Roster roster) {}
 
@@ -70,7 +63,8 @@ final class Leader {
   private final SplittableRandom random;
   private final Map<Integer, Planner<GroupRun.Entry>> planners = new HashMap<>();
   private List<Integer> watched = List.of();
-  private Notes notes = new Notes();
+  private final LongArrayList unsteeredWritten = new LongArrayList();
+  private long writesSinceNews;
 
   Leader(int id, World world, List<Ledger> ledgers, Method method, SplittableRandom random) {
     this.world = world;
@@ -87,9 +81,29 @@ final class Leader {
     loads.watch(servers, upServers, healthy && method == Method.EVENKEEL);
   }
 
-  /** Decides a round's writes. With claims, leaders must take turns at this. */
-  void write(Briefing briefing, Notes shared) {
-    notes = shared;
+  /** The servers whose ledgers it may use. */
+  BitSet servers() {
+    var servers = new BitSet();
+    watched.forEach(servers::set);
+    duties.forEach(duty -> duty.roster().servers().forEach(servers::set));
+    return servers;
+  }
+
+  /** Takes what the next census will hear from these leaders, as if they were one subtree. */
+  static News takeNews(List<Leader> subtree) {
+    FrequentLongsSketch written = Sketch.open();
+    long writes = 0;
+    for (Leader leader : subtree) {
+      Arrays.stream(leader.unsteeredWritten.toArray()).forEach(written::update);
+      writes += leader.writesSinceNews;
+      leader.unsteeredWritten.elementsCount = 0;
+      leader.writesSinceNews = 0;
+    }
+    return new News(0, writes, Sketch.of(written), List.of());
+  }
+
+  /** Decides a round's writes. Leaders must take turns at this. */
+  void write(Briefing briefing) {
     // As on a real server, the group that has gone longest without a write is tried first.
     duties.sort(Comparator.comparingLong(duty -> duty.group().wroteAtNanos));
     duties.forEach(duty -> write(duty.group(), duty.roster().sortedCandidates(), briefing));
@@ -180,7 +194,7 @@ final class Leader {
       group.waiting.removeFirst();
       written++;
       group.wroteAtNanos = briefing.nowNanos();
-      notes.writes += write.verb == Write.Verb.DELETE ? 0 : 1;
+      writesSinceNews += write.verb == Write.Verb.DELETE ? 0 : 1;
     }
   }
 
@@ -294,7 +308,7 @@ final class Leader {
     for (int i = 0; briefing.sketches() && i < ranks.length; i++) {
       long word = Texts.hashOf(ranks[i]);
       if (briefing.means().words().slotOf(word) < 0) {
-        notes.written.update(word);
+        unsteeredWritten.add(word);
       }
     }
   }

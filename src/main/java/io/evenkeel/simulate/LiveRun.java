@@ -63,6 +63,12 @@ final class LiveRun implements AutoCloseable {
     return seconds() - lastMoveSeconds;
   }
 
+  /** Whether the last look counted every server, and found the promise kept. */
+  boolean isLevel() {
+    return balance.path("missing").isEmpty()
+        && balance.at("/worst/ratio").asDouble() <= Outcome.PROMISE;
+  }
+
   void every(Duration period, Runnable task) {
     timers.scheduleAtFixedRate(task, 0, period.toNanos(), TimeUnit.NANOSECONDS);
   }

@@ -23,13 +23,14 @@ enum LiveScenario {
   RISING_BY_EDITS,
   HOLLOWING,
   EXPIRY,
-  /** This and the next four are described in {@link Upheavals}. */
+  /** This and the next six are described in {@link Upheavals}. */
   EMPLOYER,
   PURGE,
   LOPSIDED_WORD,
   LOPSIDED_PURGE,
   CITY,
-
+  RESTART,
+  GROWTH,
   /** Times searches for a word of which one server was given twice its share. */
   HOT_WORD,
 
@@ -38,6 +39,9 @@ enum LiveScenario {
 
   /** Drains the newest fifth of the servers, which undoes adding a quarter. */
   DRAIN;
+
+  /** Tells whoever is to kill or add servers that it is time. */
+  static final String CUE = "The cluster may change now.";
 
   private static final int LOAD_BULK = 500;
   private static final int LOAD_CONNECTIONS = 32;
@@ -101,6 +105,12 @@ enum LiveScenario {
       }
       case CITY -> {
         return new Upheavals(run, setting).city();
+      }
+      case RESTART -> {
+        return new Upheavals(run, setting).restart();
+      }
+      case GROWTH -> {
+        return new Upheavals(run, setting).growth();
       }
       case HOT_WORD -> {
         return HotWord.play(run, setting);
@@ -184,7 +194,7 @@ enum LiveScenario {
     run.searches.startAgain();
     run.watchFor(STEADY_SECONDS);
     String usual = run.searches.startAgain();
-    run.log("The cluster may change now.");
+    run.log(CUE);
     for (String server : setting.servers().reversed().subList(0, toDrain)) {
       run.cluster
           .client()

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -37,7 +38,7 @@ final class Simulation {
 
   private static final int REVISED_EVERY_TICKS = 5;
 
-  /** Leaders work in this many runs, in parallel. Each run fills one sketch. */
+  /** The census hears of risers from this many sketches. */
   private static final int SUBTREES = 24;
 
   /** The list is revised at most this often, and so are rounds in a large cluster. */
@@ -69,6 +70,7 @@ final class Simulation {
   private News news = News.NONE;
   private int tick;
   private int rounds;
+  private Turns turns = new Turns(List.of());
   private long busyUntilNanos;
   private int tracked;
   private int risingSteeredAt = -1;
@@ -136,6 +138,7 @@ final class Simulation {
         world.counts()::listingsOn, truth.mean(Texts.EVERY), ratios.getLast(), tick * TICK_NANOS);
     ratios.add(0.0);
     assignDuties();
+    turns = new Turns(leaders);
     enqueue(traffic);
     long now = tick * TICK_NANOS;
     long end = ++tick * TICK_NANOS;
@@ -151,7 +154,7 @@ final class Simulation {
       }
       long landedAt = now;
       groups.parallelStream().forEach(group -> group.advanceTo(landedAt));
-      groups.forEach(GroupRun::tellLedgers);
+      turns.take(0, leader -> leader.duties.forEach(duty -> duty.group().tellLedgers()));
       truth = world.counts().tally(membership.up());
       observe();
     }
@@ -274,24 +277,15 @@ final class Simulation {
     if (method != Method.HASHING) {
       leaders.parallelStream().forEach(leader -> leader.listen(briefing));
     }
-    // Claims are answered in the order in which they are made, which a seed must decide.
-    IntStream runs = IntStream.range(0, SUBTREES).map(run -> (run + rounds) % SUBTREES);
-    List<News> parts =
-        (ledgers.isEmpty() ? runs.parallel() : runs)
-            .mapToObj(first -> write(briefing, first))
-            .toList();
-    news = parts.stream().reduce(news, News::merge);
+    turns.take(rounds, leader -> leader.write(briefing));
     leaders.parallelStream().forEach(leader -> leader.planMoves(briefing));
-    leaders.forEach(leader -> leader.startMoves(briefing));
-    rounds++;
-  }
-
-  private News write(Leader.Briefing briefing, int first) {
-    var notes = new Leader.Notes();
-    for (int server = first; server < leaders.size(); server += SUBTREES) {
-      leaders.get(server).write(briefing, notes);
-    }
-    return notes.news();
+    turns.take(rounds++, leader -> leader.startMoves(briefing));
+    var subtrees =
+        leaders.stream()
+            .gather(Gatherers.windowFixed(Math.ceilDiv(leaders.size(), SUBTREES)))
+            .toList();
+    news =
+        subtrees.parallelStream().map(Leader::takeNews).toList().stream().reduce(news, News::merge);
   }
 
   /** Sums the run up. */

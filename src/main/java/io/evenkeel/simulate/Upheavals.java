@@ -23,6 +23,8 @@ final class Upheavals {
 
   private final LiveRun run;
   private final LiveScenario.Setting setting;
+  private final int employer =
+      Texts.FIRST_TEMPLATE + ThreadLocalRandom.current().nextInt(1_000_000);
 
   Upheavals(LiveRun run, LiveScenario.Setting setting) {
     this.run = run;
@@ -33,16 +35,57 @@ final class Upheavals {
 
   /** Adds a twelfth more listings that are near-copies of one text, and deletes them by query. */
   String employer() {
-    int kind = Texts.FIRST_TEMPLATE + ThreadLocalRandom.current().nextInt(1_000_000);
-    String added =
-        timed(
-            () -> {
-              for (long left = setting.listings() / 12; left > 0; left -= BULK) {
-                run.writes.addAll((int) Math.min(left, BULK), kind);
-              }
-              return "added";
-            });
-    return added + ", " + timed(() -> deleteByQuery(term("employer", LiveListings.employer(kind))));
+    return addEmployer() + ", " + deleteEmployer();
+  }
+
+  /** The same, but it deletes them once someone has stopped a server, and waits for its return. */
+  String restart() {
+    addEmployer();
+    run.log(LiveScenario.CUE);
+    run.watchUntil(() -> !isInSync());
+    String deleted = deleteEmployer();
+    run.watchUntil(this::isInSync);
+    return deleted + ", " + untilLevel() + " of its return";
+  }
+
+  /** Waits for someone to add servers, and for them to fill. */
+  String growth() {
+    run.log(LiveScenario.CUE);
+    run.watchUntil(
+        () -> !LiveCluster.servers(run.cluster.status(), "up").equals(setting.servers()));
+    double start = run.seconds();
+    run.watchFor(CALM_SECONDS);
+    run.watchUntil(() -> run.cluster.status().path("health").asText().equals("green"));
+    return String.format(Locale.ROOT, "green in %.1f s, and ", run.seconds() - start)
+        + untilLevel();
+  }
+
+  private boolean isInSync() {
+    JsonNode groups = run.cluster.status().path("groups");
+    return groups.path("whole").equals(groups.path("total"));
+  }
+
+  private String untilLevel() {
+    double start = run.seconds();
+    run.watchFor(0.01);
+    run.watchUntil(run::isLevel);
+    String level = String.format(Locale.ROOT, "level within %.1f s", run.seconds() - start);
+    run.watchFor(CALM_SECONDS);
+    return level;
+  }
+
+  private String addEmployer() {
+    return timed(
+        () -> {
+          for (long left = setting.listings() / 12; left > 0; left -= BULK) {
+            run.writes.addAll((int) Math.min(left, BULK), employer);
+          }
+          return "added";
+        });
+  }
+
+  private String deleteEmployer() {
+    return timed(() -> deleteByQuery(term("employer", LiveListings.employer(employer))));
   }
 
   /** Deletes 30% of the listings by query, from the oldest half. */

@@ -131,12 +131,14 @@ public final class CensusTaker {
     return Publications.gap(maps.current().servers().size());
   }
 
+  private Duration untilGapEnds() {
+    return Duration.ofNanos(Math.max(0, countedAtNanos + leastGap().toNanos() - loop.nowNanos()));
+  }
+
   private void hurried() {
     if (!hurried && next != null) {
       next.cancel();
-      Duration sinceCount = Duration.ofNanos(loop.nowNanos() - countedAtNanos);
-      Duration left = leastGap().minus(sinceCount);
-      next = loop.schedule(left.isNegative() ? Duration.ZERO : left, this::take);
+      next = loop.schedule(untilGapEnds(), this::take);
     }
     hurried = true;
   }
@@ -162,7 +164,7 @@ public final class CensusTaker {
               if (failure != null) {
                 LOG.warn("A census failed", failure);
               }
-              next = loop.schedule(hurried ? leastGap() : PERIOD, this::take);
+              next = loop.schedule(hurried ? untilGapEnds() : PERIOD, this::take);
             },
             loop);
   }

@@ -41,6 +41,9 @@ public final class Relief {
   /** The most of the gap between two servers that all leaders together close at once. */
   private static final float CLOSED_AT_ONCE = 1 / 3f;
 
+  /** The same for a word that waiting writes are about to add again. */
+  private static final float CLOSED_IN_BURST = 3 / 4f;
+
   /** A batch relieves hot words with this many moves, or one for so many of a server's listings. */
   private static final int LEAST_BATCH = 16;
 
@@ -169,12 +172,18 @@ public final class Relief {
       // The moves for a burst are decided with its writes, before any report shows them.
       boolean bursting = loads.isBursting(slot);
       float over = view.counts[slot] + (bursting ? view.gains[slot] : 0) - hot;
-      if (over > 0 && want(source, slot, bursting ? Float.MAX_VALUE : over)) {
+      if (over > 0
+          && want(
+              source,
+              slot,
+              bursting
+                  ? CLOSED_IN_BURST * gap(view, slot)
+                  : Math.min(CLOSED_AT_ONCE * gap(view, slot), over))) {
         source.filter()[cellOf(words[slot])] |= 1L << words[slot];
       }
     }
     if (gap(view, TOTAL) > UNEVEN * levels.mean[TOTAL] + 2 * RAREST_EXCESS) {
-      want(source, TOTAL, levellingLeft > 0 ? Float.MAX_VALUE : 0);
+      want(source, TOTAL, levellingLeft > 0 ? CLOSED_AT_ONCE * gap(view, TOTAL) : 0);
       allLevel = false;
     }
     if (!source.wanted().isEmpty()) {
@@ -182,11 +191,12 @@ public final class Relief {
     }
   }
 
-  /** Notes this leader's part of the work on a word, and says whether it has any. */
-  private boolean want(Source source, int slot, float most) {
+  /**
+   * Notes this leader's part of moving so many listings with a word, and says whether it has any.
+   */
+  private boolean want(Source source, int slot, float listings) {
     View view = source.view();
-    float gap = gap(view, slot);
-    int byAll = gap < 2 ? 0 : (int) Math.ceil(Math.min(CLOSED_AT_ONCE * gap, most));
+    int byAll = gap(view, slot) < 2 ? 0 : (int) Math.ceil(listings);
     allLevel &= byAll == 0;
     long word = loads.means().words().hashes()[slot];
     int place = Math.floorMod(view.seat + (word >> 1) + turn, view.leaders);
