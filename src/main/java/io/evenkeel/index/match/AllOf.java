@@ -1,11 +1,9 @@
 package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.Slots;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
 
 /** The slots that match every clause. Each is asked only about what the cheaper ones left. */
+@SuppressWarnings("ReferenceEquality") // Identity is what is meant.
 final class AllOf extends Clause {
   private final Clause[] required;
 
@@ -14,34 +12,44 @@ final class AllOf extends Clause {
     this.required = required;
   }
 
-  static Clause of(Clause first, Clause second) {
-    return of(List.of(first, second));
-  }
-
-  /** Its scores mean nothing. */
-  static Clause of(List<Clause> clauses) {
-    List<Clause> flat = new ArrayList<>();
-    for (int i = 0; i < clauses.size(); i++) {
-      clauses.get(i).addRequired(flat);
-    }
-    if (flat.size() <= 1) {
-      return flat.isEmpty() ? ALL : flat.getFirst();
-    }
-    var required = new Clause[flat.size()];
-    for (int i = 0; i < required.length; i++) {
-      Clause clause = flat.get(i);
-      if (clause.equals(NONE)) {
+  /** Its scores mean nothing. The clauses that these require are ordered together. */
+  static Clause of(Clause... clauses) {
+    int count = 0;
+    Clause only = ALL;
+    for (Clause clause : clauses) {
+      Clause matcher = clause.matcher;
+      if (matcher == NONE) {
         return NONE;
+      } else if (matcher != ALL) {
+        count += matcher instanceof AllOf all ? all.required.length : 1;
+        only = only == ALL ? matcher : NONE;
       }
-      int at = i;
-      for (; at > 0 && required[at - 1].cost > clause.cost; at--) {
-        required[at] = required[at - 1];
+    }
+    if (only != NONE) {
+      return only;
+    }
+    var required = new Clause[count];
+    count = 0;
+    for (Clause clause : clauses) {
+      if (clause.matcher instanceof AllOf all) {
+        for (Clause part : all.required) {
+          insert(part, required, count++);
+        }
+      } else if (clause.matcher != ALL) {
+        insert(clause.matcher, required, count++);
       }
-      required[at] = clause;
     }
     float dearest = required[required.length - 1].cost;
     float cost = dearest < READS_SOME_VALUES ? required[0].cost : dearest;
     return new AllOf(required, cost);
+  }
+
+  private static void insert(Clause clause, Clause[] byCost, int count) {
+    int at = count;
+    for (; at > 0 && byCost[at - 1].cost > clause.cost; at--) {
+      byCost[at] = byCost[at - 1];
+    }
+    byCost[at] = clause;
   }
 
   @Override
@@ -50,10 +58,5 @@ final class AllOf extends Clause {
     for (int i = 1; i < required.length && !out.isEmpty(); i++) {
       required[i].match(out, out);
     }
-  }
-
-  @Override
-  void addRequired(List<Clause> all) {
-    Collections.addAll(all, required);
   }
 }

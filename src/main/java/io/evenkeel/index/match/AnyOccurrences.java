@@ -1,7 +1,6 @@
 package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.Postings;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +12,10 @@ record AnyOccurrences(AnyOf any, List<Counted> choices, Scratch scratch) impleme
     if (choices.size() <= 1) {
       return choices.isEmpty() ? null : choices.getFirst();
     }
-    List<Clause> matchers = new ArrayList<>();
-    choices.forEach(choice -> matchers.add(choice.matcher()));
+    var matchers = new Clause[choices.size()];
+    for (int i = 0; i < matchers.length; i++) {
+      matchers[i] = choices.get(i).matcher();
+    }
     AnyOf any = AnyOf.of(matchers, 1, scored, scratch);
     return new Counted(any, new AnyOccurrences(any, choices, scratch));
   }

@@ -1,7 +1,6 @@
 package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.Slots;
-import java.util.List;
 
 /** The slots that match at least some number of choices. */
 final class AnyOf extends Clause {
@@ -26,17 +25,15 @@ final class AnyOf extends Clause {
    *
    * @param remembers whether to keep what each choice matched, which scoring needs
    */
-  static AnyOf of(List<Clause> choices, int minimum, boolean remembers, Scratch scratch) {
-    var all = new Clause[choices.size()];
+  static AnyOf of(Clause[] choices, int minimum, boolean remembers, Scratch scratch) {
     float part = 0;
     float dearest = minimum == 0 ? LAST : 0;
-    for (int i = 0; i < all.length; i++) {
-      all[i] = choices.get(i);
-      part += all[i].cost;
-      dearest = Math.max(dearest, all[i].cost);
+    for (Clause choice : choices) {
+      part += choice.cost;
+      dearest = Math.max(dearest, choice.cost);
     }
     float cost = Math.max(dearest, Math.min(part, READS_SOME_VALUES));
-    return new AnyOf(all, minimum, remembers, cost, scratch);
+    return new AnyOf(choices, minimum, remembers, cost, scratch);
   }
 
   private Slots[] take(int count) {
@@ -61,7 +58,7 @@ final class AnyOf extends Clause {
     Slots carried = scratch.sets.take();
     for (int i = 0; i < choices.length; i++) {
       Slots found = matched.length > 0 ? matched[i] : spare;
-      choices[i].match(in, found);
+      choices[i].matcher.match(in, found);
       scratch.budget.spend(minimum + Long.bitCount(in.runs));
       for (int level = Math.min(i, minimum - 1); level > 0; level--) {
         carried.setAnd(found, tallies[level - 1]);
@@ -77,7 +74,7 @@ final class AnyOf extends Clause {
 
   private void matchRemembered(Slots in, Slots out) {
     for (int i = 0; i < choices.length; i++) {
-      choices[i].match(in, matched[i]);
+      choices[i].matcher.match(in, matched[i]);
       scratch.budget.spend(Long.bitCount(in.runs));
     }
     out.set(minimum == 0 ? in : matched[choices.length - 1]);

@@ -2,7 +2,6 @@ package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.Slots;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Scores a choice among clauses: the best score, plus some part of the others. That part is the tie
@@ -23,11 +22,11 @@ final class Best extends Scoring {
   }
 
   /** Puts the choices in order, from the highest ceiling down. */
-  static Clause of(List<Clause> choices, int minimum, float part, Scratch scratch) {
-    choices.sort((a, b) -> Float.compare(b.ceiling, a.ceiling));
+  static Clause of(Clause[] choices, int minimum, float part, Scratch scratch) {
+    Arrays.sort(choices, (a, b) -> Float.compare(b.ceiling, a.ceiling));
     float allCeilings = 0;
-    for (int i = 0; i < choices.size(); i++) {
-      allCeilings += choices.get(i).ceiling * Sum.SLACK;
+    for (Clause choice : choices) {
+      allCeilings += choice.ceiling * Sum.SLACK;
     }
     return new Best(AnyOf.of(choices, minimum, true, scratch), part, allCeilings, scratch);
   }

@@ -2,7 +2,6 @@ package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.Slots;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * A query, bound to one segment. It is asked once to match, and then perhaps to score some of its
@@ -28,9 +27,6 @@ public abstract class Clause {
         public void match(Slots in, Slots out) {
           out.set(in);
         }
-
-        @Override
-        void addRequired(List<Clause> required) {}
       };
 
   static final Clause NONE =
@@ -47,9 +43,19 @@ public abstract class Clause {
   /** Clauses that must all match are asked from the cheapest up. */
   final float cost;
 
+  /** The clause that does its matching: itself, unless it only adds scores to another. */
+  final Clause matcher;
+
   Clause(float cost, float ceiling) {
     this.cost = cost;
     this.ceiling = ceiling;
+    matcher = this;
+  }
+
+  Clause(Clause matching, float ceiling) {
+    this.ceiling = ceiling;
+    cost = matching.cost;
+    matcher = matching.matcher;
   }
 
   /** Sets {@code out}, which may be {@code in}, to the slots of {@code in} that match. */
@@ -70,10 +76,5 @@ public abstract class Clause {
     if (ceiling < target) {
       slots.clear();
     }
-  }
-
-  /** Adds clauses that together match what this does, so that a conjunction can order them. */
-  void addRequired(List<Clause> required) {
-    required.add(this);
   }
 }

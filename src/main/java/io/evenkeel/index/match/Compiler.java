@@ -21,6 +21,8 @@ public final class Compiler {
   /** A longer list of terms is first gathered into one bitmap, by Lucene. */
   private static final int MOST_LISTED_TERMS = 64;
 
+  private static final Clause[] NO_CLAUSES = {};
+
   private final Scratch scratch;
   private @Nullable LuceneLeaves lucene;
   private Node.@Nullable Distance lastDistance;
@@ -88,9 +90,9 @@ public final class Compiler {
     if (field == null) {
       return Clause.NONE;
     }
-    List<Counted> terms = new ArrayList<>();
-    for (String text : texts) {
-      PostingsClause term = postings(field, text, in);
+    List<Counted> terms = new ArrayList<>(texts.size());
+    for (int i = 0; i < texts.size(); i++) {
+      PostingsClause term = postings(field, texts.get(i), in);
       if (term != null) {
         terms.add(new Counted(term, term));
       }
@@ -145,57 +147,61 @@ public final class Compiler {
 
   /** As in Lucene, the score is the sum of the must clauses plus the sum of the should clauses. */
   private Clause bool(Node.Bool bool, Segment in, boolean scored) {
-    List<Clause> required = new ArrayList<>();
-    if (!addAll(bool.filter(), in, false, required)) {
+    // Words come first, since one that the segment lacks settles the matter.
+    Clause[] musts = all(bool.must(), in, scored);
+    Clause[] filters = musts == null ? null : all(bool.filter(), in, false);
+    if (musts == null || filters == null) {
       return Clause.NONE;
-    }
-    int filters = required.size();
-    if (!addAll(bool.must(), in, scored, required)) {
-      return Clause.NONE;
-    }
-    List<Clause> musts = List.copyOf(required.subList(filters, required.size()));
-    for (Node excluded : bool.mustNot()) {
-      required.add(Not.of(compile(excluded, in, false), scratch));
     }
     Clause should = any(bool.should(), bool.minimumShould(), 1, in, scored);
-    required.add(should);
+    int others = musts.length + filters.length;
+    if (others == 0 && bool.mustNot().isEmpty()) {
+      return should;
+    }
+    var required = Arrays.copyOf(musts, others + bool.mustNot().size() + 1);
+    System.arraycopy(filters, 0, required, musts.length, filters.length);
+    for (int i = 0; i < bool.mustNot().size(); i++) {
+      required[others + i] = Not.of(compile(bool.mustNot().get(i), in, false), scratch);
+    }
+    required[required.length - 1] = should;
     Clause matcher = AllOf.of(required);
     if (!scored) {
       return matcher;
     }
     return Sum.of(
         matcher,
-        should == Clause.ALL ? musts : List.of(Sum.of(Clause.ALL, musts, scratch), should),
+        should == Clause.ALL ? musts : new Clause[] {Sum.of(Clause.ALL, musts, scratch), should},
         scratch);
   }
 
-  /** Returns false as soon as one matches nothing. */
-  private boolean addAll(List<Node> nodes, Segment in, boolean scored, List<Clause> out) {
-    for (int i = 0; i < nodes.size(); i++) {
-      out.add(compile(nodes.get(i), in, scored));
-      if (out.getLast() == Clause.NONE) {
-        return false;
+  /** Returns null as soon as one matches nothing. */
+  private Clause @Nullable [] all(List<Node> nodes, Segment in, boolean scored) {
+    Clause[] clauses = nodes.isEmpty() ? NO_CLAUSES : new Clause[nodes.size()];
+    for (int i = 0; i < clauses.length; i++) {
+      clauses[i] = compile(nodes.get(i), in, scored);
+      if (clauses[i] == Clause.NONE) {
+        return null;
       }
     }
-    return true;
+    return clauses;
   }
 
   private Clause any(List<Node> nodes, int minimum, float part, Segment in, boolean scored) {
     if (minimum == 0 && (nodes.isEmpty() || !scored)) {
       return Clause.ALL;
     }
-    List<Clause> choices = new ArrayList<>(nodes.size());
-    for (int i = 0; i < nodes.size(); i++) {
-      Clause choice = compile(nodes.get(i), in, scored);
-      if (choice != Clause.NONE) {
-        choices.add(choice);
-      }
+    var found = new Clause[nodes.size()];
+    int count = 0;
+    for (int i = 0; i < found.length; i++) {
+      found[count] = compile(nodes.get(i), in, scored);
+      count += found[count] == Clause.NONE ? 0 : 1;
     }
-    if (choices.size() < Math.max(1, minimum)) {
+    if (count < Math.max(1, minimum)) {
       return minimum == 0 ? Clause.ALL : Clause.NONE;
-    } else if (choices.size() == 1 && minimum == 1) {
-      return choices.getFirst();
+    } else if (count == 1 && minimum == 1) {
+      return found[0];
     }
+    Clause[] choices = count == found.length ? found : Arrays.copyOf(found, count);
     return scored
         ? Best.of(choices, minimum, part, scratch)
         : AnyOf.of(choices, minimum, false, scratch);
@@ -221,7 +227,9 @@ public final class Compiler {
   private Clause anyNumber(NumberField field, List<Long> values, Segment in) {
     if (field.bins() != null && values.size() <= MOST_LISTED_TERMS) {
       return AnyOf.of(
-          values.stream().map(one -> RangeClause.of(field, one, one, in.size(), scratch)).toList(),
+          values.stream()
+              .map(one -> RangeClause.of(field, one, one, in.size(), scratch))
+              .toArray(Clause[]::new),
           1,
           false,
           scratch);
@@ -239,8 +247,10 @@ public final class Compiler {
   }
 
   private Clause rescored(Node.FunctionScore node, Segment in) {
-    List<Clause> filters =
-        node.rescoring().parts().stream().map(part -> compile(part.filter(), in, false)).toList();
+    Clause[] filters =
+        node.rescoring().parts().stream()
+            .map(part -> compile(part.filter(), in, false))
+            .toArray(Clause[]::new);
     return new FunctionClause(
         compile(node.query(), in, true),
         AnyOf.of(filters, 0, true, scratch),

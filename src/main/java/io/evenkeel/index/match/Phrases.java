@@ -143,10 +143,7 @@ final class Phrases {
 
   private Counted checked(PhraseIndex.Counter counter, List<PostingsClause> parts, Clause among) {
     var check = new PhraseCheck(counter, parts, scored, scratch);
-    List<Clause> required = new ArrayList<>(parts);
-    required.add(among);
-    required.add(check);
-    return new Counted(AllOf.of(required), check);
+    return new Counted(AllOf.of(AllOf.of(parts.toArray(Clause[]::new)), among, check), check);
   }
 
   /** A term's spelling is a cache miss away, so each term is judged once. */

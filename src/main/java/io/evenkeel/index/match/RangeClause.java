@@ -3,8 +3,6 @@ package io.evenkeel.index.match;
 import io.evenkeel.index.segment.Bins;
 import io.evenkeel.index.segment.NumberField;
 import io.evenkeel.index.segment.Slots;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * The slots in some bins. A range is the bins that it touches, less the slots that fall outside it
@@ -32,15 +30,10 @@ final class RangeClause extends Clause {
     if (from >= to) {
       return NONE;
     }
-    List<Clause> parts = new ArrayList<>(3);
-    parts.add(new RangeClause(bins, from, to, slots));
-    if (bins.cuts().low(from) < min) {
-      parts.add(new Edge(bins, from, min, max, scratch));
-    }
-    if (bins.cuts().high(to - 1) > max) {
-      parts.add(new Edge(bins, to - 1, min, max, scratch));
-    }
-    return AllOf.of(parts);
+    return AllOf.of(
+        new RangeClause(bins, from, to, slots),
+        bins.cuts().low(from) < min ? new Edge(bins, from, min, max, scratch) : ALL,
+        bins.cuts().high(to - 1) > max ? new Edge(bins, to - 1, min, max, scratch) : ALL);
   }
 
   @Override

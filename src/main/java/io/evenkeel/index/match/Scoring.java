@@ -2,15 +2,11 @@ package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.Slots;
 import java.util.Arrays;
-import java.util.List;
 
 /** A clause that matches what another does, and gives scores of its own. */
 abstract class Scoring extends Clause {
-  private final Clause matcher;
-
   Scoring(Clause matcher, float ceiling) {
-    super(matcher.cost, ceiling);
-    this.matcher = matcher;
+    super(matcher, ceiling);
   }
 
   static Clause constant(Clause matcher, float score) {
@@ -30,10 +26,5 @@ abstract class Scoring extends Clause {
   @Override
   public final void match(Slots in, Slots out) {
     matcher.match(in, out);
-  }
-
-  @Override
-  final void addRequired(List<Clause> required) {
-    matcher.addRequired(required);
   }
 }

@@ -83,7 +83,7 @@ final class SlopCheck extends Filter {
     }
     var check = new SlopCheck(phrase, field, words, scored, scratch);
     required.add(check);
-    Clause matcher = AllOf.of(required);
+    Clause matcher = AllOf.of(required.toArray(Clause[]::new));
     return !scored
         ? matcher
         : new Scoring(matcher, phrase.weight()) {

@@ -1,7 +1,6 @@
 package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.Slots;
-import java.util.List;
 
 /** The sum of the scores of clauses that all match. As in Lucene, it is added up in doubles. */
 @SuppressWarnings("ReferenceEquality") // Identity is what is meant.
@@ -9,39 +8,39 @@ final class Sum extends Scoring {
   /** Keeps a ceiling above a sum that is rounded upwards. */
   static final float SLACK = 1.00001f;
 
-  private final List<Clause> parts;
+  private final Clause[] parts;
   private final Scratch scratch;
 
-  private Sum(Clause matcher, List<Clause> parts, float ceiling, Scratch scratch) {
+  private Sum(Clause matcher, Clause[] parts, float ceiling, Scratch scratch) {
     super(matcher, ceiling);
     this.parts = parts;
     this.scratch = scratch;
   }
 
   /** The matcher must require each of the parts. */
-  static Clause of(Clause matcher, List<Clause> parts, Scratch scratch) {
+  static Clause of(Clause matcher, Clause[] parts, Scratch scratch) {
     float ceiling = 0;
-    for (int i = 0; i < parts.size(); i++) {
-      ceiling += parts.get(i).ceiling * SLACK;
+    for (Clause part : parts) {
+      ceiling += part.ceiling * SLACK;
     }
     return matcher == NONE ? NONE : new Sum(matcher, parts, ceiling, scratch);
   }
 
   @Override
   public void score(int[] slots, int count, float[] out) {
-    if (parts.isEmpty()) {
+    if (parts.length == 0) {
       super.score(slots, count, out);
       return;
     }
-    parts.getFirst().score(slots, count, out);
-    if (parts.size() > 1) {
+    parts[0].score(slots, count, out);
+    if (parts.length > 1) {
       int mark = scratch.doubles.mark();
       double[] sums = scratch.doubles.take();
       for (int i = 0; i < count; i++) {
         sums[i] = out[i];
       }
-      for (int part = 1; part < parts.size(); part++) {
-        parts.get(part).score(slots, count, out);
+      for (int part = 1; part < parts.length; part++) {
+        parts[part].score(slots, count, out);
         for (int i = 0; i < count; i++) {
           sums[i] += out[i];
         }
@@ -55,8 +54,8 @@ final class Sum extends Scoring {
 
   @Override
   public boolean isFlat() {
-    for (int i = 0; i < parts.size(); i++) {
-      if (!parts.get(i).isFlat()) {
+    for (Clause part : parts) {
+      if (!part.isFlat()) {
         return false;
       }
     }
@@ -66,10 +65,10 @@ final class Sum extends Scoring {
   @Override
   public void keepReaching(float target, Slots slots) {
     super.keepReaching(target, slots);
-    for (int i = 0; i < parts.size() && !slots.isEmpty(); i++) {
-      float own = target - (ceiling - parts.get(i).ceiling);
+    for (int i = 0; i < parts.length && !slots.isEmpty(); i++) {
+      float own = target - (ceiling - parts[i].ceiling);
       if (own > 0) {
-        parts.get(i).keepReaching(own, slots);
+        parts[i].keepReaching(own, slots);
       }
     }
   }
