@@ -22,6 +22,7 @@ import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +32,16 @@ import org.jspecify.annotations.Nullable;
  * loopback, has only the one route, and is gone when this ends. Confined to its client's thread.
  */
 public final class Rehearsal {
-  private static final int CONNECTIONS = 24;
+  private static final int CONNECTIONS = 64;
 
-  /** What to send: {@code count} numbered bodies to a path of the route. */
-  public record Script(Route route, String path, int count, IntFunction<String> bodies) {}
+  /**
+   * What to send: {@code count} numbered bodies to a path of the route. The route is served without
+   * credentials, so if it shows real data, its path must be one that nobody can guess.
+   *
+   * @param needless ends it early
+   */
+  public record Script(
+      Route route, String path, int count, IntFunction<String> bodies, BooleanSupplier needless) {}
 
   private final Script script;
   private final long deadlineNanos;
@@ -46,10 +53,7 @@ public final class Rehearsal {
     deadlineNanos = System.nanoTime() + limit.toNanos();
   }
 
-  /**
-   * Posts the bodies until all are answered or the time is up. Returns how many got a 200. It
-   * clears the metrics of requests, so it must end before the real server starts.
-   */
+  /** Posts the bodies until all are answered or the time is up. Returns how many got a 200. */
   public static int run(@Nullable HttpSecurity security, Script script, Duration limit)
       throws IOException {
     SslContext tls =
@@ -72,7 +76,6 @@ public final class Rehearsal {
       }
     } finally {
       thread.shutdownGracefully(0, 0, TimeUnit.SECONDS);
-      RequestMetrics.clear();
     }
     return rehearsal.answered;
   }
@@ -113,7 +116,7 @@ public final class Rehearsal {
   private final class Sender extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      if (sent < script.count()) {
+      if (sent < script.count() && !script.needless().getAsBoolean()) {
         context.writeAndFlush(nextRequest(), context.voidPromise());
       } else {
         context.close();

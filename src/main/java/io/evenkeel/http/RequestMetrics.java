@@ -25,11 +25,6 @@ final class RequestMetrics {
 
   private RequestMetrics() {}
 
-  static void clear() {
-    REQUESTS.clear();
-    SECONDS.clear();
-  }
-
   static void record(String route, int status, long elapsedNanos) {
     REQUESTS.labelValues(route, Integer.toString(status)).inc();
     SECONDS.labelValues(route).observe(elapsedNanos / 1e9);

@@ -74,6 +74,7 @@ final class Indexer implements AutoCloseable {
   private long retryAtNanos;
   private volatile int failures;
   private boolean startsCold;
+  private boolean startsNeeded;
 
   Indexer(
       Edition edition,
@@ -238,17 +239,27 @@ final class Indexer implements AutoCloseable {
   }
 
   private void publishIfChanged(Follower current) {
-    current.withhold(startsCold && rehearsal.isRunning());
+    // Once it has been needed, it never steps back.
+    startsNeeded |= rehearsal.isRunning() && !isCovered();
+    current.withhold(startsCold && !startsNeeded && rehearsal.isRunning());
     if (current.takeChanged()) {
       Snapshot snapshot = current.snapshot();
       boolean large = snapshot.served().count() >= Rehearsal.LEAST_LISTINGS;
       publisher.accept(snapshot);
       if (large) {
-        // A server that starts with its listings takes no share until it has rehearsed.
+        // A server that starts with its listings leaves its shares to others while it rehearses.
         startsCold |= !current.hasAnyReady();
         rehearsal.start(this::wake);
       }
     }
+  }
+
+  /** Whether others answer for all of this server's groups, so that no search waits for it. */
+  private boolean isCovered() {
+    ClusterMap map = parts.maps().current();
+    return backlog.groups().stream()
+        .filter(group -> group < map.groups().size())
+        .noneMatch(group -> map.serving(map.group(group)).isEmpty());
   }
 
   private void publishNothing() {

@@ -39,6 +39,9 @@ public final class Coordination {
   private static final String STUCK =
       "A server does not answer, and only the coordinators can take it out of its groups, so writes to them are refused. Start the coordinators, or the server.";
 
+  private static final String WARMING_UP =
+      "This router has just started. It answers already, and is rehearsing searches for up to 20 s so as to be ready for a full load.";
+
   private static final int CHECKS_TO_DOUBT = 3;
   private static final long RETEST_MILLIS = 200;
   private static final Duration MAP_WAIT = Duration.ofSeconds(10);
@@ -52,6 +55,7 @@ public final class Coordination {
   private final RemoteCoordinators coordinators;
   private final SharedCall<Boolean> catchingUp = new SharedCall<>(this::askForLatest);
   private volatile boolean serverIsSilent;
+  private volatile boolean warmingUp;
   private final AtomicInteger failedChecks = new AtomicInteger();
   private final AtomicReference<Poll> lastPoll =
       new AtomicReference<>(new Poll(System.nanoTime(), List.of()));
@@ -86,7 +90,12 @@ public final class Coordination {
             .filter(each -> !each.working())
             .toList();
     idle.forEach(each -> problems.add(describe(each)));
-    boolean frail = (!coordinated || !idle.isEmpty()) && known.status() == Health.Status.GREEN;
+    boolean cold = warmingUp && known.status() == Health.Status.GREEN;
+    if (cold) {
+      problems.add(WARMING_UP);
+    }
+    boolean frail =
+        (cold || !coordinated || !idle.isEmpty()) && known.status() == Health.Status.GREEN;
     return new Health(
         stuck ? Health.Status.RED : frail ? Health.Status.YELLOW : known.status(),
         problems,
@@ -94,6 +103,11 @@ public final class Coordination {
         known.wholeGroups(),
         known.unwritableGroups(),
         known.unreadableGroups());
+  }
+
+  /** Says whether this router is still getting ready for a full load, and so is not green. */
+  public void warmingUp(boolean now) {
+    warmingUp = now;
   }
 
   private static String describe(Standing idle) {

@@ -34,12 +34,12 @@ import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.Inspection;
 import io.evenkeel.rest.index.Redefine;
 import io.evenkeel.rest.search.ByQuery;
+import io.evenkeel.rest.search.DressRehearsal;
 import io.evenkeel.rest.search.MockSearches;
 import io.evenkeel.rest.search.Scrolls;
 import io.evenkeel.rest.search.SearchLog;
 import io.evenkeel.rest.search.Searcher;
 import io.evenkeel.rest.search.Searches;
-import io.evenkeel.rest.search.TrialSearches;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.ThreadLoop;
@@ -115,12 +115,14 @@ public final class RouterNode implements AutoCloseable {
     }
   }
 
-  private static void rehearse(HttpSettings settings, Searcher searcher) throws IOException {
+  private static void rehearse(HttpSettings settings, Searcher searcher, Traffic clients)
+      throws IOException {
     if (REHEARSAL.isPositive()) {
-      var searches = new MockSearches(new TrialSearches(searcher)::startOne);
+      var searches = new MockSearches();
       int count =
           Rehearsal.run(settings.security(), searches.script(REHEARSED_SEARCHES), REHEARSAL);
       LOG.info("Warmed up on {} made-up searches", count);
+      new DressRehearsal(searcher, clients, settings.security()).start();
     }
   }
 
@@ -165,7 +167,7 @@ public final class RouterNode implements AutoCloseable {
             writes::closeWindow,
             searchService::peers,
             slowLog));
-    rehearse(settings, searcher);
+    rehearse(settings, searcher, searches);
     return Stream.of(
             Identity.routes(cluster, node.name()),
             new Admin(indexes, coordination, refresher).routes(),

@@ -440,7 +440,11 @@ public final class ShareCounter implements Ledger.Counts {
     }
   }
 
-  /** Counts each waiting group that every index has caught up with. */
+  /**
+   * Counts each waiting group that every index has caught up with. It waits until all of them are
+   * reconciled, since a tally first has to learn the segments' terms, and counts are of no use
+   * before they are whole.
+   */
   private void recountFrom(Map<Long, HeldListings> lent) {
     var tallies = new IdentityHashMap<HeldListings, IndexTally>();
     for (IndexInfo index : counted.indexes()) {
@@ -450,12 +454,15 @@ public final class ShareCounter implements Ledger.Counts {
       }
       tallies.put(held, new IndexTally(counts, held.segments(), Schema.parse(index.definition())));
     }
+    boolean reconciled =
+        tallies.keySet().stream()
+            .allMatch(held -> held.positions().keySet().containsAll(toRecount));
     List<Integer> done = new ArrayList<>();
     for (int group : toRecount) {
       Share share = shareOf(group);
       long generation = group < counted.groups().size() ? counted.group(group).generation() : 0;
       share.moving.clear();
-      if (tallies.keySet().stream().anyMatch(held -> !held.positions().containsKey(group))) {
+      if (!reconciled) {
         // Reconciling can take minutes, and will cover all of these.
         share.leastIndexed = Math.max(share.leastIndexed, share.position);
         share.waiting.clear();

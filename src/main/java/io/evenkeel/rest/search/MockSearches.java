@@ -59,14 +59,8 @@ public final class MockSearches {
           "'aggs':{'a':{'range':{'field':'salary','ranges':[{'to':9},{'key':'b','from':9}]}}}");
   private static final List<String> CITIES = List.of("Austin", "Dallas", "El Paso", "Waco");
 
-  private final Runnable alongside;
   private final Schema schema = Schema.parse(Schema.define(MAPPING.getBytes(UTF_8)));
   private final byte[] source = "{\"title\":\"Night nurse\",\"salary\":52000}".getBytes(UTF_8);
-
-  /** {@code alongside} runs with each search. */
-  public MockSearches(Runnable alongside) {
-    this.alongside = alongside;
-  }
 
   private static String body(int number) {
     return ("{'query':{'bool':{'must':["
@@ -85,14 +79,13 @@ public final class MockSearches {
 
   public Rehearsal.Script script(int count) {
     Route route =
-        Route.immediate("mock", Role.READ, this::answer)
+        Route.immediate("rehearsal", Role.READ, this::answer)
             .on("POST", "/{index}/_search")
             .body(SearchParser.MAX_BODY_BYTES);
-    return new Rehearsal.Script(route, "/mock/_search", count, MockSearches::body);
+    return new Rehearsal.Script(route, "/mock/_search", count, MockSearches::body, () -> false);
   }
 
   private RestResponse answer(RestRequest request) {
-    alongside.run();
     SearchRequest search =
         new SearchParser("mock", schema, new NoStatistics(), 0)
             .search(request.body(), request.params().values());

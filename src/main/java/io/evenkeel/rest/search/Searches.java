@@ -57,7 +57,7 @@ public final class Searches {
             .body(Limits.MULTI_SEARCH_BYTES));
   }
 
-  private CompletableFuture<RestResponse> search(RestRequest request) {
+  CompletableFuture<RestResponse> search(RestRequest request) {
     Params params = request.params();
     Answer.Style style = Answer.Style.of(params);
     request.memory().add((long) PARSED_BYTES_PER_BYTE * request.body().length);

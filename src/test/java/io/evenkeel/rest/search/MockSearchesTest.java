@@ -8,7 +8,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class MockSearchesTest {
-  private final MockSearches searches = new MockSearches(() -> {});
+  private final MockSearches searches = new MockSearches();
 
   @Test
   void everyCombinationIsAnswered() throws IOException {

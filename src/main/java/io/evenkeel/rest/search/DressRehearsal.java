@@ -1,0 +1,161 @@
+package io.evenkeel.rest.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.http.HttpSecurity;
+import io.evenkeel.http.Rehearsal;
+import io.evenkeel.http.Role;
+import io.evenkeel.http.Route;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.query.SearchParser;
+import io.evenkeel.rest.Coordination;
+import io.evenkeel.rest.Traffic;
+import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.runtime.Futures;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.search.SearchResult;
+import io.evenkeel.store.Listing;
+import io.evenkeel.vitals.SlowLog;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Once in a router's life, sends made-up searches through the whole cluster, so that Java has
+ * compiled every step of a search, here and on the servers, before clients come. Until then a
+ * search costs five times as much, and half of the cluster's usual load would drown it.
+ *
+ * <p>It waits until an index is large, and gives way to clients, whose searches do the same job. A
+ * router that finds a large index when it starts is not green until it is over.
+ */
+public final class DressRehearsal {
+  private static final Logger LOG = LoggerFactory.getLogger(DressRehearsal.class);
+
+  /** Searches of an index with fewer listings on each server are quick enough as they are. */
+  private static final int LEAST_LISTINGS = 20_000;
+
+  private static final int SEARCHES = 30_000;
+  private static final Duration LONGEST = Duration.ofSeconds(20);
+  private static final int DISTINCT_SEARCHES = 2_000;
+
+  /** More searches than this within a pause are clients' load, and not just a look. */
+  private static final int FEW_SEARCHES = 200;
+
+  private static final Duration PAUSE = Duration.ofSeconds(5);
+  private static final Duration RETRY = Duration.ofMillis(250);
+
+  private final Searcher searcher;
+  private final Coordination coordination;
+  private final Traffic clients;
+  private final @Nullable HttpSecurity security;
+
+  /** {@code clients} counts the real searches. */
+  public DressRehearsal(Searcher searcher, Traffic clients, @Nullable HttpSecurity security) {
+    this.searcher = searcher;
+    this.clients = clients;
+    this.security = security;
+    coordination = searcher.coordination();
+  }
+
+  public void start() {
+    coordination.warmingUp(true);
+    Thread.ofPlatform().name("rehearsal").daemon().start(this::run);
+  }
+
+  private void run() {
+    try {
+      for (long before = clients.total(); !rehearse(before); before = clients.total()) {
+        coordination.warmingUp(false);
+        Thread.sleep(PAUSE);
+        if (clients.total() - before > FEW_SEARCHES) {
+          return;
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("The rehearsal of searches failed", e);
+    } finally {
+      coordination.warmingUp(false);
+    }
+  }
+
+  /** Returns false if no index is large. */
+  private boolean rehearse(long clientsBefore) throws IOException, InterruptedException {
+    while (!coordination.map().laidOut()) {
+      Thread.sleep(RETRY);
+    }
+    for (IndexInfo info : coordination.map().indexes()) {
+      var index = new OpenIndex(info, Schema.parse(info.definition()));
+      SearchResult size = searchWhole(index, "{\"size\":0,\"track_total_hits\":true}");
+      if (size != null && size.merged().total() >= (long) LEAST_LISTINGS * size.servers()) {
+        SearchResult sample = searchWhole(index, "{\"size\":100}");
+        if (sample != null && !sample.page().isEmpty()) {
+          rehearse(index, sample, clientsBefore);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Tries until every server is answered for. Returns null if the index changes first. */
+  private @Nullable SearchResult searchWhole(OpenIndex index, String body)
+      throws InterruptedException {
+    while (searcher.indexes().isCurrent(index)) {
+      SearchResult result =
+          Futures.attempt(
+                  () ->
+                      searcher.search(
+                          index,
+                          0,
+                          null,
+                          parser -> parser.search(body.getBytes(UTF_8), Map.of()),
+                          Runnable::run))
+              .exceptionally(_ -> null)
+              .join();
+      if (result != null && result.missing().isEmpty()) {
+        return result;
+      }
+      Thread.sleep(RETRY);
+    }
+    return null;
+  }
+
+  private void rehearse(OpenIndex index, SearchResult sample, long clientsBefore)
+      throws IOException {
+    Map<String, JsonNode> listings = new LinkedHashMap<>();
+    for (SearchResult.Shown shown : sample.page()) {
+      Listing listing = shown.listing();
+      listings.put(listing.id(), StrictJson.MAPPER.readTree(requireNonNull(listing.source())));
+    }
+    var likely = new LikelySearches(index.schema(), listings);
+    List<String> bodies = Stream.generate(likely::next).limit(DISTINCT_SEARCHES).toList();
+    var unheard = new SlowLog(LONGEST.multipliedBy(2));
+    var log = new SearchLog("", new Traffic("rehearsal"), unheard, coordination, searcher.clock());
+    String secret = "/" + UUID.randomUUID() + "/";
+    Route route =
+        Route.of("rehearsal", Role.READ, new Searches(searcher, log)::search)
+            .on("POST", secret + "{index}")
+            .body(SearchParser.MAX_BODY_BYTES);
+    var script =
+        new Rehearsal.Script(
+            route,
+            secret + URLEncoder.encode(index.name(), UTF_8),
+            SEARCHES,
+            number -> bodies.get(number % bodies.size()),
+            () -> clients.total() - clientsBefore > FEW_SEARCHES);
+    LOG.info("Rehearsed {} searches of {}", Rehearsal.run(security, script, LONGEST), index.name());
+  }
+}
