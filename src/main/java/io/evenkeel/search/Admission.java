@@ -23,8 +23,14 @@ final class Admission {
   /** How many windows a queue must stand for. The backlog after a failure drains in less. */
   private static final int STANDING_WINDOWS = 5;
 
-  /** How many windows must shed nothing before bursts are allowed again. */
+  /** How many windows must be calm before bursts are allowed again. */
   private static final int CALM_WINDOWS = 4;
+
+  /**
+   * A window is calm if it sheds less than one search in so many. Where searches take most of 100
+   * ms anyway, ordinary bursts touch the tight limit, and it would otherwise never be lifted.
+   */
+  private static final int ARRIVALS_PER_SHED = 10;
 
   /** Many time out if more do than one for this many that finish. */
   private static final int FINISHED_PER_TIMEOUT = 10;
@@ -46,7 +52,7 @@ final class Admission {
   private long runningAtArrivals;
   private int finished;
   private int timedOut;
-  private boolean shed;
+  private int shed;
   private boolean shedForTimeout;
 
   Admission(long nowNanos) {
@@ -62,7 +68,7 @@ final class Admission {
       return false;
     }
     noteArrival();
-    shed = true;
+    shed++;
     if (limit == BURST_LIMIT) {
       // A burst that fills the whole queue is overload, and there is no need to wait and see.
       calmWindows = 0;
@@ -106,7 +112,8 @@ final class Admission {
     boolean tooLong = running > WINDOWS_PER_QUEUE * tight;
     boolean standing = running > tight && standingWindows >= (tooLong ? 1 : STANDING_WINDOWS);
     long windows = (nowNanos - windowStartNanos) / WINDOW_NANOS;
-    if (standing || (shed && calmWindows < CALM_WINDOWS && windows == 1)) {
+    boolean shedMany = shed * ARRIVALS_PER_SHED > arrivals;
+    if (standing || (shedMany && calmWindows < CALM_WINDOWS && windows == 1)) {
       calmWindows = 0;
     } else {
       calmWindows = (int) Math.min(CALM_WINDOWS, calmWindows + windows);
@@ -119,7 +126,7 @@ final class Admission {
     runningAtArrivals = 0;
     finished = 0;
     timedOut = 0;
-    shed = false;
+    shed = 0;
     shedForTimeout = false;
   }
 }

@@ -42,6 +42,19 @@ class AdmissionTest {
   }
 
   @Test
+  void afterAnOverloadBurstsThatJustTouchTheTightLimitAreLetInAgain() {
+    offer(2 * CAPACITY, 3000);
+    finish(running);
+    for (int frame = 0; frame < 80; frame++) {
+      shed = frame == 40 ? 0 : shed;
+      arrive(frame % 5 == 0 ? 480 : 380);
+      nowMillis += 100;
+      finish(running);
+    }
+    assertThat(shed).isZero();
+  }
+
+  @Test
   void aQueueThatEmptiesOnlyForAMomentIsStillCut() {
     for (int frame = 0; frame < 8; frame++) {
       for (long end = nowMillis + 400; nowMillis < end; nowMillis++) {
