@@ -2,6 +2,10 @@ package io.evenkeel.statistics;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.carrotsearch.hppc.LongLongHashMap;
+import io.evenkeel.wire.Hashes;
+import java.util.ArrayList;
+import java.util.List;
 import io.evenkeel.query.plan.TermStatistics;
 import java.util.Collection;
 import java.util.HashMap;
@@ -14,9 +18,14 @@ public final class Statistics implements TermStatistics {
 
   static final Statistics NONE = new Statistics(new Published(0, new TermCounts(Map.of(), 0)));
 
-  private record Field(long docCount, long sumTotalTermFreq, Map<String, Long> docFreqs) {}
+  /**
+   * Terms are known by their hashes. As strings they would be most of the objects that a router's
+   * collector has to copy and mark, and finding one would miss the cache five times.
+   */
+  private record Field(FieldCounts counts, LongLongHashMap docFreqs) {}
 
-  private static final Field UNKNOWN = new Field(0, 0, Map.of());
+  private static final Field UNKNOWN =
+      new Field(new FieldCounts(0, 0, new byte[0]), new LongLongHashMap());
 
   private final int version;
   private final long rareDocFreq;
@@ -32,9 +41,9 @@ public final class Statistics implements TermStatistics {
   }
 
   private void unpack(String name, FieldCounts counts) {
-    Map<String, Long> docFreqs = new HashMap<>();
-    counts.forEach((term, docFreq) -> docFreqs.put(new String(term, UTF_8), docFreq));
-    fields.put(name, new Field(counts.docCount(), counts.sumTotalTermFreq(), docFreqs));
+    var docFreqs = new LongLongHashMap();
+    counts.forEach((term, docFreq) -> docFreqs.put(Hashes.of(term, 0, term.length), docFreq));
+    fields.put(name, new Field(counts, docFreqs));
   }
 
   /** The version, or 0 before anything has been published. */
@@ -44,28 +53,30 @@ public final class Statistics implements TermStatistics {
 
   @Override
   public long docCount(String field) {
-    return fields.getOrDefault(field, UNKNOWN).docCount;
+    return fields.getOrDefault(field, UNKNOWN).counts.docCount();
   }
 
   @Override
   public long sumTotalTermFreq(String field) {
-    return fields.getOrDefault(field, UNKNOWN).sumTotalTermFreq;
+    return fields.getOrDefault(field, UNKNOWN).counts.sumTotalTermFreq();
   }
 
   @Override
   public long docFreq(String field, String term) {
-    Field counts = fields.getOrDefault(field, UNKNOWN);
-    Long docFreq = counts.docFreqs.get(term);
-    return docFreq != null ? docFreq : Math.min(rareDocFreq, counts.docCount);
+    Field known = fields.getOrDefault(field, UNKNOWN);
+    return known.docFreqs.getOrDefault(
+        Hashes.of(term), Math.min(rareDocFreq, known.counts.docCount()));
   }
 
   @Override
   public Collection<String> terms(String field) {
-    return fields.getOrDefault(field, UNKNOWN).docFreqs.keySet();
+    List<String> terms = new ArrayList<>();
+    fields.getOrDefault(field, UNKNOWN).counts.forEach((term, _) -> terms.add(new String(term, UTF_8)));
+    return terms;
   }
 
   @Override
   public boolean mayExist(String field, String term) {
-    return !complete || terms(field).contains(term);
+    return !complete || fields.getOrDefault(field, UNKNOWN).docFreqs.containsKey(Hashes.of(term));
   }
 }
