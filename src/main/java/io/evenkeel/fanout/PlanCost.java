@@ -27,6 +27,11 @@ public final class PlanCost {
         || isCostly(plan.sort());
   }
 
+  /** Whether its answer may take long to write, which its query has no part in. */
+  public static boolean hasLargeAnswer(Plan plan) {
+    return plan.topN() > MAX_CHEAP_HITS || weight(plan.aggs()) > MAX_CHEAP_LEAVES;
+  }
+
   private static boolean isCostly(List<SortKey> sort) {
     for (SortKey key : sort) {
       if (key instanceof SortKey.Keyword

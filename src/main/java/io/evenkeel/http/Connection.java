@@ -4,6 +4,7 @@ import io.evenkeel.http.Exchange.Phase;
 import io.evenkeel.runtime.ApiException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +40,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private final RouteTable routes;
   private final HttpLimits limits;
   private final Gate gate;
-  private final Exchange.Threads threads;
+  private final Supplier<Exchange.Threads> wantedThreads;
   private final ArrayDeque<Exchange> unanswered = new ArrayDeque<>();
 
   private final Stopwatch forCredentials = new Stopwatch();
@@ -51,14 +53,23 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   /** The exchange whose body is arriving. It may have been refused and answered already. */
   private @Nullable Exchange arriving;
 
+  private Exchange.Threads threads;
   private @Nullable Future<?> checks;
+  private boolean moving;
   private boolean owesContinue;
   private boolean advancing;
   private boolean socketFull;
   private boolean paused;
   private boolean closing;
 
-  Connection(RouteTable routes, HttpLimits limits, Gate gate, Exchange.Threads threads) {
+  /** It starts on {@code threads}, and between requests moves to those that are wanted. */
+  Connection(
+      RouteTable routes,
+      HttpLimits limits,
+      Gate gate,
+      Exchange.Threads threads,
+      Supplier<Exchange.Threads> wantedThreads) {
+    this.wantedThreads = wantedThreads;
     this.routes = routes;
     this.limits = limits;
     this.gate = gate;
@@ -68,6 +79,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     forCredentials.start();
+    startChecks(context);
+  }
+
+  private void startChecks(ChannelHandlerContext context) {
     long period = limits.patience().toNanos() / CHECKS;
     checks =
         context
@@ -84,7 +99,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private boolean hasRoom() {
-    return arriving != null || (unanswered.size() < MAX_PIPELINED && !socketFull);
+    return arriving != null || (unanswered.size() < MAX_PIPELINED && !socketFull && !moving);
   }
 
   @Override
@@ -250,8 +265,48 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     exchange.answer(reply);
     if (context.channel().isActive()) {
       advance(context);
+      moveIfWanted(context);
     } else {
       exchange.abandon();
+    }
+  }
+
+  /** Only a connection that holds nothing moves, and it takes no request until it has arrived. */
+  private void moveIfWanted(ChannelHandlerContext context) {
+    Exchange.Threads wanted = wantedThreads.get();
+    Channel channel = context.channel();
+    if (wanted.equals(threads)
+        || !unanswered.isEmpty()
+        || arriving != null
+        || paused
+        || closing
+        || channel.bytesBeforeUnwritable() < channel.config().getWriteBufferHighWaterMark()) {
+      return;
+    }
+    moving = true;
+    stopChecks();
+    channel
+        .deregister()
+        .addListener(
+            _ -> {
+              if (channel.isOpen()) {
+                wanted.io().register(channel).addListener(_ -> arrive(context, wanted));
+              }
+            });
+  }
+
+  private void arrive(ChannelHandlerContext context, Exchange.Threads moved) {
+    threads = moved;
+    moving = false;
+    if (context.channel().isActive()) {
+      startChecks(context);
+      advance(context);
+    }
+  }
+
+  private void stopChecks() {
+    if (checks != null) {
+      checks.cancel(false);
     }
   }
 
@@ -261,9 +316,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     closing = true;
     unanswered.forEach(Exchange::abandon);
     unanswered.clear();
-    if (checks != null) {
-      checks.cancel(false);
-    }
+    stopChecks();
   }
 
   @Override

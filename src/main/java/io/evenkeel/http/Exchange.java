@@ -12,7 +12,6 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import io.netty.util.concurrent.EventExecutor;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -47,15 +46,7 @@ final class Exchange {
    * @param quick renders small responses, and does nothing that could hold them up
    * @param workers virtual threads, for all that blocks or may take long
    */
-  record Threads(IoThread io, EventExecutor quick, Executor workers) {
-    void runQuickly(Runnable task) {
-      if (quick.inEventLoop()) {
-        task.run();
-      } else {
-        quick.execute(task);
-      }
-    }
-
+  record Threads(IoThread io, RenderThread quick, Executor workers) {
     void runOnWorker(Runnable task) {
       if (Thread.currentThread().isVirtual()) {
         task.run();
@@ -166,7 +157,7 @@ final class Exchange {
               if (failure != null) {
                 done.accept(renderer.render(Errors.explain(failure)));
               } else if (renderer.isQuick(answer)) {
-                threads.runQuickly(() -> done.accept(render(request, answer)));
+                threads.quick().execute(() -> done.accept(render(request, answer)));
               } else {
                 threads.runOnWorker(() -> done.accept(render(request, answer)));
               }
@@ -174,7 +165,7 @@ final class Exchange {
   }
 
   private CompletableFuture<RestResponse> callHandler(Accepted request, Threads threads) {
-    Executor home = request.route().isBlocking() ? threads.workers() : threads::runQuickly;
+    Executor home = request.route().isBlocking() ? threads.workers() : threads.quick();
     try {
       return request
           .route()

@@ -11,9 +11,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.util.concurrent.DefaultEventExecutorGroup;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.EventExecutorGroup;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -22,6 +19,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Listens for HTTP or HTTPS and hands requests to their routes. */
@@ -30,11 +29,14 @@ public final class HttpServer implements AutoCloseable {
   private static final WriteBufferWaterMark UNSENT_BYTES =
       new WriteBufferWaterMark(16 * 1024, 48 * 1024);
 
+  /** Reading, parsing and sending take about four times as long as rendering. */
+  private static final int IO_THREADS_PER_RENDER_THREAD = 3;
+
   private final EventLoopGroup ioThreads;
-  private final EventExecutorGroup renderThreads;
+  private final List<RenderThread> renderThreads;
   private final Channel listener;
 
-  private HttpServer(EventLoopGroup ioThreads, EventExecutorGroup renderThreads, Channel listener) {
+  private HttpServer(EventLoopGroup ioThreads, List<RenderThread> renderThreads, Channel listener) {
     this.ioThreads = ioThreads;
     this.renderThreads = renderThreads;
     this.listener = listener;
@@ -79,21 +81,36 @@ public final class HttpServer implements AutoCloseable {
       HttpLimits limits)
       throws IOException {
     var table = new RouteTable(routes);
-    var renderThreads =
-        new DefaultEventExecutorGroup(
-            Math.ceilDiv(ioThreadCount(), 2), new DefaultThreadFactory("render", true));
+    SslContext tls = security == null ? null : tls(security);
+    var ioThreads = new IoThreads(limits.ioThreads());
+    List<RenderThread> renderThreads =
+        IntStream.range(0, Math.ceilDiv(limits.ioThreads(), IO_THREADS_PER_RENDER_THREAD))
+            .mapToObj(i -> new RenderThread("render-" + i))
+            .toList();
+    IntFunction<Exchange.Threads> threadsAt =
+        place ->
+            new Exchange.Threads(
+                ioThreads.at(place),
+                renderThreads.get(place / IO_THREADS_PER_RENDER_THREAD),
+                workers);
+    List<Exchange.Threads> teams =
+        IntStream.range(0, limits.ioThreads()).mapToObj(threadsAt).toList();
     return bind(
         address,
+        ioThreads,
         renderThreads,
         pipeline(
-            security == null ? null : tls(security),
+            tls,
             new Semaphore(limits.connections()),
-            io ->
-                new Connection(
-                    table,
-                    limits,
-                    new Gate(credentials),
-                    new Exchange.Threads(io, renderThreads.next(), workers))));
+            io -> {
+              int seat = ioThreads.nextSeat();
+              return new Connection(
+                  table,
+                  limits,
+                  new Gate(credentials),
+                  teams.get(ioThreads.placeOf(io)),
+                  () -> teams.get(ioThreads.placeFor(seat)));
+            }));
   }
 
   private static SslContext tls(HttpSecurity security) throws IOException {
@@ -127,10 +144,10 @@ public final class HttpServer implements AutoCloseable {
 
   private static HttpServer bind(
       InetSocketAddress address,
-      EventExecutorGroup renderThreads,
+      IoThreads ioThreads,
+      List<RenderThread> renderThreads,
       ChannelInitializer<Channel> pipeline)
       throws IOException {
-    EventLoopGroup ioThreads = IoThread.group(ioThreadCount());
     // A thread accepts about one connection in each pass, and a busy one makes few passes.
     EventLoopGroup acceptor = Sockets.threads("http-accept", 1);
     ioThreads
@@ -147,6 +164,7 @@ public final class HttpServer implements AutoCloseable {
             .bind(address)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
+      renderThreads.forEach(RenderThread::close);
       ioThreads.shutdownGracefully(0, 0, TimeUnit.SECONDS);
       throw new IOException(
           "Cannot listen on "
@@ -157,16 +175,12 @@ public final class HttpServer implements AutoCloseable {
               + bound.cause().getMessage(),
           bound.cause());
     }
+    long period = Staffing.PERIOD.toNanos();
+    if (ioThreads.executorCount() > 1) {
+      var _ =
+          acceptor.scheduleWithFixedDelay(ioThreads::review, period, period, TimeUnit.NANOSECONDS);
+    }
     return new HttpServer(ioThreads, renderThreads, bound.channel());
-  }
-
-  /**
-   * Enough to keep the other cores busy, and no more: one thread serves about 12,000 searches a
-   * second, and each costs less the more of them it finds waiting.
-   */
-  private static int ioThreadCount() {
-    int cores = Runtime.getRuntime().availableProcessors();
-    return cores < 4 ? 1 : Math.max(2, cores / 8);
   }
 
   /** The port that it listens on. */
@@ -178,7 +192,7 @@ public final class HttpServer implements AutoCloseable {
   public void close() {
     listener.close().awaitUninterruptibly();
     // In this order, because the render threads hand their work to the I/O threads.
-    renderThreads.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    renderThreads.forEach(RenderThread::close);
     ioThreads.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 }

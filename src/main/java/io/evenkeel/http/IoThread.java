@@ -1,13 +1,8 @@
 package io.evenkeel.http;
 
-import io.evenkeel.net.Sockets;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 
@@ -18,27 +13,22 @@ import java.util.concurrent.locks.LockSupport;
  * clients never wait, and many wait a little for much less CPU. See journal/router-cpu.md.
  */
 final class IoThread extends SingleThreadIoEventLoop {
-  private static final long NANOS_PER_REQUEST = 200_000;
-  private static final long MAX_GAP_NANOS = 4_000_000;
+  private static final long NANOS_PER_REQUEST = 100_000;
+  private static final long MAX_GAP_NANOS = 8_000_000;
 
   /** Up to this many in flight, there is too little to gather. */
-  private static final int LEAST_REQUESTS = 8;
+  private static final int LEAST_REQUESTS = 16;
 
   private int inFlight;
   private long lastPassNanos;
 
-  private IoThread(IoEventLoopGroup parent, Executor executor, IoHandlerFactory handlers) {
+  IoThread(IoEventLoopGroup parent, Executor executor, IoHandlerFactory handlers) {
     super(parent, executor, handlers);
   }
 
-  static EventLoopGroup group(int count) {
-    return new MultiThreadIoEventLoopGroup(
-        count, new DefaultThreadFactory("http", true), Sockets.handlers()) {
-      @Override
-      protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlers, Object... args) {
-        return new IoThread(this, executor, handlers);
-      }
-    };
+  /** How long it has worked since the last call, waits for a core included. Any thread may ask. */
+  long takeBusyNanos() {
+    return getAndResetAccumulatedActiveTimeNanos();
   }
 
   void requestStarted() {

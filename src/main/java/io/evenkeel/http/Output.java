@@ -14,12 +14,16 @@ final class Output extends OutputStream {
   /** The most that one TLS record holds. */
   private static final int PIECE_BYTES = 16 * 1024;
 
+  /** Holds most pages. The allocator keeps few larger buffers ready. */
+  private static final int FIRST_PIECE_BYTES = 4 * 1024;
+
   private static final int MAX_BYTES = 200 << 20;
 
   private final ByteBufAllocator allocator;
   private final Allowance allowance;
   private final List<ByteBuf> pieces = new ArrayList<>(4);
   private int size;
+  private int chargedBytes;
 
   Output(ByteBufAllocator allocator, Allowance allowance) {
     this.allocator = allocator;
@@ -28,8 +32,10 @@ final class Output extends OutputStream {
   }
 
   private ByteBuf addPiece() {
-    allowance.takeBytes(PIECE_BYTES);
-    pieces.add(allocator.ioBuffer(PIECE_BYTES, PIECE_BYTES));
+    int bytes = pieces.isEmpty() ? FIRST_PIECE_BYTES : PIECE_BYTES;
+    allowance.takeBytes(bytes);
+    chargedBytes += bytes;
+    pieces.add(allocator.ioBuffer(bytes, bytes));
     return pieces.getLast();
   }
 
@@ -70,7 +76,8 @@ final class Output extends OutputStream {
 
   void discard() {
     pieces.forEach(ByteBuf::release);
-    allowance.takeBytes(-PIECE_BYTES * pieces.size());
+    allowance.takeBytes(-chargedBytes);
+    chargedBytes = 0;
     pieces.clear();
   }
 }

@@ -75,12 +75,14 @@ public final class RouterNode implements AutoCloseable {
 
   private static final Duration COORDINATOR_CHECK_PERIOD = Duration.ofSeconds(1);
 
-  /** Writes and the map, cheap searches and reads, and costly searches each have a thread. */
-  private record Loops(ThreadLoop main, ThreadLoop search, ThreadLoop costlySearch) {
+  /** Writes and the map, cheap searches, costly searches and reads by id each have a thread. */
+  private record Loops(
+      ThreadLoop main, ThreadLoop search, ThreadLoop costlySearch, ThreadLoop reads) {
     void close() {
       main.close();
       search.close();
       costlySearch.close();
+      reads.close();
     }
   }
 
@@ -102,7 +104,10 @@ public final class RouterNode implements AutoCloseable {
     NettyNetwork network = NettyNetwork.open(cluster.clusterId(), node);
     var loops =
         new Loops(
-            new ThreadLoop("router"), new ThreadLoop("search"), new ThreadLoop("costly-search"));
+            new ThreadLoop("router"),
+            new ThreadLoop("search"),
+            new ThreadLoop("costly-search"),
+            new ThreadLoop("reads"));
     Executor workers = Thread::startVirtualThread;
     MemoryBudget memory = MemoryBudget.ofHeap();
     try {
@@ -142,7 +147,13 @@ public final class RouterNode implements AutoCloseable {
     var coordinators = new RemoteCoordinators(cluster, maps, loop, calls);
     var tree = new Tree(network.self(), maps, calls);
     var balance = new TreeBalanceClient(tree, maps);
-    var documents = new RemoteDocuments(loop, loops.search, network, calls, maps, memory);
+    var documents =
+        new RemoteDocuments(
+            new RemoteDocuments.Loops(loop, loops.reads, loops.search),
+            network,
+            calls,
+            maps,
+            memory);
     var searchService =
         new SearchService(loops.search, loops.costlySearch, calls, maps, tree, documents);
 

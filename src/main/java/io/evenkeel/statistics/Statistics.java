@@ -3,12 +3,12 @@ package io.evenkeel.statistics;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.carrotsearch.hppc.LongLongHashMap;
+import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
-import java.util.List;
-import io.evenkeel.query.plan.TermStatistics;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** One published version of the counts, unpacked for a router's parser. */
@@ -71,7 +71,10 @@ public final class Statistics implements TermStatistics {
   @Override
   public Collection<String> terms(String field) {
     List<String> terms = new ArrayList<>();
-    fields.getOrDefault(field, UNKNOWN).counts.forEach((term, _) -> terms.add(new String(term, UTF_8)));
+    fields
+        .getOrDefault(field, UNKNOWN)
+        .counts
+        .forEach((term, _) -> terms.add(new String(term, UTF_8)));
     return terms;
   }
 

@@ -117,7 +117,9 @@ final class FrameSender {
             .id();
     scope = Scope.of(Set.of(server));
     fanOut = new FanOut(loop, calls, maps, Lane.CHEAP, FanOut.DIRECT_OWNERS);
-    documents = new RemoteDocuments(loop, loop, network, calls, maps, MemoryBudget.ofHeap());
+    documents =
+        new RemoteDocuments(
+            RemoteDocuments.Loops.of(loop), network, calls, maps, MemoryBudget.ofHeap());
     var statistics =
         new StatisticsClients(loop, calls, new Tree(address, maps, calls), maps, Runnable::run);
     parser =

@@ -11,13 +11,16 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.zip.GZIPOutputStream;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -31,6 +34,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HttpServerTest {
   private static final int LIMIT = 300_000;
   private static final int CONNECTIONS = 8;
+  private static final int IO_THREADS = 3;
   private static final Duration SHORT = Duration.ofMillis(300);
   private static final Duration LONG = Duration.ofMinutes(5);
 
@@ -59,6 +63,7 @@ class HttpServerTest {
                     Role.READ,
                     request -> RestResponse.text(200, request.params().require("id")))
                 .on("GET", "/{index}/_doc/{id}"),
+            Route.immediate("busy", Role.READ, HttpServerTest::busy).on("GET", "/_busy/{mark}"),
             Route.of("slow_read", Role.READ, _ -> hold()).on("GET", "/_slow"),
             Route.of("slow_write", Role.WRITE, _ -> hold()).on("POST", "/_slow").body(LIMIT),
             Route.blocking(
@@ -76,9 +81,16 @@ class HttpServerTest {
       client.close();
       server.close();
     }
-    var limits = new HttpLimits(memory, CONNECTIONS, patience, other, other, other);
+    var limits = new HttpLimits(memory, CONNECTIONS, IO_THREADS, patience, other, other, other);
     server = HttpServer.start(new HttpSettings("127.0.0.1", 0, null), routes, workers, limits);
     client = new RawClient(server.port());
+  }
+
+  /** Holds up the thread that serves the connection, and names it. */
+  private static RestResponse busy(RestRequest request) {
+    LockSupport.parkNanos(Duration.ofMillis(2).toNanos());
+    return RestResponse.text(
+        200, request.params().require("mark") + " " + Thread.currentThread().getName());
   }
 
   private static RestResponse large(RestRequest request) {
@@ -108,6 +120,41 @@ class HttpServerTest {
 
     assertThat(List.of(client.reply().body(), client.reply().body()))
         .containsExactly("first", "second");
+  }
+
+  @Test
+  void connectionsSpreadOverThreadsUnderLoadAndGatherAfterItWithoutLosingARequest()
+      throws Exception {
+    List<RawClient> clients = new ArrayList<>(List.of(client));
+    while (clients.size() < CONNECTIONS - 1) {
+      clients.add(new RawClient(server.port()));
+    }
+    Set<String> atFirst = threadsServing(clients, 1);
+
+    Set<String> underLoad = new HashSet<>();
+    while (underLoad.size() < 2) {
+      underLoad.addAll(threadsServing(clients, 3));
+    }
+    while (!threadsServing(clients, 1).equals(atFirst)) {
+      Thread.sleep(200);
+    }
+
+    assertThat(atFirst).hasSize(1);
+    IOUtils.close(clients);
+  }
+
+  /** Has each client send that many requests at once, and checks that each gets its own answer. */
+  private static Set<String> threadsServing(List<RawClient> clients, int each) throws IOException {
+    for (int i = 0; i < each * clients.size(); i++) {
+      clients.get(i % clients.size()).head("GET /_busy/" + i);
+    }
+    Set<String> threads = new HashSet<>();
+    for (int i = 0; i < each * clients.size(); i++) {
+      String[] words = clients.get(i % clients.size()).reply().body().split(" ", -1);
+      assertThat(words[0]).isEqualTo(Integer.toString(i));
+      threads.add(words[1]);
+    }
+    return threads;
   }
 
   @Test

@@ -65,7 +65,8 @@ final class Rig {
 
   DocumentClient router(String name, MemoryBudget memory) {
     SimNode node = world.boot(new Address(name, 1));
-    return new RemoteDocuments(node, node, node, node.calls(), maps(node), memory);
+    return new RemoteDocuments(
+        RemoteDocuments.Loops.of(node), node, node.calls(), maps(node), memory);
   }
 
   private SimMaps maps(SimNode node) {

@@ -103,7 +103,8 @@ final class LoadRig {
     for (int i = 0; i < 2; i++) {
       SimNode node = world.boot(new Address("router", i));
       var documents =
-          new RemoteDocuments(node, node, node, node.calls(), maps, MemoryBudget.ofHeap());
+          new RemoteDocuments(
+              RemoteDocuments.Loops.of(node), node, node.calls(), maps, MemoryBudget.ofHeap());
       var tree = new Tree(node.self(), maps, node.calls());
       routerNodes.add(node);
       routers.add(new SearchService(node, node, node.calls(), maps, tree, documents));

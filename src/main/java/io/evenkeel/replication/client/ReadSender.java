@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +67,7 @@ final class ReadSender {
   }
 
   private final Loop loop;
+  private final Executor asker;
   private final WatchedClock watched;
   private final Network network;
   private final Lateness lateness;
@@ -87,6 +89,7 @@ final class ReadSender {
 
   ReadSender(
       Loop loop,
+      Executor asker,
       Network network,
       Lateness lateness,
       MapSource maps,
@@ -95,6 +98,7 @@ final class ReadSender {
     this.room = room;
     this.cache = cache;
     this.loop = loop;
+    this.asker = asker;
     this.network = network;
     this.lateness = lateness;
     this.maps = maps;
@@ -109,7 +113,7 @@ final class ReadSender {
   void submit(PendingRead read) {
     arrivals.add(read);
     if (flushDue.compareAndSet(false, true)) {
-      loop.execute(this::takeArrivals);
+      asker.execute(() -> loop.execute(this::takeArrivals));
     }
   }
 

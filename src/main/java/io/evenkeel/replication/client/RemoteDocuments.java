@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link DocumentClient} that talks to the servers. A node has at most one. */
@@ -45,17 +46,30 @@ public final class RemoteDocuments implements DocumentClient {
   private final RefreshSender refreshes;
   private final Excerpts excerpts = new Excerpts();
 
-  /** Reads by id run on {@code readLoop}, where writes and the map do not hold them up. */
+  /**
+   * Where the work is done.
+   *
+   * @param reads has reads by id to itself, so that writes and the map do not hold them up
+   * @param asker makes many reads in one task, as when a frame is answered. The reads' loop is
+   *     woken through it, and so finds them all waiting and sends each server one message
+   */
+  public record Loops(Loop writes, Loop reads, Executor asker) {
+    public static Loops of(Loop only) {
+      return new Loops(only, only, Runnable::run);
+    }
+  }
+
   public RemoteDocuments(
-      Loop loop, Loop readLoop, Network network, Calls calls, MapSource maps, MemoryBudget memory) {
-    this.loop = loop;
+      Loops loops, Network network, Calls calls, MapSource maps, MemoryBudget memory) {
+    loop = loops.writes;
     this.calls = calls;
     this.maps = maps;
     this.memory = memory;
     writes = new WriteSender(loop, network, maps);
     reads =
         new ReadSender(
-            readLoop,
+            loops.reads,
+            loops.asker,
             network,
             calls.lateness(),
             maps,

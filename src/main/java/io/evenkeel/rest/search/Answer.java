@@ -79,7 +79,7 @@ record Answer(
     return result == null
         || (result.request().highlighter() == null
             && result.request().extras() == null
-            && !PlanCost.isCostly(result.request().plan())
+            && !PlanCost.hasLargeAnswer(result.request().plan())
             && sourceBytes() <= QUICK_BYTES);
   }
 

@@ -38,7 +38,12 @@ final class RouterProcess {
     maps.subscribe(Runnable::run, cluster.maps::saw);
     coordinators = new RemoteCoordinators(cluster.config, maps, node, node.calls());
     documents =
-        new RemoteDocuments(node, node, node.network(), node.calls(), maps, MemoryBudget.ofHeap());
+        new RemoteDocuments(
+            RemoteDocuments.Loops.of(node),
+            node.network(),
+            node.calls(),
+            maps,
+            MemoryBudget.ofHeap());
   }
 
   void startIfDown() {
