@@ -22,7 +22,7 @@ public final class Background {
   private static final Logger LOG = LoggerFactory.getLogger(Background.class);
 
   /** Such a thread gets a tenth of a core that it shares with one other. */
-  private static final int NICENESS = Integer.getInteger("evenkeel.niceness", 10);
+  private static final int NICENESS = 10;
 
   /** The C library's PRIO_PROCESS, which on Linux names one thread. */
   private static final int BY_ID = 0;

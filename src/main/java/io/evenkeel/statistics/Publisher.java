@@ -170,10 +170,14 @@ public final class Publisher {
   }
 
   private boolean isDue(Size size, List<Integer> missing, boolean asked) {
+    ClusterMap map = maps.current();
+    // A server that is gone has listings too, until they have moved.
     boolean whole =
         missing.isEmpty()
-            && maps.current().servers().stream()
-                .noneMatch(server -> server.state() == ServerInfo.State.DOWN);
+            && map.servers().stream().noneMatch(server -> server.state() == ServerInfo.State.DOWN)
+            && map.groups().stream()
+                .flatMap(group -> group.owners().stream())
+                .allMatch(owner -> map.server(owner).live());
     return recounts.isDue(size, whole, asked, loop.nowNanos()) || versions.isEmpty();
   }
 
