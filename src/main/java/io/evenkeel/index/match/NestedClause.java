@@ -1,142 +1,146 @@
 package io.evenkeel.index.match;
 
-import com.carrotsearch.hppc.LongArrayList;
 import io.evenkeel.index.segment.Batch;
+import java.util.function.BiConsumer;
 import io.evenkeel.index.segment.Children;
+import java.util.function.Function;
+import java.util.List;
+import io.evenkeel.query.plan.Node;
+import org.jspecify.annotations.Nullable;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Slots;
-import io.evenkeel.query.plan.Node;
-import java.util.List;
-
 /**
- * The slots that hold a nested object which a query matches. The query is bound to one part of the
- * objects at a time, and their scores are gathered at once, so its working memory does not grow
- * with the number of parts.
+ * The slots that hold a nested object which a query matches. It keeps nothing from matching: to score a few slots, it asks
+ * the query again about their objects alone. So its working memory does not grow with the number of parts.
  */
 final class NestedClause extends Clause {
   /**
-   * A radius rules out most objects unread, so it is quicker asked about all than about the objects
-   * of any but the fewest candidates. Other queries cost in proportion to their matches.
+   * A radius rules out most objects unread, so it is quicker asked about all than about the objects of any but the
+   * fewest candidates. Other queries cost in proportion to their matches.
    */
   private static final int FEWER_FOR_A_RADIUS = 16;
 
+  /** Hears of the objects in one part that the query, which is given, has just matched. It may use the set up. */
+  private interface Visitor {
+    void visit(Children part, Clause query, Slots objects, Batch batch);
+  }
+
   private final Node.Nested node;
   private final List<Children> parts;
-  private final boolean scored;
   private final Compiler compiler;
   private final Scratch scratch;
-  private final SlotValues scores = new SlotValues();
 
-  private NestedClause(
-      Node.Nested node, List<Children> parts, boolean scored, Compiler compiler, Scratch scratch) {
-    super(scored ? ASKS_LUCENE : READS_SOME_VALUES, scored ? Float.POSITIVE_INFINITY : 0);
+  private NestedClause(Node.Nested node, List<Children> parts, float ceiling, Compiler compiler, Scratch scratch) {
+    super(READS_SOME_VALUES, ceiling);
     this.node = node;
     this.parts = parts;
-    this.scored = scored;
     this.compiler = compiler;
     this.scratch = scratch;
   }
 
-  static Clause of(
-      Node.Nested node, Segment in, boolean scored, Compiler compiler, Scratch scratch) {
+  static Clause of(Node.Nested node, Segment in, boolean scored, Compiler compiler, Scratch scratch) {
     List<Children> parts = Children.under(in, node.paths());
-    return parts.isEmpty()
-        ? NONE
-        : new NestedClause(
-            node, parts, scored && node.mode() != Node.Nested.Mode.NONE, compiler, scratch);
+    float ceiling = 0;
+    for (int i = 0; i < parts.size() && scored && node.mode() != Node.Nested.Mode.NONE; i++) {
+      var mark = scratch.mark();
+      ceiling = Math.max(ceiling, compiler.compile(node.query(), parts.get(i).segment(), true).ceiling);
+      scratch.release(mark);
+    }
+    boolean unbounded = ceiling > 0 && node.mode() == Node.Nested.Mode.SUM;
+    return parts.isEmpty() ? NONE : new NestedClause(node, parts, unbounded ? Float.POSITIVE_INFINITY : ceiling, compiler, scratch);
   }
 
   @Override
   public void match(Slots in, Slots out) {
-    var mark = scratch.mark();
+    keepHolders(in, out, false, (_, _) -> {});
+  }
+
+  /** But for a sum, a slot scores no more than its best object. */
+  @Override
+  public void keepReaching(float target, Slots slots) {
+    super.keepReaching(target, slots);
+    if (!slots.isEmpty() && target > 0 && Float.isFinite(ceiling)) {
+      keepHolders(slots, slots, true, (query, objects) -> query.keepReaching(target, objects));
+    }
+  }
+
+  /** Sets {@code out} to the slots of {@code in} with a matching object that {@code narrowing} leaves. */
+  private void keepHolders(Slots in, Slots out, boolean scored, BiConsumer<Clause, Slots> narrowing) {
+    int mark = scratch.sets.mark();
     Slots holders = scratch.sets.take();
-    Slots objects = scratch.sets.take();
-    Batch batch = scratch.batches.take();
-    var scoresByHolder = new LongArrayList(0);
-    int candidates = in.count();
-    int weight = hasRadius(node.query()) ? FEWER_FOR_A_RADIUS : 1;
     holders.clear();
-    for (Children part : parts) {
-      var partMark = scratch.mark();
-      Clause query = compiler.compile(node.query(), part.segment(), scored);
-      if (part.isQuickToFollow(weight * candidates)) {
-        part.select(in, candidates, objects, batch);
-        query.match(objects, objects);
-      } else {
-        query.match(part.all(), objects);
-        part.keep(objects, in, objects);
-      }
-      scratch.budget.spend(part.segment().size() / Long.SIZE);
+    int candidates = in.count() * (hasRadius(node.query()) ? FEWER_FOR_A_RADIUS : 1);
+    forEachPart(part -> part.isQuickToFollow(candidates) ? in : null, scored, (part, query, objects, batch) -> {
+      narrowing.accept(query, objects);
       part.addParents(objects, holders, batch);
-      if (scored) {
-        score(query, part, objects, batch, scoresByHolder);
+    });
+    out.setAnd(in, holders);
+    scratch.sets.release(mark);
+  }
+
+  /** Runs the query in each part, on the objects of the slots that {@code among} gives, or on all if it gives none. */
+  private void forEachPart(Function<Children, @Nullable Slots> among, boolean scored, Visitor visitor) {
+    for (Children part : parts) {
+      var mark = scratch.mark();
+      Slots objects = scratch.sets.take();
+      Batch batch = scratch.batches.take();
+      Clause query = compiler.compile(node.query(), part.segment(), scored);
+      Slots holders = among.apply(part);
+      if (holders != null) {
+        part.select(holders, holders.count(), objects, batch);
       }
-      scratch.release(partMark);
+      query.match(holders == null ? part.all() : objects, objects);
+      scratch.budget.spend(part.segment().size() / Long.SIZE);
+      if (!objects.isEmpty()) {
+        visitor.visit(part, query, objects, batch);
+      }
+      scratch.release(mark);
     }
-    if (scored) {
-      combine(scoresByHolder, holders, batch);
-    }
-    out.set(holders);
-    scratch.release(mark);
   }
 
   private static boolean hasRadius(Node query) {
     return switch (query) {
       case Node.Distance _ -> true;
       case Node.Constant n -> hasRadius(n.filter());
-      case Node.Bool n ->
-          n.filter().stream().anyMatch(NestedClause::hasRadius)
-              || n.must().stream().anyMatch(NestedClause::hasRadius);
+      case Node.Bool n -> n.filter().stream().anyMatch(NestedClause::hasRadius) || n.must().stream().anyMatch(NestedClause::hasRadius);
       default -> false;
     };
   }
 
-  /** Adds a long for each object: its holder's slot above the bits of its score. */
-  private void score(Clause query, Children part, Slots objects, Batch batch, LongArrayList out) {
-    float[] each = scratch.floats.take();
-    for (long runs = objects.runs; runs != 0; ) {
-      runs = batch.fill(objects, runs);
-      query.score(batch.slots, batch.count, each);
-      for (int i = 0; i < batch.count; i++) {
-        out.add((long) part.parent(batch.slots[i]) << 32 | Float.floatToRawIntBits(each[i]));
-      }
+  /** The scores are combined in doubles, as Lucene does. */
+  @Override
+  public void score(int[] slots, int count, float[] out) {
+    if (ceiling == 0) {
+      super.score(slots, count, out);
+      return;
     }
-  }
-
-  /**
-   * Works out each holder's score, in doubles as Lucene does. A holder's place is its rank among
-   * them.
-   */
-  private void combine(LongArrayList scoresByHolder, Slots holders, Batch batch) {
-    int[] before = scratch.ints.take(); // For each word, how many holders are in lower ones.
-    int count = 0;
-    for (long runs = holders.runs; runs != 0; runs &= runs - 1) {
-      int run = Slots.lowest(runs);
-      for (long words = holders.summaries[run]; words != 0; words &= words - 1) {
-        int word = (run << 6) + Slots.lowest(words);
-        before[word] = count;
-        count += Long.bitCount(holders.words[word]);
-      }
+    var mark = scratch.mark();
+    Slots holders = scratch.sets.take();
+    int[] firstOfWord = scratch.ints.take(); // The index of each word's first slot among those given.
+    holders.clear();
+    for (int i = count - 1; i >= 0; i--) {
+      holders.add(slots[i] >>> 6, 1L << slots[i]);
+      firstOfWord[slots[i] >>> 6] = i;
     }
     double[] totals = new double[count];
-    int[] objects = new int[count];
-    for (int i = 0; i < scoresByHolder.size(); i++) {
-      int slot = (int) (scoresByHolder.buffer[i] >>> 32);
-      float score = Float.intBitsToFloat((int) scoresByHolder.buffer[i]);
-      int place = before[slot >>> 6] + Long.bitCount(holders.words[slot >>> 6] & ~(-1L << slot));
-      totals[place] = objects[place]++ == 0 ? score : combine(totals[place], score);
-    }
-    int[] bits = scratch.ints.take();
-    int place = 0;
-    for (long runs = holders.runs; runs != 0; ) {
-      runs = batch.fill(holders, runs);
-      for (int i = 0; i < batch.count; i++, place++) {
-        int divisor = node.mode() == Node.Nested.Mode.AVG ? objects[place] : 1;
-        bits[i] =
-            Float.floatToRawIntBits((float) Math.min(Float.MAX_VALUE, totals[place] / divisor));
+    int[] matched = new int[count];
+    forEachPart(_ -> holders, true, (part, query, objects, batch) -> {
+      float[] scores = scratch.floats.take();
+      for (long runs = objects.runs; runs != 0; ) {
+        runs = batch.fill(objects, runs);
+        query.score(batch.slots, batch.count, scores);
+        for (int i = 0; i < batch.count; i++) {
+          int slot = part.parent(batch.slots[i]);
+          int index = firstOfWord[slot >>> 6] + Long.bitCount(holders.words[slot >>> 6] & ~(-1L << slot));
+          totals[index] = matched[index]++ == 0 ? scores[i] : combine(totals[index], scores[i]);
+        }
       }
-      scores.add(batch.slots, bits, batch.count);
+    });
+    for (int i = 0; i < count; i++) {
+      int divisor = node.mode() == Node.Nested.Mode.AVG ? matched[i] : 1;
+      out[i] = (float) Math.min(Float.MAX_VALUE, totals[i] / divisor);
     }
+    scratch.release(mark);
   }
 
   private double combine(double soFar, float score) {
@@ -145,14 +149,5 @@ final class NestedClause extends Clause {
       case MIN -> Math.min(soFar, score);
       case AVG, SUM, NONE -> soFar + score;
     };
-  }
-
-  @Override
-  public void score(int[] slots, int count, float[] out) {
-    if (scored) {
-      scores.read(slots, count, out, scratch);
-    } else {
-      super.score(slots, count, out);
-    }
   }
 }

@@ -1,5 +1,6 @@
 package io.evenkeel.index.segment;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -80,7 +81,7 @@ public abstract class Children {
   /** Sets {@code out} to the objects of some parents, which are that many. */
   public final void select(Slots parents, int count, Slots out, Batch batch) {
     if (!isQuickToFollow(count)) {
-      keep(all, parents, out);
+      scan(parents, out);
       return;
     }
     out.clear();
@@ -93,19 +94,16 @@ public abstract class Children {
     }
   }
 
-  /**
-   * Sets {@code out}, which may be {@code in}, to the objects of {@code in} that have one of the
-   * parents.
-   */
-  public final void keep(Slots in, Slots parents, Slots out) {
+  /** The same by looking up the parent of every object. */
+  private void scan(Slots parents, Slots out) {
     long used = 0;
-    for (long runs = in.runs; runs != 0; runs &= runs - 1) {
+    for (long runs = all.runs; runs != 0; runs &= runs - 1) {
       int run = Slots.lowest(runs);
-      out.copyRun(in, run, -1);
-      for (long words = in.summaries[run]; words != 0; words &= words - 1) {
+      out.copyRun(all, run, -1);
+      for (long words = all.summaries[run]; words != 0; words &= words - 1) {
         int word = (run << 6) + Slots.lowest(words);
         long kept = 0;
-        for (long rest = in.words[word]; rest != 0; rest &= rest - 1) {
+        for (long rest = all.words[word]; rest != 0; rest &= rest - 1) {
           int child = (word << 6) + Slots.lowest(rest);
           kept |= (long) parents.has(parent(child)) << child;
         }
@@ -116,14 +114,28 @@ public abstract class Children {
     out.runs = used;
   }
 
-  /** Adds the parents of some objects to a set. */
+  /** Adds the parents of some objects to a set. It is {@link Slots#add} for each, with the summaries left until last. */
   public final void addParents(Slots children, Slots parents, Batch batch) {
+    long[] words = parents.words;
+    long opened = parents.runs;
     for (long runs = children.runs; runs != 0; ) {
       runs = batch.fill(children, runs);
+      int[] slots = batch.slots;
+      long wanted = 0;
       for (int i = 0; i < batch.count; i++) {
-        int parent = parent(batch.slots[i]);
-        parents.add(parent >>> 6, 1L << parent);
+        slots[i] = parent(slots[i]);
+        wanted |= 1L << (slots[i] >>> Slots.RUN_SHIFT);
       }
+      for (long fresh = wanted & ~opened; fresh != 0; fresh &= fresh - 1) {
+        Arrays.fill(words, Slots.lowest(fresh) << 6, (Slots.lowest(fresh) + 1) << 6, 0);
+      }
+      opened |= wanted;
+      for (int i = 0; i < batch.count; i++) {
+        words[slots[i] >>> 6] |= 1L << slots[i];
+      }
+    }
+    for (; opened != 0; opened &= opened - 1) {
+      parents.runs |= parents.summarise(Slots.lowest(opened));
     }
   }
 

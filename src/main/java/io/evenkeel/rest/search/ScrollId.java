@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * All that a scroll's next page needs. The client holds it, so any router can serve that page, and
  * can serve it again. It grants nothing that the client could not ask for in a search.
  *
+ * @param edition the index's, at the first page
  * @param body the search, with a sort that ends in the id
  * @param shownSorts how many of its sort fields the client asked for
  * @param total that of the first page
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ScrollId(
     String index,
-    long indexId,
+    long indexId, int edition,
     long nowMillis,
     String body,
     Map<String, String> parameters,
@@ -39,7 +40,7 @@ record ScrollId(
 
   ScrollId next(long newTotal, @Nullable String newAfter) {
     return new ScrollId(
-        index, indexId, nowMillis, body, parameters, shownSorts, newTotal, newAfter);
+        index, indexId, edition, nowMillis, body, parameters, shownSorts, newTotal, newAfter);
   }
 
   String encode() {

@@ -83,7 +83,7 @@ public record Scrolls(Searcher searcher) {
     String later = body.deepCopy().remove(List.of("aggs", "aggregations")).toString();
     var id =
         new ScrollId(
-            index.name(), index.id(), matches.nowMillis(), later, parameters, sort.size(), 0, null);
+            index.name(), index.id(), index.schema().edition(), matches.nowMillis(), later, parameters, sort.size(), 0, null);
     SearchResult page = matches.page(null);
     return answer(request, id.next(page.merged().total(), null), page);
   }
@@ -138,7 +138,12 @@ public record Scrolls(Searcher searcher) {
             id.parameters());
     JsonNode after = id.after() == null ? null : parse(id.after()).get("sort");
     Searches.reserved(request, matches.check());
-    return answer(request, id, matches.page(after));
+    SearchResult page = matches.page(after);
+ // Under another edition, listings have other scores and sort values, so the cursor would skip or repeat some.
+ if (page.request().sortFields().size() > 1 && indexOf(id).schema().edition() != id.edition()) {
+   throw ended(id, "redefined");
+ }
+ return answer(request, id, page);
   }
 
   private OpenIndex indexOf(ScrollId id) {
@@ -147,15 +152,16 @@ public record Scrolls(Searcher searcher) {
     } catch (RuntimeException e) {
       ApiException error = Errors.explain(e);
       throw error.status() == 404
-          ? new ApiException(
-              404,
-              "search_context_missing_exception",
-              "the index [" + id.index() + "] of this scroll has been deleted")
+          ? ended(id, "deleted")
           : error;
     }
   }
 
-  private static RestResponse answer(RestRequest request, ScrollId id, SearchResult page) {
+  private static ApiException ended(ScrollId id, String how) {
+ return new ApiException(404, "search_context_missing_exception", "the index [" + id.index() + "] of this scroll has been " + how);
+ }
+
+ private static RestResponse answer(RestRequest request, ScrollId id, SearchResult page) {
     Answer.Style style = Answer.Style.of(request.params());
     String nextId = (page.page().isEmpty() ? id : id.next(id.total(), cursor(page))).encode();
     var answer =
