@@ -144,3 +144,56 @@ was sometimes higher. These kinds are slower than in OpenSearch:
 | `match_phrase_prefix` | It reads every completion, where OpenSearch reads 50. On the large index OpenSearch missed listings in 61% of the searches with three letters, and 86% of those with one. Wait for a third letter before searching. Without slop it is cached from its second use. |
 | Fuzzy, and a phrase with slop | Both engines run them on Lucene, at about the same cost. Evenkeel scores every near term, and reads a large segment's postings with a system call, [to stay small](jvm-options.md). |
 | Any, in time rather than CPU | A search passes through a router, and overlapping ones [leave in frames](../docs/fan-out.md). The median wait was longer in 6 of the 43 rows on the small index and 11 on the large one. Leaving out the rows above, it was by at most 0.8 ms, or 5 ms for a keyword sort and a terms aggregation on a number. The waits of those two are from before they became costly plans, which run on other threads. |
+
+## Every feature beside OpenSearch
+
+CPU per search in ms, **Evenkeel / OpenSearch**, on 15,000 and 120,000 listings whose texts are New York City's postings. It is summed over
+all server-side processes, without JIT compilation, and is the median of three alternating rounds of 250 searches over four connections.
+
+| Search | 15,000 | 120,000 | Search | 15,000 | 120,000 |
+|---|--:|--:|---|--:|--:|
+| match_all | 1.4 / 2.5 | 1.5 / 1.3 | from 990 | 3.5 / 4.9 | 3.7 / 3.8 |
+| match | 1.8 / 4.0 | 2.0 / 3.2 | size 100 | 4.0 / 9.4 | 4.1 / 6.8 |
+| match, minimum_should_match | 1.9 / 4.2 | 2.6 / 4.4 | `_source` filter | 2.1 / 3.4 | 1.5 / 3.2 |
+| multi_match | 1.9 / 4.8 | 1.0 / 5.3 | highlight | 3.0 / 8.5 | 2.3 / 7.2 |
+| cross_fields | 1.7 / 4.3 | 1.4 / 4.1 | post_filter | 1.7 / 3.6 | 1.2 / 4.0 |
+| match_phrase | 1.3 / 2.4 | 2.8 / 9.4 | terms agg, few values | 0.6 / 2.6 | 0.3 / 2.0 |
+| match_phrase, slop | 3.1 / 2.9 | 18.4 / 18.6 | terms agg, many values | 1.2 / 6.1 | 0.4 / 3.4 |
+| match_phrase_prefix, 3 letters | 4.9 / 5.9 | 35.4 / 29.2 | terms agg, on a number | 1.5 / 3.4 | 1.4 / 3.9 |
+| match_phrase_prefix, 1 letter | 5.0 / 6.4 | 39.9 / 32.5 | terms agg, no query | 0.7 / 3.3 | 0.5 / 1.5 |
+| match_bool_prefix | 3.3 / 5.8 | 4.8 / 9.1 | terms agg with avg | 1.6 / 4.2 | 1.5 / 5.5 |
+| simple_query_string | 2.5 / 6.5 | 3.5 / 10.9 | range agg | 1.0 / 2.8 | 0.4 / 3.5 |
+| query_string | 1.9 / 4.9 | 1.5 / 5.8 | date_range agg | 0.8 / 3.2 | 0.6 / 3.1 |
+| prefix | 2.8 / 3.5 | 3.0 / 6.9 | filters agg | 0.9 / 3.2 | 0.5 / 4.4 |
+| wildcard | 3.1 / 3.9 | 6.5 / 5.2 | stats agg | 0.9 / 2.7 | 1.2 / 3.7 |
+| fuzzy, two words in two fields | 17.6 / 31.4 | 21.8 / 23.6 | terms agg, missing and exclude | 2.0 / 5.9 | 0.9 / 6.3 |
+| term | 1.1 / 2.4 | 1.0 / 1.3 | terms agg, min_doc_count 0 | 1.1 / 1.8 | 0.6 / 2.3 |
+| terms | 1.4 / 3.2 | 0.8 / 1.8 | global agg | 1.4 / 3.8 | 0.6 / 2.6 |
+| ids | 1.3 / 2.9 | 0.8 / 1.4 | histogram | 1.9 / 3.5 | 1.7 / 5.1 |
+| exists | 1.5 / 2.0 | 1.0 / 1.0 | date_histogram | 0.9 / 1.8 | 3.1 / 5.1 |
+| range | 1.6 / 2.9 | 1.1 / 1.4 | cardinality | 2.6 / 5.5 | 1.4 / 5.7 |
+| range, date maths | 1.7 / 2.7 | 1.9 / 1.0 | top_hits | 4.0 / 10.1 | 3.9 / 11.2 |
+| geo_distance | 1.4 / 4.8 | 0.7 / 2.9 | collapse | 3.8 / 5.3 | 2.6 / 4.8 |
+| geo_bounding_box | 1.7 / 3.4 | 1.1 / 1.7 | collapse, inner_hits | 4.8 / 19.9 | 4.6 / 18.5 |
+| bool | 1.4 / 4.1 | 1.4 / 2.5 | min_score | 1.3 / 3.6 | 1.4 / 3.2 |
+| function_score | 3.5 / 5.5 | 8.2 / 7.8 | field_value_factor | 3.0 / 4.5 | 9.4 / 8.2 |
+| sort by date | 1.8 / 5.0 | 0.6 / 3.5 | `_name` | 3.2 / 4.5 | 2.8 / 3.5 |
+| sort by keyword | 2.5 / 4.8 | 3.7 / 3.2 | case_insensitive | 2.3 / 2.8 | 2.6 / 1.8 |
+| sort by distance | 2.3 / 4.2 | 2.3 / 3.8 | sort by two distances | 3.4 / 6.3 | 3.5 / 13.0 |
+| search_after | 1.5 / 3.6 | 0.9 / 3.2 |  |  |  |
+
+Three servers and a router ran against one OpenSearch 3.5.0 node with three shards, no replicas, and the request cache and concurrent
+segment search off. The machine was overloaded and the cells come from [several runs](#slop-and-prefixes),
+so compare only within a cell. At this low rate no searches share a frame, so about 1 ms of Evenkeel's figures is a fixed cost.
+
+```sh
+# Load both with: bin/evenkeel bench --url URL --listings 15000 --from FILE --load-only --shards 3 --replicas 0
+cd clients/javascript && npm ci
+node time-searches.js 977 http://127.0.0.1:9200=EVENKEEL_DIR http://127.0.0.1:9700=OPENSEARCH_DIR
+```
+
+The totals agreed, apart from `min_score`, where each of OpenSearch's shards scores on its own statistics, and phrase prefixes, where
+OpenSearch missed listings in over a tenth of the searches with three letters and nearly all of those with one.
+
+Some kinds cost more than in OpenSearch on the large index. Slop and phrase prefixes read the text of every listing that has the words,
+because postings have no positions. `wildcard` and `case_insensitive` ask Lucene about each listing in turn. The others have not been profiled.

@@ -43,3 +43,46 @@ means its own offset. OpenSearch refuses most of these names, but listings that 
 
 Words are split first and folded afterwards. Folding the whole text first would turn `Java™` into `javatm`. Marks are dropped only in
 scripts whose writers often leave them out, because in Japanese or Hindi a mark makes another letter.
+
+## On real listings
+
+Three snapshots of New York City's [job postings](https://data.cityofnewyork.us/City-Government/NYC-Jobs/kpav-sd4t) were
+loaded with `evenkeel load` into four servers and into a one-shard OpenSearch 3.5. Both got the same searches, made from
+the listings' own words: matches, phrases, boosts, filters, a radius, exclusions and sorts, each with two facets.
+
+| Snapshot | Listings | Searches | Different match sets, totals, facets or sorted pages | Top-ten overlap, by either client | With ties broken by `_id` on both sides |
+|---|---|---|---|---|---|
+| 2015 | 2,558 | 400 | 0 | 91.0% | 99.5% |
+| 2019 | 386 | 392 | 0 | 94.4% | 99.6% |
+| 2026 | 2,108 | 400 | 0 | 90.4% | 99.9% |
+
+Most jobs are posted twice with the same text, so scores often tie. OpenSearch breaks a tie by the order of indexing and
+Evenkeel by the id's hash, which accounts for most of the gap.
+
+```sh
+node compare.js $EVENKEEL $OPENSEARCH jobs /tmp/searches.json
+./mvnw verify -Dit.test=PeerComparisonIT -Dcompare.searches=/tmp/searches.json \
+  -Dcompare.evenkeel=$EVENKEEL -Dcompare.opensearch=$OPENSEARCH -Dcompare.index=jobs
+```
+
+## Speed of single requests
+
+`node time.js URL,URL LISTINGS` times requests by id through the JavaScript client, on listings of 400 words. Each engine had
+three nodes and three copies, on the same seven cores of a 32-core machine that other work kept overloaded. So the
+figures are rough, and the client's own time is in them. Each cell has three alternating rounds of 2 s, at commit `7d0a92f`.
+
+| Request | Listings | Evenkeel p50, ms | OpenSearch p50, ms | Evenkeel p99, ms | OpenSearch p99, ms | Evenkeel per second, 16 clients | OpenSearch per second, 16 clients |
+|---|---|---|---|---|---|---|---|
+| Get | 10,000 | 0.7, 0.8, 0.8 | 1.2, 1.4, 0.9 | 2, 2, 2 | 3, 3, 2 | 8,692, 7,982, 9,552 | 7,446, 6,743, 6,893 |
+| | 100,000 | 1.0, 0.8, 0.7 | 1.0, 0.9, 0.9 | 3, 2, 2 | 3, 2, 2 | 5,962, 6,595, 9,295 | 4,933, 6,800, 7,719 |
+| `_mget` of 10 | 10,000 | 1.0, 1.1, 1.1 | 2.4, 1.9, 2.1 | 3, 3, 4 | 5, 4, 4 | 4,221, 4,221, 4,586 | 2,559, 2,645, 2,993 |
+| | 100,000 | 1.4, 1.4, 1.0 | 2.2, 1.2, 1.3 | 4, 4, 4 | 4, 3, 3 | 3,363, 4,287, 4,173 | 2,841, 3,233, 3,570 |
+| Index | 10,000 | 6.6, 8.0, 6.8 | 7.1, 6.8, 6.4 | 16, 21, 25 | 15, 14, 17 | 1,163, 1,129, 1,033 | 792, 778, 1,040 |
+| | 100,000 | 4.4, 7.0, 5.1 | 6.6, 5.5, 5.0 | 20, 27, 16 | 14, 14, 10 | 1,278, 945, 1,113 | 895, 938, 1,131 |
+| Update | 10,000 | 7.4, 9.3, 7.4 | 7.1, 5.1, 6.2 | 17, 18, 16 | 19, 9, 9 | 1,020, 972, 1,115 | 819, 1,006, 1,030 |
+| | 100,000 | 6.4, 5.9, 7.6 | 6.7, 7.3, 6.4 | 12, 10, 16 | 13, 13, 10 | 1,272, 1,255, 1,027 | 1,001, 881, 969 |
+| Index with `refresh=true` | 10,000 | 14.5, 16.8, 13.0 | 35.9, 24.4, 35.1 | 68, 66, 32 | 74, 65, 111 | 325, 325, 338 | 57, 84, 61 |
+| | 100,000 | 13.6, 13.7, 14.2 | 34.7, 33.8, 26.6 | 36, 37, 36 | 155, 76, 76 | 387, 356, 354 | 71, 60, 65 |
+
+A lone write can be about a millisecond slower, with a longer tail, because it takes a second round trip. It is acknowledged only once
+every copy has applied it, which [keeps searches complete](acknowledging-writes.md) while a leader is frozen.
