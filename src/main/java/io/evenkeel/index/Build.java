@@ -13,20 +13,23 @@ import org.jspecify.annotations.Nullable;
  * @param failure why one of them never will, if so
  */
 public record Build(long listings, long total, int unready, @Nullable String failure) {
-  /** A server that has yet to hear of the edition. */
+  private static final long LARGEST_FOLD_BYTES = 1L << 30;
+
+/** A server that has yet to hear of the edition. */
   static final Build NOT_BEGUN = new Build(0, 0, 1, null);
 
   /** One server's. Only a copy that is in sync can say what a listing is like. */
-  static Build of(Feed next, Feed searched, int self, ClusterMap map) {
+  static Build of(Feed next, Feed searched, int self, ClusterMap map, long freeBytes) {
     Analysis.Unreadable unreadable = next.index.unreadable();
     String failure = null;
     if (unreadable != null && map.serves(self, map.group(unreadable.group))) {
       failure = "the new definition cannot read the listing " + unreadable.getMessage();
-    } else if (next.index.isFailing()) {
+    } else if (freeBytes < bytesNeeded(bytes(searched), bytes(next))) {
+ failure = "the disk of " + map.server(self).name() + " has too little room for a second search index";
+ } else if (next.index.isFailing()) {
       failure =
           "the new search index keeps failing on "
-              + map.server(self).name()
-              + ", whose disk may be full";
+              + map.server(self).name();
     }
     boolean ready =
         IntStream.range(0, map.groups().size())
@@ -39,7 +42,18 @@ public record Build(long listings, long total, int unready, @Nullable String fai
         failure);
   }
 
-  public Build plus(Build other) {
+  /** Every server builds at once, so full disks would stop all writes. A fold takes room for a copy of its sources too. */
+ private static long bytesNeeded(long searchedBytes, long builtBytes) {
+   return Math.max(0, searchedBytes - builtBytes) + Math.min(searchedBytes, LARGEST_FOLD_BYTES);
+ }
+
+ private static long bytes(Feed feed) {
+   long[] sum = {0};
+   feed.readHeld(held -> held.segments().forEach(live -> sum[0] += live.segment().bytes()));
+   return sum[0];
+ }
+
+ public Build plus(Build other) {
     return new Build(
         listings + other.listings,
         total + other.total,

@@ -139,11 +139,11 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
 
   /** How far this server has got with an edition that is being built. */
   public Build build(Edition edition) {
-    Feed next = current().get(edition);
+    Feed next = feed(edition);
     Feed old = searched.get(edition.indexId());
     return next == null || old == null
         ? Build.NOT_BEGUN
-        : Build.of(next, old, parts.self(), parts.maps().current());
+        : Build.of(next, old, parts.self(), parts.maps().current(), parts.folder().toFile().getUsableSpace());
   }
 
   /** Reads all the listings that this server holds, by index id. Their segments must not escape. */
@@ -167,8 +167,12 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
     }
   }
 
-  @Nullable ServerIndex index(Edition edition) {
-    Feed feed = current().get(edition);
+  @Nullable Feed feed(Edition edition) {
+ return current().get(edition);
+ }
+
+ @Nullable ServerIndex index(Edition edition) {
+ Feed feed = feed(edition);
     return feed == null ? null : feed.index;
   }
 

@@ -1,5 +1,6 @@
 package io.evenkeel.index;
 
+import io.evenkeel.map.ServerInfo;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenkeel.index.kernel.Kernel;
@@ -66,7 +67,8 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
         IntStream.range(0, GROUPS)
             .mapToObj(id -> new Group(id, 1, 0, SERVERS, inSync, SERVERS, 1, SERVERS, 0))
             .toList();
-    map = new ClusterMap(1, List.of(), groups, List.of(indexInfo(1, mappings)), List.of());
+    var servers = SERVERS.stream().map(id -> new ServerInfo(id, "server-" + id, new Address("server", id), "machine-" + id, "zone", 1, ServerInfo.State.UP, false)).toList();
+ map = new ClusterMap(1, servers, groups, List.of(indexInfo(1, mappings)), List.of());
   }
 
   static IndexInfo indexInfo(long id, String mappings) {
@@ -202,7 +204,7 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   void publishNextGeneration(int group) {
     var groups = new ArrayList<>(map.groups());
     groups.set(group, map.group(group).withGeneration(map.group(group).generation() + 1));
-    publish(new ClusterMap(map.version() + 1, List.of(), groups, map.indexes(), List.of()));
+    publish(new ClusterMap(map.version() + 1, map.servers(), groups, map.indexes(), List.of()));
   }
 
   synchronized void replaceIndex(IndexInfo info) {
@@ -213,8 +215,7 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   void publishIndex(IndexInfo info) {
     publish(
         new ClusterMap(
-            map.version() + 1,
-            List.of(),
+            map.version() + 1, map.servers(),
             map.groups(),
             Stream.ofNullable(info).toList(),
             List.of()));

@@ -1,0 +1,104 @@
+package io.evenkeel.index;
+
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.schema.Editions;
+import io.evenkeel.map.IndexInfo;
+import java.util.List;
+import io.evenkeel.query.plan.Node;
+import java.nio.file.Path;
+import io.evenkeel.query.plan.Plan;
+import java.util.function.Predicate;
+import io.evenkeel.schema.Redefinition;
+import io.evenkeel.schema.json.StrictJson;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+/** One server's search indexes through a redefinition. */
+class EditionsOnAServerTest {
+  private static final Plan PAID = Plan.of(new Node.NumberRange("pay", 0, 99), 0);
+  private static final Plan TWELVE = Plan.of(new Node.TermSet("pay", List.of("12")), 0);
+  private static final Edition NEXT = new Edition(1, 2);
+
+  @TempDir Path folder;
+  private IndexedServer server;
+
+  @BeforeEach
+  void start() {
+    server = new IndexedServer(folder, "{\"properties\":{\"pay\":{\"type\":\"keyword\"}}}").start();
+    pay("a", "12");
+  }
+
+  @AfterEach
+  void stop() {
+    server.close();
+  }
+
+  private void pay(String id, String value) {
+    server.write(id, ("{\"pay\":\"" + value + "\"}").getBytes(UTF_8), 0);
+    server.refresh();
+  }
+
+  private void publish(String definition) {
+    server.publishIndex(new IndexInfo(1, "jobs", definition, server.info().mappingVersion() + 1, 0));
+  }
+
+  private void begin() {
+    byte[] request = "{\"mappings\":{\"properties\":{\"pay\":{\"type\":\"long\"}}}}".getBytes(UTF_8);
+    publish(Editions.begin(server.schema(), StrictJson.object(request, "test"), 2, 0));
+  }
+
+  private Build awaitBuild(Predicate<Build> condition) {
+    IndexedServer.await(() -> condition.test(server.indexes().build(NEXT)));
+    return server.indexes().build(NEXT);
+  }
+
+  @Test
+  void aSearchUsesTheEditionOfTheMapThatItNames() {
+    begin();
+    pay("b", "13");
+    awaitBuild(build -> build.unready() == 0 && build.listings() == 2);
+    ClusterMap before = server.current();
+
+    publish(Editions.end(server.schema(), new Redefinition.End(Redefinition.Outcome.SWITCHED, 0, 2, ""), 3));
+
+    assertThat(server.search(IndexedServer.OWN, PAID).total()).isEqualTo(2);
+    try (View old = server.indexes().open(1, before, IndexedServer.OWN)) {
+      assertThat(IndexedServer.search(old, PAID).total()).isZero();
+      assertThat(IndexedServer.search(old, TWELVE).total()).isOne();
+    }
+  }
+
+  @Test
+  void aListingThatCannotBeReadIsFoundIfItComesLateAndAgainAfterARestart() {
+    begin();
+    awaitBuild(build -> build.unready() == 0);
+
+    pay("late", "plenty");
+
+    assertThat(awaitBuild(build -> build.failure() != null).failure()).contains("[late]");
+    server.close();
+    server.start();
+    assertThat(awaitBuild(build -> build.failure() != null).unready()).isOne();
+    pay("late", "14");
+    assertThat(awaitBuild(build -> build.unready() == 0 && build.failure() == null).listings()).isEqualTo(2);
+  }
+
+  @Test
+  void aWriteThatWasCheckedBeforeItBeganMustBeCheckedAgain() {
+    assertThat(server.indexes().oldestWritableMapping(server.info())).isZero();
+    begin();
+    assertThat(server.indexes().oldestWritableMapping(server.info())).isEqualTo(2);
+  }
+
+  @Test
+  void aDiskWithoutRoomForASecondIndexFailsIt() {
+    ClusterMap map = server.current();
+    Feed searched = server.indexes().feed(new Edition(1, 0));
+
+    assertThat(Build.of(searched, searched, 0, map, 1 << 20).failure()).isNull();
+    assertThat(Build.of(searched, searched, 0, map, 10).failure()).contains("too little room");
+  }
+}
