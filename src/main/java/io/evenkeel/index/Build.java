@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record Build(long listings, long total, int unready, @Nullable String failure) {
   private static final long LARGEST_FOLD_BYTES = 1L << 30;
 
-/** A server that has yet to hear of the edition. */
+  /** A server that has yet to hear of the edition. */
   static final Build NOT_BEGUN = new Build(0, 0, 1, null);
 
   /** One server's. Only a copy that is in sync can say what a listing is like. */
@@ -25,11 +25,12 @@ public record Build(long listings, long total, int unready, @Nullable String fai
     if (unreadable != null && map.serves(self, map.group(unreadable.group))) {
       failure = "the new definition cannot read the listing " + unreadable.getMessage();
     } else if (freeBytes < bytesNeeded(bytes(searched), bytes(next))) {
- failure = "the disk of " + map.server(self).name() + " has too little room for a second search index";
- } else if (next.index.isFailing()) {
       failure =
-          "the new search index keeps failing on "
-              + map.server(self).name();
+          "the disk of "
+              + map.server(self).name()
+              + " has too little room for a second search index";
+    } else if (next.index.isFailing()) {
+      failure = "the new search index keeps failing on " + map.server(self).name();
     }
     boolean ready =
         IntStream.range(0, map.groups().size())
@@ -42,18 +43,21 @@ public record Build(long listings, long total, int unready, @Nullable String fai
         failure);
   }
 
-  /** Every server builds at once, so full disks would stop all writes. A fold takes room for a copy of its sources too. */
- private static long bytesNeeded(long searchedBytes, long builtBytes) {
-   return Math.max(0, searchedBytes - builtBytes) + Math.min(searchedBytes, LARGEST_FOLD_BYTES);
- }
+  /**
+   * Every server builds at once, so full disks would stop all writes. A fold takes room for a copy
+   * of its sources too.
+   */
+  private static long bytesNeeded(long searchedBytes, long builtBytes) {
+    return Math.max(0, searchedBytes - builtBytes) + Math.min(searchedBytes, LARGEST_FOLD_BYTES);
+  }
 
- private static long bytes(Feed feed) {
-   long[] sum = {0};
-   feed.readHeld(held -> held.segments().forEach(live -> sum[0] += live.segment().bytes()));
-   return sum[0];
- }
+  private static long bytes(Feed feed) {
+    long[] sum = {0};
+    feed.readHeld(held -> held.segments().forEach(live -> sum[0] += live.segment().bytes()));
+    return sum[0];
+  }
 
- public Build plus(Build other) {
+  public Build plus(Build other) {
     return new Build(
         listings + other.listings,
         total + other.total,

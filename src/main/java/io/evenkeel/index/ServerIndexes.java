@@ -143,7 +143,12 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
     Feed old = searched.get(edition.indexId());
     return next == null || old == null
         ? Build.NOT_BEGUN
-        : Build.of(next, old, parts.self(), parts.maps().current(), parts.folder().toFile().getUsableSpace());
+        : Build.of(
+            next,
+            old,
+            parts.self(),
+            parts.maps().current(),
+            parts.folder().toFile().getUsableSpace());
   }
 
   /** Reads all the listings that this server holds, by index id. Their segments must not escape. */
@@ -168,11 +173,11 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
   }
 
   @Nullable Feed feed(Edition edition) {
- return current().get(edition);
- }
+    return current().get(edition);
+  }
 
- @Nullable ServerIndex index(Edition edition) {
- Feed feed = feed(edition);
+  @Nullable ServerIndex index(Edition edition) {
+    Feed feed = feed(edition);
     return feed == null ? null : feed.index;
   }
 

@@ -79,7 +79,8 @@ final class ListingReader {
     if (++children > schema.mostNestedObjects() && strict) {
       throw error(
           "The number of nested documents has exceeded the allowed limit of ["
-              + schema.mostNestedObjects() + "]. This limit can be set by changing the [index.mapping.nested_objects.limit] index level setting.");
+              + schema.mostNestedObjects()
+              + "]. This limit can be set by changing the [index.mapping.nested_objects.limit] index level setting.");
     }
     Set<ValueSink> sinks = new LinkedHashSet<>();
     sinks.add(holder.sinks().getFirst().child(path, value));

@@ -1,21 +1,23 @@
 package io.evenkeel.index;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import io.evenkeel.map.ClusterMap;
-import io.evenkeel.schema.Editions;
-import io.evenkeel.map.IndexInfo;
-import java.util.List;
-import io.evenkeel.query.plan.Node;
-import java.nio.file.Path;
-import io.evenkeel.query.plan.Plan;
-import java.util.function.Predicate;
-import io.evenkeel.schema.Redefinition;
-import io.evenkeel.schema.json.StrictJson;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.schema.Editions;
+import io.evenkeel.schema.Redefinition;
+import io.evenkeel.schema.json.StrictJson;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** One server's search indexes through a redefinition. */
 class EditionsOnAServerTest {
   private static final Plan PAID = Plan.of(new Node.NumberRange("pay", 0, 99), 0);
@@ -42,11 +44,13 @@ class EditionsOnAServerTest {
   }
 
   private void publish(String definition) {
-    server.publishIndex(new IndexInfo(1, "jobs", definition, server.info().mappingVersion() + 1, 0));
+    server.publishIndex(
+        new IndexInfo(1, "jobs", definition, server.info().mappingVersion() + 1, 0));
   }
 
   private void begin() {
-    byte[] request = "{\"mappings\":{\"properties\":{\"pay\":{\"type\":\"long\"}}}}".getBytes(UTF_8);
+    byte[] request =
+        "{\"mappings\":{\"properties\":{\"pay\":{\"type\":\"long\"}}}}".getBytes(UTF_8);
     publish(Editions.begin(server.schema(), StrictJson.object(request, "test"), 2, 0));
   }
 
@@ -62,7 +66,9 @@ class EditionsOnAServerTest {
     awaitBuild(build -> build.unready() == 0 && build.listings() == 2);
     ClusterMap before = server.current();
 
-    publish(Editions.end(server.schema(), new Redefinition.End(Redefinition.Outcome.SWITCHED, 0, 2, ""), 3));
+    publish(
+        Editions.end(
+            server.schema(), new Redefinition.End(Redefinition.Outcome.SWITCHED, 0, 2, ""), 3));
 
     assertThat(server.search(IndexedServer.OWN, PAID).total()).isEqualTo(2);
     try (View old = server.indexes().open(1, before, IndexedServer.OWN)) {
@@ -83,7 +89,8 @@ class EditionsOnAServerTest {
     server.start();
     assertThat(awaitBuild(build -> build.failure() != null).unready()).isOne();
     pay("late", "14");
-    assertThat(awaitBuild(build -> build.unready() == 0 && build.failure() == null).listings()).isEqualTo(2);
+    assertThat(awaitBuild(build -> build.unready() == 0 && build.failure() == null).listings())
+        .isEqualTo(2);
   }
 
   @Test

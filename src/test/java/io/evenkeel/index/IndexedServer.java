@@ -1,6 +1,5 @@
 package io.evenkeel.index;
 
-import io.evenkeel.map.ServerInfo;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenkeel.index.kernel.Kernel;
@@ -9,6 +8,7 @@ import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Replica;
+import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.runtime.Address;
@@ -67,8 +67,21 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
         IntStream.range(0, GROUPS)
             .mapToObj(id -> new Group(id, 1, 0, SERVERS, inSync, SERVERS, 1, SERVERS, 0))
             .toList();
-    var servers = SERVERS.stream().map(id -> new ServerInfo(id, "server-" + id, new Address("server", id), "machine-" + id, "zone", 1, ServerInfo.State.UP, false)).toList();
- map = new ClusterMap(1, servers, groups, List.of(indexInfo(1, mappings)), List.of());
+    var servers =
+        SERVERS.stream()
+            .map(
+                id ->
+                    new ServerInfo(
+                        id,
+                        "server-" + id,
+                        new Address("server", id),
+                        "machine-" + id,
+                        "zone",
+                        1,
+                        ServerInfo.State.UP,
+                        false))
+            .toList();
+    map = new ClusterMap(1, servers, groups, List.of(indexInfo(1, mappings)), List.of());
   }
 
   static IndexInfo indexInfo(long id, String mappings) {
@@ -215,7 +228,8 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   void publishIndex(IndexInfo info) {
     publish(
         new ClusterMap(
-            map.version() + 1, map.servers(),
+            map.version() + 1,
+            map.servers(),
             map.groups(),
             Stream.ofNullable(info).toList(),
             List.of()));

@@ -1,26 +1,31 @@
 package io.evenkeel.index.match;
 
 import io.evenkeel.index.segment.Batch;
-import java.util.function.BiConsumer;
 import io.evenkeel.index.segment.Children;
-import java.util.function.Function;
-import java.util.List;
-import io.evenkeel.query.plan.Node;
-import org.jspecify.annotations.Nullable;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Slots;
+import io.evenkeel.query.plan.Node;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The slots that hold a nested object which a query matches. It keeps nothing from matching: to score a few slots, it asks
- * the query again about their objects alone. So its working memory does not grow with the number of parts.
+ * The slots that hold a nested object which a query matches. It keeps nothing from matching: to
+ * score a few slots, it asks the query again about their objects alone. So its working memory does
+ * not grow with the number of parts.
  */
 final class NestedClause extends Clause {
   /**
-   * A radius rules out most objects unread, so it is quicker asked about all than about the objects of any but the
-   * fewest candidates. Other queries cost in proportion to their matches.
+   * A radius rules out most objects unread, so it is quicker asked about all than about the objects
+   * of any but the fewest candidates. Other queries cost in proportion to their matches.
    */
   private static final int FEWER_FOR_A_RADIUS = 16;
 
-  /** Hears of the objects in one part that the query, which is given, has just matched. It may use the set up. */
+  /**
+   * Hears of the objects in one part that the query, which is given, has just matched. It may use
+   * the set up.
+   */
   private interface Visitor {
     void visit(Children part, Clause query, Slots objects, Batch batch);
   }
@@ -30,7 +35,8 @@ final class NestedClause extends Clause {
   private final Compiler compiler;
   private final Scratch scratch;
 
-  private NestedClause(Node.Nested node, List<Children> parts, float ceiling, Compiler compiler, Scratch scratch) {
+  private NestedClause(
+      Node.Nested node, List<Children> parts, float ceiling, Compiler compiler, Scratch scratch) {
     super(READS_SOME_VALUES, ceiling);
     this.node = node;
     this.parts = parts;
@@ -38,16 +44,21 @@ final class NestedClause extends Clause {
     this.scratch = scratch;
   }
 
-  static Clause of(Node.Nested node, Segment in, boolean scored, Compiler compiler, Scratch scratch) {
+  static Clause of(
+      Node.Nested node, Segment in, boolean scored, Compiler compiler, Scratch scratch) {
     List<Children> parts = Children.under(in, node.paths());
     float ceiling = 0;
     for (int i = 0; i < parts.size() && scored && node.mode() != Node.Nested.Mode.NONE; i++) {
       var mark = scratch.mark();
-      ceiling = Math.max(ceiling, compiler.compile(node.query(), parts.get(i).segment(), true).ceiling);
+      ceiling =
+          Math.max(ceiling, compiler.compile(node.query(), parts.get(i).segment(), true).ceiling);
       scratch.release(mark);
     }
     boolean unbounded = ceiling > 0 && node.mode() == Node.Nested.Mode.SUM;
-    return parts.isEmpty() ? NONE : new NestedClause(node, parts, unbounded ? Float.POSITIVE_INFINITY : ceiling, compiler, scratch);
+    return parts.isEmpty()
+        ? NONE
+        : new NestedClause(
+            node, parts, unbounded ? Float.POSITIVE_INFINITY : ceiling, compiler, scratch);
   }
 
   @Override
@@ -64,22 +75,33 @@ final class NestedClause extends Clause {
     }
   }
 
-  /** Sets {@code out} to the slots of {@code in} with a matching object that {@code narrowing} leaves. */
-  private void keepHolders(Slots in, Slots out, boolean scored, BiConsumer<Clause, Slots> narrowing) {
+  /**
+   * Sets {@code out} to the slots of {@code in} with a matching object that {@code narrowing}
+   * leaves.
+   */
+  private void keepHolders(
+      Slots in, Slots out, boolean scored, BiConsumer<Clause, Slots> narrowing) {
     int mark = scratch.sets.mark();
     Slots holders = scratch.sets.take();
     holders.clear();
     int candidates = in.count() * (hasRadius(node.query()) ? FEWER_FOR_A_RADIUS : 1);
-    forEachPart(part -> part.isQuickToFollow(candidates) ? in : null, scored, (part, query, objects, batch) -> {
-      narrowing.accept(query, objects);
-      part.addParents(objects, holders, batch);
-    });
+    forEachPart(
+        part -> part.isQuickToFollow(candidates) ? in : null,
+        scored,
+        (part, query, objects, batch) -> {
+          narrowing.accept(query, objects);
+          part.addParents(objects, holders, batch);
+        });
     out.setAnd(in, holders);
     scratch.sets.release(mark);
   }
 
-  /** Runs the query in each part, on the objects of the slots that {@code among} gives, or on all if it gives none. */
-  private void forEachPart(Function<Children, @Nullable Slots> among, boolean scored, Visitor visitor) {
+  /**
+   * Runs the query in each part, on the objects of the slots that {@code among} gives, or on all if
+   * it gives none.
+   */
+  private void forEachPart(
+      Function<Children, @Nullable Slots> among, boolean scored, Visitor visitor) {
     for (Children part : parts) {
       var mark = scratch.mark();
       Slots objects = scratch.sets.take();
@@ -102,7 +124,9 @@ final class NestedClause extends Clause {
     return switch (query) {
       case Node.Distance _ -> true;
       case Node.Constant n -> hasRadius(n.filter());
-      case Node.Bool n -> n.filter().stream().anyMatch(NestedClause::hasRadius) || n.must().stream().anyMatch(NestedClause::hasRadius);
+      case Node.Bool n ->
+          n.filter().stream().anyMatch(NestedClause::hasRadius)
+              || n.must().stream().anyMatch(NestedClause::hasRadius);
       default -> false;
     };
   }
@@ -116,7 +140,8 @@ final class NestedClause extends Clause {
     }
     var mark = scratch.mark();
     Slots holders = scratch.sets.take();
-    int[] firstOfWord = scratch.ints.take(); // The index of each word's first slot among those given.
+    int[] firstOfWord =
+        scratch.ints.take(); // The index of each word's first slot among those given.
     holders.clear();
     for (int i = count - 1; i >= 0; i--) {
       holders.add(slots[i] >>> 6, 1L << slots[i]);
@@ -124,18 +149,23 @@ final class NestedClause extends Clause {
     }
     double[] totals = new double[count];
     int[] matched = new int[count];
-    forEachPart(_ -> holders, true, (part, query, objects, batch) -> {
-      float[] scores = scratch.floats.take();
-      for (long runs = objects.runs; runs != 0; ) {
-        runs = batch.fill(objects, runs);
-        query.score(batch.slots, batch.count, scores);
-        for (int i = 0; i < batch.count; i++) {
-          int slot = part.parent(batch.slots[i]);
-          int index = firstOfWord[slot >>> 6] + Long.bitCount(holders.words[slot >>> 6] & ~(-1L << slot));
-          totals[index] = matched[index]++ == 0 ? scores[i] : combine(totals[index], scores[i]);
-        }
-      }
-    });
+    forEachPart(
+        _ -> holders,
+        true,
+        (part, query, objects, batch) -> {
+          float[] scores = scratch.floats.take();
+          for (long runs = objects.runs; runs != 0; ) {
+            runs = batch.fill(objects, runs);
+            query.score(batch.slots, batch.count, scores);
+            for (int i = 0; i < batch.count; i++) {
+              int slot = part.parent(batch.slots[i]);
+              int index =
+                  firstOfWord[slot >>> 6]
+                      + Long.bitCount(holders.words[slot >>> 6] & ~(-1L << slot));
+              totals[index] = matched[index]++ == 0 ? scores[i] : combine(totals[index], scores[i]);
+            }
+          }
+        });
     for (int i = 0; i < count; i++) {
       int divisor = node.mode() == Node.Nested.Mode.AVG ? matched[i] : 1;
       out[i] = (float) Math.min(Float.MAX_VALUE, totals[i] / divisor);

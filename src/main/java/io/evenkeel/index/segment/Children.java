@@ -1,7 +1,7 @@
 package io.evenkeel.index.segment;
 
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 
@@ -114,7 +114,10 @@ public abstract class Children {
     out.runs = used;
   }
 
-  /** Adds the parents of some objects to a set. It is {@link Slots#add} for each, with the summaries left until last. */
+  /**
+   * Adds the parents of some objects to a set. It is {@link Slots#add} for each, with the summaries
+   * left until last.
+   */
   public final void addParents(Slots children, Slots parents, Batch batch) {
     long[] words = parents.words;
     long opened = parents.runs;

@@ -111,15 +111,18 @@ public final class Answers {
   }
 
   private <A> CompletableFuture<A> whenExact(Function<WordCounts, A> answer) {
+    // A map that the counter has yet to see can start a recount, which empties the counts.
+    counter.mapChanged(maps.current());
     CompletableFuture<Void> exact = counter.exact();
     return (exact.isDone() ? exact : exact.applyToEither(loop.after(RECOUNT_PATIENCE), _ -> null))
-        .thenApply(
-            _ -> {
-              if (!counter.exact().isDone()) {
-                throw new IllegalStateException("the words are being counted again");
-              }
-              return answer.apply(counter.counts());
-            });
+        .thenApply(_ -> answer.apply(exactCounts()));
+  }
+
+  private WordCounts exactCounts() {
+    if (!counter.exact().isDone()) {
+      throw new IllegalStateException("the words are being counted again");
+    }
+    return counter.counts();
   }
 
   private CompletableFuture<Counted> countOnceMapHasCome(Count count) {
@@ -169,6 +172,7 @@ public final class Answers {
     ClusterMap map = maps.current();
     ClusterMap asOf = maps.at(count.mapVersion());
     counter.mapChanged(map);
+    var _ = exactCounts();
     Stake stake = Stake.NONE;
     if (count.round() != 0) {
       if (asOf == null) {

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 record ScrollId(
     String index,
-    long indexId, int edition,
+    long indexId,
+    int edition,
     long nowMillis,
     String body,
     Map<String, String> parameters,

@@ -83,7 +83,15 @@ public record Scrolls(Searcher searcher) {
     String later = body.deepCopy().remove(List.of("aggs", "aggregations")).toString();
     var id =
         new ScrollId(
-            index.name(), index.id(), index.schema().edition(), matches.nowMillis(), later, parameters, sort.size(), 0, null);
+            index.name(),
+            index.id(),
+            index.schema().edition(),
+            matches.nowMillis(),
+            later,
+            parameters,
+            sort.size(),
+            0,
+            null);
     SearchResult page = matches.page(null);
     return answer(request, id.next(page.merged().total(), null), page);
   }
@@ -139,11 +147,12 @@ public record Scrolls(Searcher searcher) {
     JsonNode after = id.after() == null ? null : parse(id.after()).get("sort");
     Searches.reserved(request, matches.check());
     SearchResult page = matches.page(after);
- // Under another edition, listings have other scores and sort values, so the cursor would skip or repeat some.
- if (page.request().sortFields().size() > 1 && indexOf(id).schema().edition() != id.edition()) {
-   throw ended(id, "redefined");
- }
- return answer(request, id, page);
+    // Under another edition, listings have other scores and sort values, so the cursor would skip
+    // or repeat some.
+    if (page.request().sortFields().size() > 1 && indexOf(id).schema().edition() != id.edition()) {
+      throw ended(id, "redefined");
+    }
+    return answer(request, id, page);
   }
 
   private OpenIndex indexOf(ScrollId id) {
@@ -151,17 +160,18 @@ public record Scrolls(Searcher searcher) {
       return searcher.indexes().withId(id.index(), id.indexId());
     } catch (RuntimeException e) {
       ApiException error = Errors.explain(e);
-      throw error.status() == 404
-          ? ended(id, "deleted")
-          : error;
+      throw error.status() == 404 ? ended(id, "deleted") : error;
     }
   }
 
   private static ApiException ended(ScrollId id, String how) {
- return new ApiException(404, "search_context_missing_exception", "the index [" + id.index() + "] of this scroll has been " + how);
- }
+    return new ApiException(
+        404,
+        "search_context_missing_exception",
+        "the index [" + id.index() + "] of this scroll has been " + how);
+  }
 
- private static RestResponse answer(RestRequest request, ScrollId id, SearchResult page) {
+  private static RestResponse answer(RestRequest request, ScrollId id, SearchResult page) {
     Answer.Style style = Answer.Style.of(request.params());
     String nextId = (page.page().isEmpty() ? id : id.next(id.total(), cursor(page))).encode();
     var answer =
