@@ -43,7 +43,7 @@ pace throughout the fill. That was a whole core of the six.
 | Signal | Verdict |
 |---|---|
 | Searches' latency | It depends on the queries, and a joiner answers none yet. Rejected by reasoning. |
-| Low thread priority | Moves share the log and the indexer with writes. Linux also shares cores by session or container first, so it would not help a neighbour. Rejected by reasoning. |
+| Low thread priority | Moves share the log and the indexer with writes, so it cannot pace those. It was [later used](#priorities-against-rests) for the rest. |
 | Linux's run-queue or pressure files | Not portable, and the simulator cannot have them. |
 | How late the replication loop's tick runs | Chosen (d911277). It adds no wake-up, and it is what heartbeats suffer. |
 
@@ -71,3 +71,69 @@ little better. The limit is 2 ms, which was not run at this size.
   cores without any move, and the planners took the rest.
 - **Smaller batches saved little.** At 250 moves a second in batches of about twenty, a move cost 9 ms, because
   every batch makes four servers sync, refresh and report. Batches now keep their size and come less often (55b3373).
+
+## A rebuild at 70% of the peak
+
+[On 48 machines](forty-eight-machines.md#the-rebuild-is-still-felt), all of the above still refused a third of the searches for two minutes. To see why, six servers
+with 240,000 listings were pinned to a core each and searched 4,000 or 5,000 times a second. One was killed, and declared lost 10 s later.
+The machine's load average was 50 to 100 throughout, so p99 swung fivefold with no fault at all. Trust the CPU times, and how long the
+search thread waited for its core.
+
+At `4e577e9`, the five survivors spent these seconds of CPU in 110 s, while 49,000 listings moved and 120,000 were copied:
+
+| Searches | Folds | The JVM's compiler | Indexer | Flushes and compactions | Store's writes | Word counts | Planning moves |
+|---|---|---|---|---|---|---|---|
+| 144 | 53 | 36 | 22 | 17 | 11 | 8 | 7 |
+
+Reading and sending copies did not show. Covering for the lost server took a search thread from 19% of its core to 27%.
+
+### What was wrong
+
+| Finding | Change |
+|---|---|
+| A copy begins by deleting its group's range, which counted as a dropped group. So the receiver compacted its whole store, and rewrote its blob files once 3% was garbage. | Only a range that held something counts. |
+| RocksDB's threads, and any fold that was pressed, competed with searches as equals. | They run at nice 10. RocksDB's threads inherit that from the thread that starts them; its own option gives 19, at which a flush could stall writes. |
+| Indexing a copy reached full pace within two minutes, whatever the load, and a lost server's moves never fell below 200 a second in each group. | The floor is 1/16, the ramp is a cube over three minutes, and those moves fall to 75 a second. |
+| **In nearly every bad second, the compiler had a third to a half of the core.** A rebuild runs much code for the first time. We had not suspected it. | It gives way too, once the server is warm (`9367747`). |
+| The statistics took a lost server's listings for a mass delete, and were counted again at each 5% that came back. | They wait for the moves, and counting gives way. |
+
+### Priorities against rests
+
+Folds used to rest 5 ms after each millisecond. `938e162` has both ways, behind `evenkeel.foldsRest` and `evenkeel.niceness`. Each row is one run of
+that code, over the rebuild's first minute, at 4,000 searches a second. The compiler's priority was set from outside.
+
+| Folds | Compiler | Search thread's wait, % of the time | A server's seconds with a wait over 40% | Folds' CPU, s |
+|---|---|---|---|---|
+| Nice 10 | As usual | 24 | 47 of 299 | 20 |
+| Nice 10 | Nice 10 | 15 | 2 of 292 | 20 |
+| Nice 10, and rests | Nice 10 | 16 | 8 of 287 | 24 |
+
+Before the loss, the wait was 6% to 9%. With the compiler as usual and 5,000 searches a second, rests alone, nice alone and both all refused searches
+for the first 40 to 60 s, and the noise hid any difference. So the first three changes did not cure it by themselves. Rests added nothing to a low priority, and were removed
+in `9c70049`. They might still help where two virtual cores are one real one, which was not measured.
+
+Pacing stays for moves and copies, because those run on the threads that writes need.
+
+### Inversions
+
+| Who could wait for a thread that gives way | Outcome |
+|---|---|
+| The indexer, for a fold, when deltas are full | Real, by reading the code. A full delta's fold keeps its priority, and never queues behind the others. |
+| A restarted store, whose threads would inherit the priority of the check that found the damage | Real, likewise. Failures are passed on by an ordinary thread. |
+| Every thread, at a safepoint | The longest of 979 took 23 ms to reach. |
+| Writes, for a flush | Nice 10 keeps a tenth of a core. That is why it is not 19, or the idle class. |
+| A cold server's searches, for the compiler | It keeps its priority until it has been quiet for 5 s after 100,000 searches. |
+
+### The result
+
+| At `9367747`, 4,000 searches a second | Search thread's wait | Median second's p99, by 10 s | 429s | Slowest write | Green after |
+|---|---|---|---|---|---|
+| Before, and afterwards | 6% to 7% | 33 to 64 ms | 0 | 0.3 s | |
+| One of six lost | 8% to 22% | 50 to 114 ms | 2,044 of 540,000 | 0.9 s, and 2.5 s at the kill | 140 s |
+| One of six drained, the first 120 s | 8% to 11% | 60 to 420 ms, and 62 to 160 before | 0 | 0.3 s | |
+
+Those 429s came in one stall of 1.3 s, as terms were counted again and G1's refinement thread took up to a third of three cores. In one run with
+`-XX:-G1UseConcRefinement`, the two later counts passed unnoticed, but 2,338 searches were refused as the rebuild began. The flag is not set.
+
+Not built: a move still indexes its listing again on all three members, though on one or two only the role changes.
+Those are about a third of the listings that such a rebuild indexes.
