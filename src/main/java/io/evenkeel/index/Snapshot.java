@@ -1,7 +1,7 @@
 package io.evenkeel.index;
 
 import io.evenkeel.index.base.Base;
-import io.evenkeel.index.base.FoldPace;
+import io.evenkeel.index.base.Cancellation;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Selection;
 import io.evenkeel.index.segment.ShownSegment;
@@ -123,7 +123,7 @@ final class Snapshot {
   /** Whether every file still has its checksum. */
   boolean isIntact() {
     return segments.stream()
-        .allMatch(live -> !(live.segment() instanceof Base b) || b.isIntact(FoldPace.full()));
+        .allMatch(live -> !(live.segment() instanceof Base b) || b.isIntact(new Cancellation()));
   }
 
   /** Adds a user, unless the snapshot is closed. */

@@ -3,8 +3,8 @@ package io.evenkeel.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.evenkeel.index.base.Base;
+import io.evenkeel.index.base.Cancellation;
 import io.evenkeel.index.base.Fold;
-import io.evenkeel.index.base.FoldPace;
 import io.evenkeel.index.delta.Delta;
 import io.evenkeel.index.kernel.Kernel;
 import io.evenkeel.index.segment.LiveSegment;
@@ -60,7 +60,7 @@ public final class SmallIndex {
     }
     try {
       Path folder = Files.createTempDirectory("base");
-      Base base = Fold.write(sources, folder.resolve("base"), FoldPace.full()).base();
+      Base base = Fold.write(sources, folder.resolve("base"), new Cancellation()).base();
       Files.delete(base.path());
       Files.delete(folder);
       return List.of(LiveSegment.of(base));

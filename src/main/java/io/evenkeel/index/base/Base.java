@@ -67,8 +67,8 @@ public final class Base extends Segment {
    *
    * @throws IOException also if it is unfinished, damaged or of another format
    */
-  public static Base open(Path path, FoldPace pace) throws IOException {
-    MappedFile file = MappedFile.open(path, pace);
+  public static Base open(Path path, Cancellation cancellation) throws IOException {
+    MappedFile file = MappedFile.open(path, cancellation);
     return new Base(file, Contents.CODEC.decode(file.table()));
   }
 
@@ -82,8 +82,8 @@ public final class Base extends Segment {
   }
 
   /** Whether the file still has its checksum. */
-  public boolean isIntact(FoldPace pace) {
-    return file.isIntact(pace);
+  public boolean isIntact(Cancellation cancellation) {
+    return file.isIntact(cancellation);
   }
 
   @Override

@@ -27,7 +27,7 @@ final class BinsWriter {
    * @param bySlot the value of each slot that is present
    */
   static Contents.Binning write(
-      long[] values, long[] bySlot, long[] present, FileWriter out, FoldPace pace)
+      long[] values, long[] bySlot, long[] present, FileWriter out, Cancellation cancellation)
       throws IOException {
     Arrays.sort(values);
     Cuts cuts = cuts(values, Bins.MOST, BinsWriter::partBelow);
@@ -41,7 +41,7 @@ final class BinsWriter {
         atLeast[cuts.firstReaching(bySlot[slot]) * words + (slot >>> 6)] |= 1L << slot;
         fineBySlot[slot] = (byte) fine.firstReaching(bySlot[slot]);
       }
-      pace.step();
+      cancellation.check();
     }
     for (int at = atLeast.length - words - 1; at >= 0; at--) {
       atLeast[at] |= atLeast[at + words];

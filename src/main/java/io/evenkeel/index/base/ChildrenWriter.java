@@ -18,14 +18,14 @@ final class ChildrenWriter {
   private record Source(Children children, LiveSegment live, int parentSource) {}
 
   private final Seating parents;
-  private final FoldPace pace;
+  private final Cancellation cancellation;
 
   /** For each source, the new slot of each of its live ones. */
   private final int[][] newSlots;
 
-  private ChildrenWriter(Seating parents, FoldPace pace) {
+  private ChildrenWriter(Seating parents, Cancellation cancellation) {
     this.parents = parents;
-    this.pace = pace;
+    this.cancellation = cancellation;
     newSlots =
         parents.sources().stream()
             .map(source -> new int[source.segment().size()])
@@ -36,10 +36,11 @@ final class ChildrenWriter {
   }
 
   static List<Contents.Nested> write(
-      Seating parents, Set<String> paths, FileWriter out, FoldPace pace) throws IOException {
+      Seating parents, Set<String> paths, FileWriter out, Cancellation cancellation)
+      throws IOException {
     List<Contents.Nested> written = new ArrayList<>();
     for (String path : paths) {
-      var writer = new ChildrenWriter(parents, pace);
+      var writer = new ChildrenWriter(parents, cancellation);
       for (List<Source> part : writer.parts(path)) {
         written.add(writer.write(path, part, out));
       }
@@ -70,7 +71,7 @@ final class ChildrenWriter {
 
   private Contents.Nested write(String path, List<Source> sources, FileWriter out)
       throws IOException {
-    var seating = new Seating(sources.stream().map(Source::live).toList(), pace);
+    var seating = new Seating(sources.stream().map(Source::live).toList(), cancellation);
     int[] parentOf = new int[seating.size()];
     int[] starts = new int[parents.size() + 1];
     for (int slot = 0; slot < parentOf.length; slot++) {
@@ -78,7 +79,7 @@ final class ChildrenWriter {
       parentOf[slot] =
           newSlots[source.parentSource()][source.children().parent(seating.sourceSlot(slot))];
       starts[parentOf[slot]]++;
-      pace.step();
+      cancellation.check();
     }
     // A counting sort, which turns each parent's count into its end and then into its start.
     for (int parent = 1; parent < starts.length; parent++) {
@@ -90,7 +91,7 @@ final class ChildrenWriter {
     }
     return new Contents.Nested(
         path,
-        Fold.write(seating, out, pace),
+        Fold.write(seating, out, cancellation),
         out.section(MemorySegment.ofArray(parentOf)),
         out.section(MemorySegment.ofArray(byParent)),
         out.section(MemorySegment.ofArray(starts)));

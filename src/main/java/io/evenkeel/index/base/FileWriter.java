@@ -23,16 +23,16 @@ final class FileWriter implements AutoCloseable {
 
   private final Path path;
   private final FileChannel channel;
-  private final FoldPace pace;
+  private final Cancellation cancellation;
   private final Arena arena = Arena.ofConfined();
   private final MemorySegment buffer = arena.allocate(BUFFER_BYTES);
   private final CRC32C checksum = new CRC32C();
   private long flushed;
   private int buffered;
 
-  FileWriter(Path path, FoldPace pace) throws IOException {
+  FileWriter(Path path, Cancellation cancellation) throws IOException {
     this.path = path;
-    this.pace = pace;
+    this.cancellation = cancellation;
     try {
       channel = FileChannel.open(path, CREATE_NEW, WRITE);
     } catch (IOException e) {
@@ -90,7 +90,7 @@ final class FileWriter implements AutoCloseable {
     }
     flushed += buffered;
     buffered = 0;
-    pace.look();
+    cancellation.check();
   }
 
   @Override

@@ -29,41 +29,44 @@ public record Fold(Base base, Seating seating) {
    *
    * @param sources with 1 to {@link Segment#MAX_SLOTS} live listings in all
    */
-  public static Fold write(List<LiveSegment> sources, Path path, FoldPace pace) throws IOException {
+  public static Fold write(List<LiveSegment> sources, Path path, Cancellation cancellation)
+      throws IOException {
     // A fold follows the places in a file unchecked, so damage could stop the process.
-    check(sources, pace);
-    var seating = new Seating(sources, pace);
+    check(sources, cancellation);
+    var seating = new Seating(sources, cancellation);
     try {
-      try (var out = new FileWriter(path, pace)) {
-        out.finish(Contents.CODEC.encode(write(seating, out, pace)));
+      try (var out = new FileWriter(path, cancellation)) {
+        out.finish(Contents.CODEC.encode(write(seating, out, cancellation)));
       }
       // Damage must not pass into a new file, whose checksum would then vouch for it.
-      check(sources, pace);
-      return new Fold(Base.open(path, pace), seating);
+      check(sources, cancellation);
+      return new Fold(Base.open(path, cancellation), seating);
     } catch (IOException | RuntimeException e) {
       Files.deleteIfExists(path);
       throw e;
     }
   }
 
-  private static void check(List<LiveSegment> sources, FoldPace pace) throws IOException {
+  private static void check(List<LiveSegment> sources, Cancellation cancellation)
+      throws IOException {
     for (LiveSegment source : sources) {
-      if (source.segment() instanceof Base base && !base.isIntact(pace)) {
+      if (source.segment() instanceof Base base && !base.isIntact(cancellation)) {
         throw new IOException(base.path() + " is damaged");
       }
     }
   }
 
   /** Writes the sections of one segment. */
-  static Contents write(Seating seating, FileWriter out, FoldPace pace) throws IOException {
+  static Contents write(Seating seating, FileWriter out, Cancellation cancellation)
+      throws IOException {
     List<Contents.Numbers> numbers = new ArrayList<>();
     for (String name : names(seating, segment -> segment.numberFields().keySet())) {
-      new NumbersWriter(seating, name, pace).write(out).ifPresent(numbers::add);
+      new NumbersWriter(seating, name, cancellation).write(out).ifPresent(numbers::add);
     }
     int[] idPlaces = {};
     List<Contents.Terms> terms = new ArrayList<>();
     for (String name : names(seating, segment -> segment.termFields().keySet())) {
-      var writer = new TermsWriter(seating, name, pace);
+      var writer = new TermsWriter(seating, name, cancellation);
       writer.write(out).ifPresent(terms::add);
       idPlaces = name.equals(LuceneLayout.ID) ? writer.placesOfSoleKeywords() : idPlaces;
     }
@@ -77,12 +80,12 @@ public record Fold(Base base, Seating seating) {
       rows[4 * slot + 1] = from.seqNo(at);
       rows[4 * slot + 2] = from.stamp(at);
       rows[4 * slot + 3] = (long) idPlaces[slot] << 32 | role;
-      pace.step();
+      cancellation.check();
     }
     long rowsAt = out.section(MemorySegment.ofArray(rows));
     List<Contents.Nested> nested =
         ChildrenWriter.write(
-            seating, names(seating, segment -> segment.children().keySet()), out, pace);
+            seating, names(seating, segment -> segment.children().keySet()), out, cancellation);
     return new Contents(
         seating.size(), List.copyOf(roles.keySet()), rowsAt, terms, numbers, nested);
   }

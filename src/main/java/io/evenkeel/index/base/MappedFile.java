@@ -37,13 +37,13 @@ final class MappedFile {
 
   /** Checks it, but keeps none of its pages in the process until {@link #loadSoon}. */
   @SuppressWarnings("MustBeClosedChecker") // The file that it returns closes the arena.
-  static MappedFile open(Path path, FoldPace pace) throws IOException {
+  static MappedFile open(Path path, Cancellation cancellation) throws IOException {
     Arena arena = Arena.ofShared();
     try (var channel = FileChannel.open(path)) {
       MemorySegment memory = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
       HugePages.advise(memory);
       var file = new MappedFile(path, arena, memory);
-      if (!file.check(pace, true)) {
+      if (!file.check(cancellation, true)) {
         throw new IOException(path + " is unfinished, damaged or of another format");
       }
       return file;
@@ -67,11 +67,11 @@ final class MappedFile {
     }
   }
 
-  boolean isIntact(FoldPace pace) {
-    return check(pace, false);
+  boolean isIntact(Cancellation cancellation) {
+    return check(cancellation, false);
   }
 
-  private boolean check(FoldPace pace, boolean unload) {
+  private boolean check(Cancellation cancellation, boolean unload) {
     long checked = bytes() - Integer.BYTES;
     try {
       if (bytes() < FOOTER_BYTES || Memory.i32(address() + checked - 4) != Base.FORMAT) {
@@ -85,7 +85,7 @@ final class MappedFile {
         MemorySegment.copy(memory, JAVA_BYTE, at, part, 0, length);
         checksum.update(part, 0, length);
         if (at % CHECKED_AT_ONCE == 0) {
-          pace.look();
+          cancellation.check();
           if (unload && at > 0) {
             memory.asSlice(at - CHECKED_AT_ONCE, CHECKED_AT_ONCE).unload();
           }

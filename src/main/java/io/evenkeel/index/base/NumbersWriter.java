@@ -13,16 +13,16 @@ final class NumbersWriter {
   private static final float FAR_OUT = 9;
 
   private final String name;
-  private final FoldPace pace;
+  private final Cancellation cancellation;
   private final int slots;
   private final int[] starts;
   private final LongArrayList values = new LongArrayList();
   private boolean points;
   private boolean several;
 
-  NumbersWriter(Seating seating, String name, FoldPace pace) {
+  NumbersWriter(Seating seating, String name, Cancellation cancellation) {
     this.name = name;
-    this.pace = pace;
+    this.cancellation = cancellation;
     slots = seating.size();
     starts = new int[slots + 1];
     var fields =
@@ -38,7 +38,7 @@ final class NumbersWriter {
       }
       starts[slot + 1] = values.size();
       several |= starts[slot + 1] - starts[slot] > 1;
-      pace.step();
+      cancellation.check();
     }
   }
 
@@ -62,7 +62,7 @@ final class NumbersWriter {
           balls.add(slot, coordinates, 3 * index);
         }
       }
-      pace.step();
+      cancellation.check();
     }
     return Optional.of(
         new Contents.Numbers(
@@ -73,7 +73,7 @@ final class NumbersWriter {
             points ? out.section(MemorySegment.ofArray(coordinates)) : 0,
             points || several
                 ? null
-                : BinsWriter.write(values.toArray(), indexed, present, out, pace),
+                : BinsWriter.write(values.toArray(), indexed, present, out, cancellation),
             points ? balls.finish(present) : null));
   }
 }

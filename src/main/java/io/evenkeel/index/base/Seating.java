@@ -22,7 +22,7 @@ public final class Seating {
   /** For each new slot, its source's index and its slot there. */
   private final int[] origins;
 
-  Seating(List<LiveSegment> sources, FoldPace pace) {
+  Seating(List<LiveSegment> sources, Cancellation cancellation) {
     this.sources = sources;
     origins = new int[sources.stream().mapToInt(LiveSegment::liveCount).sum()];
     long[] keys = new long[origins.length];
@@ -38,7 +38,7 @@ public final class Seating {
           long along = places != null && placed ? hilbert(places.value(places.start(slot))) : 0;
           keys[size] = owner << (2 * CURVE_BITS) | along;
           origins[size++] = source << SLOT_BITS | slot;
-          pace.step();
+          cancellation.check();
         }
       }
     }

@@ -85,7 +85,7 @@ final class Sightings implements AutoCloseable {
   }
 
   /** Moves all sightings so far to the disk, if they have filled their share of memory. */
-  void spillIfFull(FoldPace pace) throws IOException {
+  void spillIfFull(Cancellation cancellation) throws IOException {
     if (chunkCount < MOST_BYTES / CHUNK_BYTES) {
       return;
     }
@@ -102,7 +102,7 @@ final class Sightings implements AutoCloseable {
       spill.add(pile, spilled.asSlice(0, length));
       own.clear();
       ends[pile] = 0;
-      pace.look();
+      cancellation.check();
     }
     chunkCount = 0;
   }
@@ -126,19 +126,19 @@ final class Sightings implements AutoCloseable {
    *
    * @param starts gets the index of each place's first sighting, and of the end
    */
-  long sort(int pile, int[] starts, FoldPace pace) throws IOException {
+  long sort(int pile, int[] starts, Cancellation cancellation) throws IOException {
     long spilledEnd = spilled.address() + (spill == null ? 0 : spill.read(pile, spilled));
     IntArrayList own = chunksOfPile[pile];
     int[] next = new int[KEYS_IN_PILE];
     for (long at = spilled.address(); at < spilledEnd; at += CHUNK_BYTES) {
       count(at, (int) Math.min(CHUNK_BYTES, spilledEnd - at) / 4, next);
-      pace.step();
+      cancellation.check();
     }
     for (int i = 0; i < own.size(); i++) {
       long chunk = chunks + (long) CHUNK_BYTES * own.get(i);
       fetch(own, i);
       count(chunk, length(pile, i, chunk), next);
-      pace.step();
+      cancellation.check();
     }
     for (int place = 0; place < KEYS_IN_PILE; place++) {
       starts[place + 1] = starts[place] + next[place];
@@ -146,13 +146,13 @@ final class Sightings implements AutoCloseable {
     }
     for (long at = spilled.address(); at < spilledEnd; at += CHUNK_BYTES) {
       deal(at, (int) Math.min(CHUNK_BYTES, spilledEnd - at) / 4, next);
-      pace.step();
+      cancellation.check();
     }
     for (int i = 0; i < own.size(); i++) {
       long chunk = chunks + (long) CHUNK_BYTES * own.get(i);
       fetch(own, i);
       deal(chunk, length(pile, i, chunk), next);
-      pace.step();
+      cancellation.check();
     }
     return sorted;
   }

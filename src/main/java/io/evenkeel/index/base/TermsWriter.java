@@ -17,7 +17,7 @@ final class TermsWriter {
   private static final int UNITS_AT_ONCE = 32 << 10;
 
   private final String name;
-  private final FoldPace pace;
+  private final Cancellation cancellation;
   private final int slots;
   private final Vocabulary vocabulary;
   private final Keys keys;
@@ -25,11 +25,11 @@ final class TermsWriter {
   private final int[] places;
   private int[] pairs = {};
 
-  TermsWriter(Seating seating, String name, FoldPace pace) {
+  TermsWriter(Seating seating, String name, Cancellation cancellation) {
     this.name = name;
-    this.pace = pace;
+    this.cancellation = cancellation;
     slots = seating.size();
-    vocabulary = new Vocabulary(seating, name, pace);
+    vocabulary = new Vocabulary(seating, name, cancellation);
     keys = vocabulary.keys();
     norms = new byte[slots];
     places = new int[keys.size()];
@@ -89,7 +89,7 @@ final class TermsWriter {
         case 2 -> column.putChar((char) value);
         default -> column.putInt(value);
       }
-      pace.step();
+      cancellation.check();
     }
     return new Contents.Texts(0, out.section(MemorySegment.ofArray(column.array())), width);
   }
@@ -113,7 +113,7 @@ final class TermsWriter {
         end = Units.write(tokens.ints, tokens.length, units, start);
         if (tokens.length > 0) {
           sight(slot, tokens.ints, tokens.length, end - start, sightings);
-          sightings.spillIfFull(pace);
+          sightings.spillIfFull(cancellation);
         }
       }
       starts[slot + 1] = starts[slot] + end - start;
@@ -121,7 +121,7 @@ final class TermsWriter {
         out.append(MemorySegment.ofArray(units).asSlice(0, 2L * end));
         end = 0;
       }
-      pace.step();
+      cancellation.check();
     }
     return new Contents.Texts(out.section(MemorySegment.ofArray(starts)), section, 0);
   }
@@ -164,7 +164,7 @@ final class TermsWriter {
     try (var entries =
         new EntriesWriter(out, norms, BaseTerms.averageLength(sums.listings(), sums.tokens()))) {
       for (int pile = 0; pile < sightings.piles(); pile++) {
-        long sorted = sightings.sort(pile, starts, pace);
+        long sorted = sightings.sort(pile, starts, cancellation);
         vocabulary.touch(pile, sightings.piles());
         for (int place = 0; place < Sightings.KEYS_IN_PILE; place++) {
           int key = sightings.key(pile, place);
@@ -173,7 +173,7 @@ final class TermsWriter {
             int count = entries.gather(trunk, keys, key, sorted + 4L * starts[place], length);
             BytesRef spelling = key < keys.terms() ? vocabulary.term(key, term) : noTerm;
             places[key] = count == 0 ? 0 : entries.write(key, spelling, count);
-            pace.steps(1 + count / 256);
+            cancellation.check();
           }
         }
       }
@@ -189,7 +189,7 @@ final class TermsWriter {
     for (int rank = 0; rank < hashes.length; rank++) {
       vocabulary.termAt(rank, term);
       hashes[vocabulary.numberAt(rank)] = Hashes.of(term.bytes, term.offset, term.length);
-      pace.step();
+      cancellation.check();
     }
     // In order of number, so that the commonest terms are the ones in their first cells.
     for (int number = 0; number < hashes.length; number++) {
@@ -198,7 +198,7 @@ final class TermsWriter {
         at = at + 1 == cells.length ? 0 : at + 1;
       }
       cells[at] = (hashes[number] & ~0xFFFF_FFFFL) | places[number];
-      pace.step();
+      cancellation.check();
     }
     return cells;
   }

@@ -46,7 +46,7 @@ final class Vocabulary {
   private final TokenBuffer buffer = new TokenBuffer();
   private final IntsRef renumbered = new IntsRef();
 
-  Vocabulary(Seating seating, String name, FoldPace pace) {
+  Vocabulary(Seating seating, String name, Cancellation cancellation) {
     this.seating = seating;
     List<LiveSegment> sources = seating.sources();
     fields = sources.stream().map(s -> s.segment().terms(name)).toArray(TermField[]::new);
@@ -54,7 +54,7 @@ final class Vocabulary {
     renumbering = new int[fields.length][];
     Arrays.setAll(renumbering, i -> new int[fields[i] == null ? 0 : fields[i].size()]);
     Arrays.stream(renumbering).forEach(ranks -> Arrays.fill(ranks, DEAD));
-    sums = MergedTerms.visit(sources, name, new Collector(pace));
+    sums = MergedTerms.visit(sources, name, new Collector(cancellation));
     int[] best = text ? commonestFirst() : IntStream.range(0, size()).toArray();
     Keys fresh = text ? Keys.ofText(size(), seating.size()) : new Keys(size(), 0);
     Trunk largest = Trunk.of(seating, name);
@@ -84,10 +84,10 @@ final class Vocabulary {
   }
 
   private final class Collector implements MergedTerms.Visitor {
-    private final FoldPace pace;
+    private final Cancellation cancellation;
 
-    Collector(FoldPace pace) {
-      this.pace = pace;
+    Collector(Cancellation cancellation) {
+      this.cancellation = cancellation;
     }
 
     @Override
@@ -100,7 +100,7 @@ final class Vocabulary {
       bytes.append(term);
       starts.add(bytes.length());
       listingsByRank.add(listings);
-      pace.step();
+      cancellation.check();
     }
   }
 

@@ -1,7 +1,7 @@
 package io.evenkeel.index.shelf;
 
 import io.evenkeel.index.base.Base;
-import io.evenkeel.index.base.FoldPace;
+import io.evenkeel.index.base.Cancellation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +33,7 @@ final class BaseFolder {
     try (Stream<Path> files = Files.list(path)) {
       for (Path file : files.sorted().toList()) {
         try {
-          bases.add(Base.open(file, FoldPace.full()));
+          bases.add(Base.open(file, new Cancellation()));
           bases.getLast().loadSoon();
         } catch (IOException e) {
           LOG.warn("{}; its listings will be indexed again", e.getMessage());

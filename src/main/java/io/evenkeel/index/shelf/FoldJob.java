@@ -1,7 +1,7 @@
 package io.evenkeel.index.shelf;
 
+import io.evenkeel.index.base.Cancellation;
 import io.evenkeel.index.base.Fold;
-import io.evenkeel.index.base.FoldPace;
 import io.evenkeel.index.base.Seating;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Segment;
@@ -34,7 +34,7 @@ final class FoldJob {
           .register();
 
   private final List<LiveSegment> sources;
-  private final FoldPace pace = new FoldPace();
+  private final Cancellation cancellation = new Cancellation();
   private final boolean urgent;
   private final CompletableFuture<Fold> result = new CompletableFuture<>();
 
@@ -50,7 +50,7 @@ final class FoldJob {
         .execute(
             () -> {
               try {
-                result.complete(Fold.write(this.sources, file, pace));
+                result.complete(Fold.write(this.sources, file, cancellation));
               } catch (IOException | RuntimeException | InternalError e) {
                 result.completeExceptionally(e);
               }
@@ -92,7 +92,7 @@ final class FoldJob {
 
   /** Stops it, and waits until it reads its sources no more. */
   void abandon() {
-    pace.cancel();
+    cancellation.cancel();
     Fold fold = result.exceptionally(_ -> null).join();
     if (fold != null) {
       BaseFolder.discard(fold.base());

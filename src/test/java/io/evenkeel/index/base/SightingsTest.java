@@ -20,7 +20,7 @@ class SightingsTest {
     long[] expected = new long[KEYS];
     long[] found = new long[KEYS];
     var random = new SplittableRandom(1);
-    FoldPace pace = FoldPace.full();
+    Cancellation cancellation = new Cancellation();
     try (var sightings = new Sightings(KEYS, (long) SLOTS * IN_SLOT, folder.resolve("spill"))) {
       for (int slot = 0; slot < SLOTS; slot++) {
         for (int i = 0; i < IN_SLOT; i++) {
@@ -29,11 +29,11 @@ class SightingsTest {
           sightings.add(key, slot, hint);
           expected[key] = digest(expected[key], slot, hint);
         }
-        sightings.spillIfFull(pace);
+        sightings.spillIfFull(cancellation);
       }
       int[] starts = new int[Sightings.KEYS_IN_PILE + 1];
       for (int pile = 0; pile < sightings.piles(); pile++) {
-        long sorted = sightings.sort(pile, starts, pace);
+        long sorted = sightings.sort(pile, starts, cancellation);
         for (int place = 0; place < Sightings.KEYS_IN_PILE; place++) {
           int key = sightings.key(pile, place);
           for (int at = starts[place]; at < starts[place + 1]; at++) {
