@@ -113,6 +113,10 @@ final class Backlog {
     return jobs;
   }
 
+  synchronized int kinds() {
+    return waiting.size();
+  }
+
   /** Takes about that many jobs of one kind. Kinds take turns. Some job must be waiting. */
   synchronized Batch take(int most, long nowNanos) {
     Map.Entry<Kind, Deque<Ticket>> oldest = waiting.pollFirstEntry();

@@ -119,11 +119,13 @@ public final class FanOut {
     }
   }
 
+  /** Jobs that arrive meanwhile wait for the next frame, or a scrap would follow each one. */
   private void sendWhatWaits() {
     sendIsDue = false;
-    while (backlog.size() > 0 && pace.hasRoom(loop.nowNanos())) {
+    for (int kinds = backlog.kinds(); kinds > 0 && pace.hasRoom(loop.nowNanos()); kinds--) {
       sendFrame();
     }
+    sendSoon();
   }
 
   private void sendFrame() {
