@@ -48,7 +48,6 @@ public final class Main {
           CoordinatorCommand.class,
           ServerCommand.class,
           RouterCommand.class,
-          RelayCommand.class,
           BenchCommand.class,
           VerifyCommand.class,
           SimulateCommand.class);

@@ -75,11 +75,7 @@ final class Ask {
       List<Integer> late =
           range.candidates(peers.map()).stream()
               .limit(range.regulars())
-              .filter(
-                  relay ->
-                      relay != server
-                          && !RelayProcesses.includes(relay)
-                          && peers.lateness.isLate(peers.address(relay)))
+              .filter(relay -> relay != server && peers.lateness.isLate(peers.address(relay)))
               .toList();
       return new AskRange(
           gather.frame, glossary.known(), owners.getFirst(), owners.getLast(), late);

@@ -59,9 +59,7 @@ final class Peers {
   }
 
   Address address(int server) {
-    return RelayProcesses.includes(server)
-        ? RelayProcesses.address(server)
-        : map().server(server).address();
+    return map().server(server).address();
   }
 
   List<PeerFigures> figures() {
@@ -69,7 +67,6 @@ final class Peers {
     double[] usual =
         known.values().stream().mapToDouble(peer -> peer.usualNanos).sorted().toArray();
     return known.entrySet().stream()
-        .filter(each -> !RelayProcesses.includes(each.getKey()))
         .map(each -> figures(each.getKey(), each.getValue(), usual[usual.length / 2]))
         .toList();
   }

@@ -106,7 +106,7 @@ sealed interface Unit {
 
     @Override
     public boolean expects(int candidate, ClusterMap current) {
-      return RelayProcesses.includes(candidate) || current.server(candidate).live();
+      return current.server(candidate).live();
     }
   }
 }

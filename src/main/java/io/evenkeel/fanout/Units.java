@@ -71,10 +71,7 @@ final class Units {
     }
     List<Unit> units = new ArrayList<>();
     byRange.forEach(
-        (range, ids) -> {
-          List<Integer> own = RelayProcesses.forRange(range);
-          units.add(new Unit.Range(ids, own.isEmpty() ? ranges.relays(asOf, range, self) : own));
-        });
+        (range, ids) -> units.add(new Unit.Range(ids, ranges.relays(asOf, range, self))));
     return units;
   }
 }
