@@ -7,6 +7,7 @@ import io.evenkeel.client.CommandException;
 import io.evenkeel.client.Endpoint;
 import io.evenkeel.client.Response;
 import io.evenkeel.net.Sockets;
+import io.evenkeel.runtime.Futures;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -131,9 +132,7 @@ final class SearchClient implements AutoCloseable {
 
   private static void exchange(
       Lane lane, FullHttpRequest request, CompletableFuture<Response> reply) {
-    Runnable expire = () -> reply.completeExceptionally(new IOException("no reply in time"));
-    Future<?> timeout = lane.thread().schedule(expire, TIMEOUT_SECONDS, SECONDS);
-    reply.whenComplete((_, _) -> timeout.cancel(false));
+    expire(reply, lane.thread());
     Future<Channel> acquired = lane.pool().acquire();
     acquired.addListener(
         _ -> {
@@ -143,6 +142,12 @@ final class SearchClient implements AutoCloseable {
             reply.completeExceptionally(acquired.cause());
           }
         });
+  }
+
+  private static void expire(CompletableFuture<Response> reply, EventLoop thread) {
+    Runnable expire = () -> reply.completeExceptionally(new IOException("no reply in time"));
+    Future<?> timeout = thread.schedule(expire, TIMEOUT_SECONDS, SECONDS);
+    reply.whenComplete((_, _) -> timeout.cancel(false));
   }
 
   private static void write(
@@ -155,14 +160,19 @@ final class SearchClient implements AutoCloseable {
       channel.eventLoop().execute(() -> pool.release(channel));
       return;
     }
-    channel.attr(REPLY).set(reply);
-    reply.whenComplete(
+    // The connection has a timeout of its own. If it shared the search's, a long queue would close
+    // each connection just after using it, and the handshakes would keep the queue long for good.
+    var read = new CompletableFuture<Response>();
+    expire(read, channel.eventLoop());
+    channel.attr(REPLY).set(read);
+    read.whenComplete(
         (_, failure) -> {
           if (failure != null) {
             channel.close();
           }
           pool.release(channel);
         });
+    Futures.relay(read, reply);
     channel.writeAndFlush(request, channel.voidPromise());
   }
 

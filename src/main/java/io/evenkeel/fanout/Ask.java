@@ -72,13 +72,7 @@ final class Ask {
   private Request<Reply> request() {
     if (units.getFirst() instanceof Unit.Range range) {
       List<Integer> owners = range.owners();
-      List<Integer> late =
-          range.candidates(peers.map()).stream()
-              .limit(range.regulars())
-              .filter(relay -> relay != server && peers.lateness.isLate(peers.address(relay)))
-              .toList();
-      return new AskRange(
-          gather.frame, glossary.known(), owners.getFirst(), owners.getLast(), late);
+      return new AskRange(gather.frame, glossary.known(), owners.getFirst(), owners.getLast());
     }
     List<Share> shares = new ArrayList<>(units.size());
     units.forEach(unit -> shares.add(((Unit.Single) unit).share()));
@@ -100,8 +94,11 @@ final class Ask {
   void check() {
     long ageNanos = gather.ageNanos() - sentAtNanos;
     if (!settled && open && ageNanos >= Lateness.GRACE_NANOS) {
+      // A relay that answers pings mostly waits for its range, which a second relay would too.
       int hops = units.getFirst() instanceof Unit.Range ? 2 : 1;
-      double allowances = gather.allowancesTaken(ageNanos, hops, peers.lateness.isLate(address));
+      int leeway = hops == 1 || peers.lateness.isStalled(address) ? 1 : 3;
+      double allowances =
+          gather.allowancesTaken(ageNanos, hops, peers.lateness.isLate(address)) / leeway;
       if (allowances >= 1 || ageNanos >= 3 * Lateness.GRACE_NANOS) {
         peers.lateness.doubt(address, false);
       }
@@ -140,7 +137,8 @@ final class Ask {
     if (got != null) {
       peers.maps.heard(address, got.newestMap());
       if (!got.isRefusal()) {
-        gather.answered(server, gather.ageNanos() - sentAtNanos);
+        peers.get(server).answered(gather.ageNanos() - sentAtNanos, debt != null);
+        gather.answered(gather.ageNanos() - sentAtNanos);
       }
     } else if (Futures.cause(requireNonNull(failure)) instanceof CallException call
         && call.kind() == CallException.Kind.UNREACHABLE) {
@@ -174,7 +172,7 @@ final class Ask {
     second = null;
     glossary = glossary.with(got.glossary());
     peers.get(server).glossary = glossary;
-    gather.wasLast(got.coverage().slowest());
+    gather.slowest = got.coverage().slowest();
     List<Unit> leftOut = got.leftOut().stream().<Unit>map(Unit.Single::new).toList();
     peers.outages.answered(units, leftOut);
     if (units.getFirst() instanceof Unit.Range range) {

@@ -26,12 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class Attempt {
   private static final int NOBODY = -1;
 
-  /**
-   * A cover costs several times its owner's work, so only one in this many is covered for being
-   * slow.
-   */
-  private static final int OWNERS_PER_RELIEVED = 12;
-
   /** A server's first cover costs it the most, so one that has some counts as this much quicker. */
   private static final double COVERING_ADVANTAGE = 1.5;
 
@@ -117,16 +111,9 @@ final class Attempt {
     ClusterMap map = peers.map();
     Map<Integer, List<Unit>> byServer = new LinkedHashMap<>();
     List<Unit> displaced = new ArrayList<>();
-    Set<Address> relieved =
-        peers.lateness.toRelieve(
-            gather.cut.relayed()
-                ? Integer.MAX_VALUE
-                : Math.ceilDiv(gather.cut.owners().size(), OWNERS_PER_RELIEVED));
     for (Unit unit : units) {
       int first = unit.firstChoice();
-      if (mayAsk(first, unit)
-          && unit.expects(first, map)
-          && !relieved.contains(peers.address(first))) {
+      if (mayAsk(first, unit) && unit.expects(first, map) && !isRelieved(first)) {
         byServer.computeIfAbsent(first, _ -> new ArrayList<>()).add(unit);
       } else {
         displaced.add(unit);
@@ -178,7 +165,7 @@ final class Attempt {
       Address address = peers.address(server);
       int rank =
           (place < unit.regulars() ? 0 : 4)
-              + (peers.lateness.isLate(address) ? 2 : 0)
+              + (isRelieved(server) || peers.lateness.isLate(address) ? 2 : 0)
               + (unit.expects(server, map) ? 0 : 1);
       boolean better =
           rank < bestRank
@@ -203,6 +190,10 @@ final class Attempt {
                     / 1e6
                     / (covering.contains(server) ? COVERING_ADVANTAGE : 1));
     return comparingDouble(millis).thenComparing(server -> peers.map().server(server).zone());
+  }
+
+  private boolean isRelieved(int server) {
+    return !gather.relieved.isEmpty() && gather.relieved.contains(peers.address(server));
   }
 
   private boolean mayAsk(int server, Unit unit) {

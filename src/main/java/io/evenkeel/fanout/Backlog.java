@@ -1,6 +1,7 @@
 package io.evenkeel.fanout;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.query.result.PackedAnswers;
 import io.evenkeel.wire.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -38,6 +39,10 @@ final class Backlog {
    *     0, or each of the ten versions in a second would cut a frame in two
    */
   record Kind(Scope scope, long indexId, long mapVersion) {}
+
+  /** A frame's answers for so many owners, with where each begins and then where the last ends. */
+  record Merged(
+      PackedAnswers answers, int[] offsets, int owners, List<Unit> leftOut, Coverage coverage) {}
 
   /** The tickets of one frame. */
   static final class Batch {

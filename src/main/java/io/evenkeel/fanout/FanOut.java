@@ -1,5 +1,6 @@
 package io.evenkeel.fanout;
 
+import io.evenkeel.fanout.Backlog.Merged;
 import io.evenkeel.forward.ForwardingNetwork;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;

@@ -9,7 +9,7 @@ import java.util.List;
  * Jobs that travel together.
  *
  * @param sender who has that version, for a server that lacks it
- * @param costly whether they run apart from the cheap ones, see {@link PlanCost}
+ * @param costly whether they run apart from the cheap ones, see {@link Lane}
  * @param waitNanos for how long after its arrival somebody may still be waiting for the answers
  * @param packedJobs one {@link PackedJob} after another
  */

@@ -1,7 +1,9 @@
 package io.evenkeel.fanout;
 
+import io.evenkeel.fanout.Backlog.Merged;
 import io.evenkeel.query.result.AnswerMerger;
 import io.evenkeel.query.result.PackedAnswers;
+import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Lateness;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ final class Gather {
   final Peers peers;
   final Frame frame;
   final Units.Cut cut;
+  final Set<Address> relieved;
   private final Backlog.Batch batch;
   private final Pace.Flight flight;
   private final Runnable whenRoom;
@@ -33,10 +36,10 @@ final class Gather {
   /** Who has refused or failed each unit, since it last had no candidate left. */
   private final Map<Unit, Set<Integer>> failures = new HashMap<>();
 
+  int slowest = -1;
   private int firstRequests;
   private int firstAnswers;
   private long medianNanos = -1;
-  private int slowest = -1;
   private boolean outdated;
   private boolean done;
 
@@ -63,6 +66,7 @@ final class Gather {
             batch.packedJobs());
     startNanos = peers.watched.nowNanos();
     deadlineNanos = peers.loop.nowNanos() + batch.waitNanos();
+    relieved = peers.toRelieve(cut);
     root = new Attempt(this, null);
   }
 
@@ -108,8 +112,7 @@ final class Gather {
   }
 
   /** Notes an answer, whether or not it will count. */
-  void answered(int server, long tookNanos) {
-    peers.get(server).answered(tookNanos);
+  void answered(long tookNanos) {
     if (++firstAnswers == Math.ceilDiv(firstRequests, 2)) {
       reachMedian(tookNanos);
     }
@@ -121,10 +124,6 @@ final class Gather {
       flight.mostAnswered(peers.loop.nowNanos());
       peers.loop.execute(whenRoom);
     }
-  }
-
-  void wasLast(int server) {
-    slowest = server;
   }
 
   void failed(int server, List<Unit> units, boolean forOutdatedMap) {
@@ -160,9 +159,6 @@ final class Gather {
       if (missing.isEmpty()) {
         ask.blameIfItLeftOwnersOut();
       }
-    }
-    if (!missing.isEmpty()) {
-      peers.outages.prune();
     }
     reachMedian(ageNanos());
     PackedAnswers merged = peers.merger.merge(inputs, batch.mostHits());

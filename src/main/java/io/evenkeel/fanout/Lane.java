@@ -2,7 +2,7 @@ package io.evenkeel.fanout;
 
 /**
  * Cheap and costly searches share no queue, frame, connection or thread, because a frame is as slow
- * as all its plans together. {@link PlanCost} chooses.
+ * as all its plans together. The router chooses.
  */
 public enum Lane {
   CHEAP(256, 3),

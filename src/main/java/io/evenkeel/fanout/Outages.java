@@ -3,9 +3,9 @@ package io.evenkeel.fanout;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Lateness;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 
 /**
  * The units that nobody has been able to answer of late. A lease or an index that lapses on a
@@ -20,7 +20,7 @@ final class Outages {
 
   private final Clock clock;
   private final Lateness lateness;
-  private final Map<Unit, Outage> outages = new HashMap<>();
+  private final SequencedMap<Unit, Outage> outages = new LinkedHashMap<>();
 
   Outages(Clock clock, Lateness lateness) {
     this.clock = clock;
@@ -30,11 +30,12 @@ final class Outages {
   /** Notes that the unit has no candidate left, and tells whether that has lasted. */
   boolean meet(Unit unit) {
     long now = clock.nowNanos();
-    Outage known = outages.get(unit);
-    if (known == null || now - known.lastMetNanos >= FORGOTTEN_NANOS) {
-      known = new Outage(now, now);
+    while (!outages.isEmpty()
+        && now - outages.firstEntry().getValue().lastMetNanos >= FORGOTTEN_NANOS) {
+      outages.pollFirstEntry();
     }
-    outages.put(unit, new Outage(known.firstMetNanos, now));
+    Outage known = outages.getOrDefault(unit, new Outage(now, now));
+    outages.putLast(unit, new Outage(known.firstMetNanos, now));
     return now - known.firstMetNanos >= lateness.patienceNanos();
   }
 
@@ -43,11 +44,5 @@ final class Outages {
     if (!outages.isEmpty()) {
       units.stream().filter(unit -> !except.contains(unit)).forEach(outages::remove);
     }
-  }
-
-  /** Drops what is over, such as the outages of units that no longer exist. */
-  void prune() {
-    long now = clock.nowNanos();
-    outages.values().removeIf(outage -> now - outage.lastMetNanos >= FORGOTTEN_NANOS);
   }
 }

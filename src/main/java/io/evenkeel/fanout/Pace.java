@@ -14,7 +14,7 @@ import java.time.Duration;
  * another, none waits.
  */
 final class Pace {
-  private static final long LONGEST_GAP_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long LONGEST_GAP_NANOS = Duration.ofMillis(15).toNanos();
 
   /** Nor is a gap longer than this part of the time that searches are willing to wait. */
   private static final int GAPS_PER_WAIT = 5;

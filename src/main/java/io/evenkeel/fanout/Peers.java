@@ -1,5 +1,7 @@
 package io.evenkeel.fanout;
 
+import static java.util.Comparator.comparingDouble;
+
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.query.result.AnswerMerger;
@@ -11,6 +13,7 @@ import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.WatchedClock;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -18,6 +21,16 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Peers {
   /** A server's usual time is a moving average over about this many frames. */
   private static final int FRAMES_AVERAGED = 16;
+
+  /**
+   * A cover costs several times its owner's work, so few owners are covered just for being slow.
+   */
+  private static final int OWNERS_PER_RELIEVED = 12;
+
+  /**
+   * A server's rest rises by this with each overdue answer, and falls as much in 30 punctual ones.
+   */
+  private static final double REST_STEP = 0.1;
 
   /** What is kept about one server. Other threads may read stale figures. */
   static final class Peer {
@@ -27,8 +40,12 @@ final class Peers {
     long covered;
     double usualNanos;
 
-    void answered(long tookNanos) {
+    /** The part of all frames that it should sit out. It settles where the server keeps up. */
+    private double rest;
+
+    void answered(long tookNanos, boolean wasOverdue) {
       usualNanos += (tookNanos - usualNanos) / FRAMES_AVERAGED;
+      rest = Math.clamp(rest + (wasOverdue ? REST_STEP : -REST_STEP / 30), 0, 1 - REST_STEP);
     }
   }
 
@@ -60,6 +77,22 @@ final class Peers {
 
   Address address(int server) {
     return map().server(server).address();
+  }
+
+  /**
+   * Whose work goes to others in the next frame: the late, and then in turn the lastingly slow. To
+   * replace a relay costs nothing, so every late one is.
+   */
+  Set<Address> toRelieve(Units.Cut cut) {
+    int most = Math.ceilDiv(cut.owners().size(), OWNERS_PER_RELIEVED);
+    Set<Address> relieved = lateness.toRelieve(cut.relayed() ? Integer.MAX_VALUE : most);
+    byServer.entrySet().stream()
+        .filter(each -> each.getValue().rest > 2 * REST_STEP && !cut.relayed())
+        .sorted(comparingDouble(each -> -each.getValue().rest))
+        .limit(Math.max(0, most - relieved.size()))
+        .filter(each -> loop.random().nextDouble() < each.getValue().rest)
+        .forEach(each -> relieved.add(address(each.getKey())));
+    return relieved;
   }
 
   List<PeerFigures> figures() {

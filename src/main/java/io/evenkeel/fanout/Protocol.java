@@ -18,13 +18,8 @@ final class Protocol {
     }
   }
 
-  /**
-   * Asks a relay for every share of the owners from {@code first} to {@code last}.
-   *
-   * @param late the range's relays that the asker finds late, so that one that stands in for
-   *     another need not find that out again
-   */
-  record AskRange(Frame frame, Glossary.Known known, int first, int last, List<Integer> late)
+  /** Asks a relay for every share of the owners from {@code first} to {@code last}. */
+  record AskRange(Frame frame, Glossary.Known known, int first, int last)
       implements Request<Reply> {
     @Override
     public boolean bulky() {

@@ -1,11 +1,11 @@
 package io.evenkeel.fanout;
 
+import io.evenkeel.fanout.Backlog.Merged;
 import io.evenkeel.fanout.Protocol.AskRange;
 import io.evenkeel.fanout.Protocol.Reply;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Calls;
-import io.evenkeel.runtime.Lateness;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.wire.ByteWriter;
 import java.util.List;
@@ -22,13 +22,11 @@ public final class Relay {
 
   private final FanOut cheap;
   private final FanOut costly;
-  private final Lateness lateness;
   private final MapWait mapWait;
 
   private Relay(Loop loop, Calls calls, MapSource maps) {
     cheap = new FanOut(loop, calls, maps, Lane.CHEAP, Integer.MAX_VALUE);
     costly = new FanOut(loop, calls, maps, Lane.COSTLY, Integer.MAX_VALUE);
-    lateness = calls.lateness();
     mapWait = new MapWait(loop, maps);
   }
 
@@ -50,11 +48,6 @@ public final class Relay {
     FanOut fanOut = ask.frame().costly() ? costly : cheap;
     if (fanOut.waitingJobs() > MOST_WAITING) {
       return CompletableFuture.completedFuture(mapWait.refusal());
-    }
-    for (int server : ask.late()) {
-      if (server < asOf.servers().size()) {
-        lateness.suspect(asOf.server(server).address());
-      }
     }
     var reply = new CompletableFuture<Reply>();
     fanOut.submit(

@@ -168,7 +168,6 @@ public final class ShareServer {
       List<Share> shares,
       Desk desk,
       long deadlineNanos) {
-    long startNanos = nowNanos();
     long startCpuNanos = THREADS.getCurrentThreadCpuTime();
     var writer = new AnswerWriter(desk.glossary.updateAndGet(Glossary::orFresh));
     int searches = 0;
@@ -181,8 +180,7 @@ public final class ShareServer {
     }
     boolean covers = shares.stream().anyMatch(share -> share.owner() != self);
     long cpuNanos = THREADS.getCurrentThreadCpuTime() - startCpuNanos;
-    long ownNanos = covers ? 0 : nowNanos() - startNanos;
-    desk.count(new SearchWork(searches, covers ? searches : 0, cpuNanos, ownNanos, 0));
+    desk.count(new SearchWork(searches, covers ? searches : 0, cpuNanos, 0));
     SEARCHES.inc(searches);
     FRAMES.inc();
     return writer.finish();

@@ -128,8 +128,7 @@ public final class Lateness {
     Set<Address> relieved = new HashSet<>();
     List<Debt> slow = new ArrayList<>();
     for (Doubt doubt : doubts.values()) {
-      boolean stalled = doubt.owesPong && loop.nowNanos() - doubt.pingedAtNanos > 2 * GRACE_NANOS;
-      if (doubt.silentPeriods > 0 || (stalled && !doubt.debts.isEmpty())) {
+      if (doubt.silentPeriods > 0 || (isStalled(doubt) && !doubt.debts.isEmpty())) {
         doubt.unwantedPeriods = 0;
         relieved.add(doubt.ping.peer);
       } else if (!doubt.debts.isEmpty()) {
@@ -139,6 +138,15 @@ public final class Lateness {
     slow.sort(comparingLong(debt -> debt.sinceNanos));
     slow.stream().limit(mostSlow).forEach(debt -> relieved.add(debt.doubt.ping.peer));
     return relieved;
+  }
+
+  /** Whether a ping has gone unanswered for longer than a merely busy peer needs. */
+  public boolean isStalled(Address peer) {
+    return is(peer, this::isStalled);
+  }
+
+  private boolean isStalled(Doubt doubt) {
+    return doubt.owesPong && loop.nowNanos() - doubt.pingedAtNanos > 2 * GRACE_NANOS;
   }
 
   public boolean isLost(Address peer) {
@@ -183,13 +191,6 @@ public final class Lateness {
   /** Notes a peer that left out what could be had elsewhere. It is late for a few seconds. */
   public void blame(Address peer) {
     var _ = owe(doubtOf(peer, false), FORGOTTEN_PERIODS / 2);
-  }
-
-  /** Takes another node's word that the peer is late, until it has had time to answer a ping. */
-  public void suspect(Address peer) {
-    if (!isLate(peer)) {
-      var _ = owe(doubtOf(peer, false), 1);
-    }
   }
 
   private synchronized Debt owe(Doubt doubt, int periods) {

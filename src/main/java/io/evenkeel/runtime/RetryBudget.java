@@ -6,7 +6,7 @@ package io.evenkeel.runtime;
  */
 public final class RetryBudget {
   private static final double EARNED_FRACTION =
-      Integer.getInteger("evenkeel.hedgePercent", 5) / 100.0;
+      Integer.getInteger("evenkeel.hedgePercent", 2) / 100.0;
 
   /** So that a request that was lost is made again even if nothing else is sent. */
   private static final double EARNED_EACH_SECOND = 4;

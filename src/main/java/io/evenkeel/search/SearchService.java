@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import io.evenkeel.fanout.FanOut;
 import io.evenkeel.fanout.Lane;
 import io.evenkeel.fanout.PeerFigures;
-import io.evenkeel.fanout.PlanCost;
 import io.evenkeel.index.Edition;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;

@@ -14,6 +14,7 @@ import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.replication.ShareGuard;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.search.PlanCost;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
 import java.time.Duration;

@@ -56,7 +56,7 @@ class FanOutTest {
     assertThat(framesOfABusySecond()).as("about 4 ms each").isBetween(120L, 145L);
     searchesTake(Duration.ofMillis(15));
     var _ = framesOfABusySecond(); // The gap grows for most of this.
-    assertThat(framesOfABusySecond()).as("at most 20 ms apart").isBetween(48L, 56L);
+    assertThat(framesOfABusySecond()).as("at most 15 ms apart").isBetween(64L, 72L);
   }
 
   private void searchesTake(Duration time) {
@@ -223,6 +223,33 @@ class FanOutTest {
     rig.covers = 0;
     slowestOfSteadySearches(100);
     assertThat(rig.covers).isZero();
+  }
+
+  @Test
+  void aServerThatIsAlwaysSlowSitsOutMostFramesAndSoonNone() {
+    rig.searchTimes.put(3, Duration.ofMillis(30));
+    int quick = 0;
+    for (int i = 0; i < 200; i++) {
+      long startNanos = rig.world.nowNanos();
+      rig.assertComplete(rig.search(Duration.ofMillis(35)));
+      quick += rig.world.nowNanos() - startNanos < Duration.ofMillis(5).toNanos() ? 1 : 0;
+      rig.world.runFor(Duration.ofMillis(40)); // It owes nothing when the next frame leaves.
+    }
+    assertThat(quick).isGreaterThan(160);
+
+    rig.searchTimes.clear();
+    slowestOfSteadySearches(1000);
+    rig.covers = 0;
+    slowestOfSteadySearches(100);
+    assertThat(rig.covers).isZero();
+  }
+
+  @Test
+  void onlyOneSlowServerInTwelveIsRelievedAtATime() {
+    IntStream.range(0, 4).forEach(server -> rig.queueFrames(server, Duration.ofMillis(5)));
+    slowestOfSteadySearches(500);
+    assertThat(rig.cheap.figures().stream().limit(4).mapToLong(PeerFigures::asked).sum())
+        .isGreaterThanOrEqualTo(3 * 490);
   }
 
   @Test

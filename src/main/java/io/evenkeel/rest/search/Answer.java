@@ -1,7 +1,6 @@
 package io.evenkeel.rest.search;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.evenkeel.fanout.PlanCost;
 import io.evenkeel.http.Params;
 import io.evenkeel.index.Recheck;
 import io.evenkeel.query.Collapse;
@@ -11,6 +10,7 @@ import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.rest.RawJson;
 import io.evenkeel.rest.Shards;
+import io.evenkeel.search.PlanCost;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.store.Listing;
 import java.io.IOException;

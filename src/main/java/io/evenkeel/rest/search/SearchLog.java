@@ -3,7 +3,6 @@ package io.evenkeel.rest.search;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.evenkeel.fanout.PlanCost;
 import io.evenkeel.http.JsonBody;
 import io.evenkeel.http.Params;
 import io.evenkeel.query.SearchRequest;
@@ -11,6 +10,7 @@ import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Traffic;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Futures;
+import io.evenkeel.search.PlanCost;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.vitals.SlowLog;
 import io.evenkeel.vitals.SlowSearch;

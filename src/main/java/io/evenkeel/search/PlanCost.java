@@ -1,4 +1,4 @@
-package io.evenkeel.fanout;
+package io.evenkeel.search;
 
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Node;
