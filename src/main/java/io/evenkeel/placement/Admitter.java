@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Places each write that this server sequences, and lets it be logged once its server has granted
  * the room. The first write of a request waits while the room is claimed for it and for those that
- * follow.
+ * follow. Those that are refused are passed over, and hold up no other.
  *
  * <p>It runs on the replication loop, which also sends heartbeats, so it does not analyse a
  * listing: if the words of the one that a write replaces are not known, the write waits while
@@ -66,6 +66,9 @@ final class Admitter implements Placer {
     }
     if (loads.isPromised() && intents.isAsking(write.step())) {
       return WAIT;
+    }
+    if (intents.takeRefusal(write.step())) {
+      return PASS_OVER;
     }
     KnownListings known = moves.known(write.group());
     Intent intent = intents.takeGranted(write.step(), write.candidates());

@@ -10,6 +10,7 @@ import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import java.nio.LongBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ final class Intents {
   /** A grant that its write has not come back for by then is given up. */
   private static final Duration LEASE = Duration.ofSeconds(1);
 
+  private static final int LEAST_WINDOW = 2;
   private static final int MOST_WINDOW = 512;
 
   /** All that a write's claims depend on. Whatever else changes, its grant still holds. */
@@ -37,12 +39,18 @@ final class Intents {
     }
   }
 
+  private enum State {
+    ASKED,
+    GRANTED,
+    REFUSED
+  }
+
   private static final class Held {
     final Key key;
     final Intent intent;
     final Ticket ticket;
-    boolean granted;
-    long grantedAtNanos;
+    State state = State.ASKED;
+    long answeredAtNanos;
 
     Held(Intent intent, Tickets tickets) {
       this.intent = intent;
@@ -75,11 +83,7 @@ final class Intents {
     retry.run();
   }
 
-  /**
-   * For how many of a request's writes the group should ask at once. Claims that follow a refused
-   * one are given back, and meanwhile keep room from others. So after a refusal it asks for only
-   * one more than it got, and after a success for twice as many.
-   */
+  /** For how many of a request's writes the group should ask at once: fewer while room is short. */
   synchronized int window(int group) {
     return windows.getOrDefault(group, MOST_WINDOW);
   }
@@ -90,7 +94,13 @@ final class Intents {
 
   synchronized boolean isAsking(Step step) {
     Held found = held.get(Key.of(step));
-    return found != null && !found.granted;
+    return found != null && found.state == State.ASKED;
+  }
+
+  /** Whether the write was refused where others of its request were not. It says so only once. */
+  synchronized boolean takeRefusal(Step step) {
+    Held found = held.get(Key.of(step));
+    return found != null && found.state == State.REFUSED && held.remove(found.key, found);
   }
 
   /** The write's intent if its grant still holds, after which it must be logged. */
@@ -99,8 +109,8 @@ final class Intents {
     if (found == null) {
       return null;
     }
-    if (!found.granted
-        || loop.nowNanos() - found.grantedAtNanos > LEASE.toNanos()
+    if (found.state != State.GRANTED
+        || loop.nowNanos() - found.answeredAtNanos > LEASE.toNanos()
         || (step.before() == null && Arrays.binarySearch(candidates, found.intent.server()) < 0)) {
       giveUp(List.of(found));
       return null;
@@ -125,34 +135,40 @@ final class Intents {
   }
 
   private synchronized void answered(int group, List<Held> asked, Tickets.Answers answers) {
-    List<Held> granted = asked.stream().takeWhile(each -> answers.granted(each.ticket)).toList();
-    for (Held each : asked.subList(0, Math.min(asked.size(), granted.size() + 1))) {
+    var refused = new ArrayList<Held>();
+    for (Held each : asked) {
       Set<Long> obstacles = answers.obstacles(each.ticket);
       if (!obstacles.isEmpty()) {
         waits.held(each.intent.step().idHash(), obstacles);
       }
+      each.answeredAtNanos = loop.nowNanos();
+      each.state = answers.granted(each.ticket) ? State.GRANTED : State.REFUSED;
+      if (each.state == State.REFUSED) {
+        refused.add(each);
+      }
     }
-    for (Held each : granted) {
-      each.granted = true;
-      each.grantedAtNanos = loop.nowNanos();
+    tickets.cancel(refused.stream().map(each -> each.ticket).filter(answers::mayHoldRoom).toList());
+    loads.cancel(refused.stream().map(each -> each.intent.charge()).toList());
+    int granted = asked.size() - refused.size();
+    if (granted == 0) {
+      refused.forEach(each -> held.remove(each.key, each));
+    } else {
+      loop.schedule(LEASE, () -> giveUp(asked));
     }
-    giveUp(asked.subList(granted.size(), asked.size()));
-    if (!granted.isEmpty()) {
-      loop.schedule(LEASE, () -> giveUp(granted));
-    }
-    if (granted.size() < asked.size()) {
-      windows.put(group, granted.size() + 1);
-    } else if (asked.size() >= window(group)) {
-      windows.put(group, Math.min(2 * asked.size(), MOST_WINDOW));
+    if (granted == 0 && asked.size() > 1) {
+      windows.put(group, Math.max(LEAST_WINDOW, asked.size() / 2));
+    } else if (2 * granted >= window(group)) {
+      windows.put(group, Math.min(2 * window(group), MOST_WINDOW));
     }
   }
 
   /** Gives back those that have not been taken. */
   private synchronized void giveUp(List<Held> some) {
-    List<Held> unused = some.stream().filter(each -> held.remove(each.key, each)).toList();
-    if (!unused.isEmpty()) {
-      tickets.cancel(unused.stream().map(each -> each.ticket).toList());
-      loads.cancel(unused.stream().map(each -> each.intent.charge()).toList());
-    }
+    List<Held> unused =
+        some.stream()
+            .filter(each -> held.remove(each.key, each) && each.state != State.REFUSED)
+            .toList();
+    tickets.cancel(unused.stream().map(each -> each.ticket).toList());
+    loads.cancel(unused.stream().map(each -> each.intent.charge()).toList());
   }
 }

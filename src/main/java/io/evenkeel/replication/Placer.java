@@ -23,6 +23,9 @@ public interface Placer {
   /** What {@link #admit} returns for a write that is not to be logged yet. */
   int WAIT = -1;
 
+  /** The same, but the request's later writes to other ids may be logged before it. */
+  int PASS_OVER = -2;
+
   /**
    * A write that adds, changes or deletes a listing.
    *
@@ -48,7 +51,7 @@ public interface Placer {
       List<WriteOp> following,
       IntFunction<List<Step>> preview) {}
 
-  /** Returns the write's server, or {@link #WAIT}. */
+  /** Returns the write's server, {@link #WAIT} or {@link #PASS_OVER}. */
   int admit(Write write);
 
   /** Hears, off the loop, of a live listing that a write is about to replace. */

@@ -9,6 +9,10 @@ public final class WriteErrors {
   static final String UNKNOWN = "write_outcome_unknown_exception";
   static final String NO_INDEX = "index_not_found_exception";
 
+  /** Stands for a write that its leader passed over. It is sent again, so no client sees this. */
+  public static final WriteResult.Failed DEFERRED =
+      new WriteResult.Failed(409, "deferred", "the write is to be sent again");
+
   private WriteErrors() {}
 
   public static WriteResult.Failed unavailable(String reason) {

@@ -16,6 +16,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** One scenario on a real cluster: keeps up its writes and searches, and watches the balance. */
@@ -92,6 +93,7 @@ final class LiveRun implements AutoCloseable {
     while (!done.getAsBoolean()) {
       look();
       double ratio = balance.at("/worst/ratio").asDouble();
+      int first = Math.min(ratios.size(), (int) seconds());
       while (ratios.size() < seconds()) {
         ratios.add(ratio);
         logSecond();
@@ -99,7 +101,7 @@ final class LiveRun implements AutoCloseable {
       int last = ratios.size() - 1;
       ratios.set(last, Math.max(ratios.get(last), ratio));
       if (!balance.path("filling").isEmpty()) {
-        filling.add(last);
+        IntStream.rangeClosed(first, last).forEach(filling::add);
       }
       LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
     }

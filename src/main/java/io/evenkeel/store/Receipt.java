@@ -5,7 +5,9 @@ import java.util.List;
 /** What became of each write of a request, kept so that a retry gets the same answer. */
 public record Receipt(RequestId request, List<Item> items) {
   /** One write's fate. For a conflict the numbers are those of the version that was in the way. */
-  public record Item(Fate fate, long version, long seqNo, long term) {}
+  public record Item(Fate fate, long version, long seqNo, long term) {
+    public static final Item DEFERRED = new Item(Fate.DEFERRED, 0, 0, 0);
+  }
 
   /** What a write did. */
   public enum Fate {
@@ -16,6 +18,8 @@ public record Receipt(RequestId request, List<Item> items) {
     /** The condition failed against a listing. */
     CONFLICT,
     /** The condition failed against a tombstone, or against nothing. */
-    CONFLICT_ABSENT
+    CONFLICT_ABSENT,
+    /** It was passed over, and is to be sent again. */
+    DEFERRED
   }
 }

@@ -1,8 +1,8 @@
 package io.evenkeel.replication;
 
 /**
- * Places by hash. An id that starts with "reluctant" waits at every third attempt, and one that
- * starts with "held" at all.
+ * Places by hash. An id that starts with "reluctant" waits at every third attempt or is passed
+ * over, and one that starts with "held" at all.
  */
 final class ReluctantPlacer implements Placer {
   private int attempts;
@@ -11,6 +11,6 @@ final class ReluctantPlacer implements Placer {
   public int admit(Write write) {
     String id = write.step().op().id();
     boolean waits = id.startsWith("held") || (id.startsWith("reluctant") && attempts++ % 3 == 0);
-    return waits ? WAIT : BY_HASH.admit(write);
+    return waits ? (attempts % 2 == 0 ? PASS_OVER : WAIT) : BY_HASH.admit(write);
   }
 }

@@ -84,6 +84,15 @@ class WritesTest {
   }
 
   @Test
+  void writesThatArePassedOverAreAppliedOnceAndBeforeLaterOnesToTheirIds() {
+    var ops = IntStream.range(0, 60).mapToObj(n -> rig.op("reluctant" + n % 7, "v" + n)).toList();
+
+    assertThat(rig.await(rig.router.write(ops)).stream().map(result -> written(result).version()))
+        .containsExactlyElementsOf(LongStream.range(0, 60).map(n -> 1 + n / 7).boxed().toList());
+    assertThat(rig.get("reluctant3")).isEqualTo("v59");
+  }
+
+  @Test
   void bulksThatHaveToWaitHoldUpNoSmallRequest() {
     var ops = IntStream.range(0, 100).mapToObj(n -> rig.op("held" + n, "x".repeat(3_000))).toList();
     var bulks = IntStream.range(0, 4).mapToObj(_ -> rig.router.write(ops)).toList();

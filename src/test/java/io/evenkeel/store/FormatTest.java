@@ -38,7 +38,7 @@ class FormatTest {
                 + "byte[]?, version: Long, external: Boolean, seqNo: Long, term: Long, "
                 + "mappingVersion: Integer, owner: Owner), first: Boolean)}>, receipt: "
                 + "Receipt(request: RequestId(router: Long, number: Long), items: List<Item(fate:"
-                + " Fate[CREATED, UPDATED, DELETED, NOT_FOUND, CONFLICT, CONFLICT_ABSENT], "
+                + " Fate[CREATED, UPDATED, DELETED, NOT_FOUND, CONFLICT, CONFLICT_ABSENT, DEFERRED], "
                 + "version: Long, seqNo: Long, term: Long)>)?)");
     assertThat(RecordStore.STATE.describe())
         .isEqualTo(

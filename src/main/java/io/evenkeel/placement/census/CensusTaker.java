@@ -30,7 +30,6 @@ import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -222,15 +221,14 @@ public final class CensusTaker {
     float worst = (float) tally.worstRatio(tally.tracked(counted.hashes(), pinned));
     endFillings(answer, worst);
     Means means = current.update(counted, tally, pinned);
-    Map<Long, String> unlevelable = stuck.unlevelable();
-    var dealer =
-        new Dealer(answer.stake(), counted, means.withUnlevelable(unlevelable.keySet()), round);
+
+    var dealer = new Dealer(answer.stake(), counted, means.withUnlevelable(stuck.excused()), round);
     var steer =
         new Steer(
             Revision.between(shared, means.words()),
             means.bySlot(),
             dealer.deal(),
-            unlevelable,
+            stuck.unlevelable(),
             worst,
             answer.moved());
     var suspects = new ArrayList<>(stuckWords);

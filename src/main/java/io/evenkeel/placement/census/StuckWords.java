@@ -18,6 +18,7 @@ import io.evenkeel.tree.Gathered;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,19 +30,23 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the words that no move can level, among those that have held up writes for long. Such a
- * word holds up no write until it is level again, and health names it meanwhile.
+ * word holds up no write for as long as that is so, and health names it until it is level again.
  */
 final class StuckWords {
   private static final Logger LOG = LoggerFactory.getLogger(StuckWords.class);
   private static final int MOST_WORDS = 500;
 
-  /** The room that a server needs under the limit for writes and moves to go on. */
+  /**
+   * The room that servers need under the limit: one listing for the write that is waiting, and one
+   * because no listing moves between servers that differ by only one.
+   */
   private static final int WORKING_ROOM = 2;
 
   private final Tree tree;
   private final Executor loop;
   private final Duration timeout;
   private Map<Long, String> unlevelable = Map.of();
+  private Set<Long> excused = Set.of();
 
   StuckWords(Tree tree, Executor loop, Duration timeout) {
     this.tree = tree;
@@ -49,7 +54,12 @@ final class StuckWords {
     this.timeout = timeout;
   }
 
-  /** Each such word's text, by its hash. */
+  /** The words that no move could level at the last review. */
+  Set<Long> excused() {
+    return excused;
+  }
+
+  /** The text of those, and of earlier ones that are not level yet, by their hashes. */
   Map<Long, String> unlevelable() {
     return unlevelable;
   }
@@ -66,6 +76,7 @@ final class StuckWords {
             .toArray();
     if (words.length == 0) {
       unlevelable = Map.of();
+      excused = Set.of();
       return completedFuture(null);
     }
     return tree.gather(new CountGroups(words), timeout)
@@ -73,6 +84,7 @@ final class StuckWords {
             tree.gather(new Name(words), timeout),
             (counts, named) -> {
               var found = new HashMap<Long, String>();
+              var hopeless = new HashSet<Long>();
               Set<Long> pinned = CensusTaker.pinnedIn(map);
               Names names = named.answer() == null ? Names.NONE : named.answer();
               for (int i = 0; i < words.length; i++) {
@@ -83,18 +95,29 @@ final class StuckWords {
                     Deal.capAt(
                         Math.max(
                             tally.mean(slot), Math.max(Means.FLOOR, Dealer.FLOOR_PART * floor)));
-                boolean stillOver = unlevelable.containsKey(words[i]) && tally.max()[slot] > limit;
-                if (stillOver || !Spread.fits(holdings(counts, i, map), limit - WORKING_ROOM)) {
+                List<Spread.Holding> holdings = holdings(counts, i, map);
+                if (!Spread.fits(holdings, limit - WORKING_ROOM)) {
+                  hopeless.add(words[i]);
+                  found.put(words[i], names.of(words[i]));
+                  logIfNew(words[i], names, holdings, tally.mean(slot));
+                } else if (unlevelable.containsKey(words[i]) && tally.max()[slot] > limit) {
                   found.put(words[i], names.of(words[i]));
                 }
               }
-              if (!unlevelable.keySet().containsAll(found.keySet())) {
-                LOG.warn(
-                    "No move can level the words {}, so no write waits for them", found.values());
-              }
+              excused = hopeless;
               unlevelable = found;
             },
             loop);
+  }
+
+  private void logIfNew(long word, Names names, List<Spread.Holding> holdings, double mean) {
+    if (!unlevelable.containsKey(word)) {
+      LOG.warn(
+          "No write waits for the word {}. Its mean is {}, and no moves could leave every server with under {}",
+          names.of(word),
+          Math.round(mean),
+          Spread.best(holdings));
+    }
   }
 
   private static List<Spread.Holding> holdings(Gathered<CountsBy> counts, int at, ClusterMap map) {

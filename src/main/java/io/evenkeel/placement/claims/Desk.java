@@ -31,7 +31,7 @@ import java.util.function.IntToLongFunction;
 
 /** Answers the leaders' claims on this server. Confined to the loop that counts its words. */
 public final class Desk {
-  /** Claims that do not fit wait here for the next deal, but no longer than this. */
+  /** If most of its claims do not fit, a request waits here for the next deal, or for this long. */
   private static final Duration LONGEST_WAIT = Duration.ofMillis(250);
 
   /**
@@ -118,10 +118,12 @@ public final class Desk {
     var tickets = new ArrayList<Long>();
     var obstacles = new ArrayList<Obstacle>();
     List<Item> left = grant(ask.items(), tickets, obstacles);
-    if (left.isEmpty()) {
+    if (!left.isEmpty()) {
+      askForDeal.run();
+    }
+    if (left.size() <= tickets.size()) {
       return completedFuture(new Answer(tickets, obstacles));
     }
-    askForDeal.run();
     var answer = new CompletableFuture<Answer>();
     Runnable again =
         () -> {
@@ -143,8 +145,8 @@ public final class Desk {
   private List<Item> grant(List<Item> items, List<Long> tickets, List<Obstacle> obstacles) {
     var left = new ArrayList<Item>();
     for (Item item : items) {
-      boolean inTurn = left.isEmpty() || item.subject().move();
-      if (inTurn && countsAreExact.getAsBoolean() && grant(item, obstacles)) {
+
+      if (countsAreExact.getAsBoolean() && grant(item, obstacles)) {
         tickets.add(item.ticket());
       } else {
         left.add(item);

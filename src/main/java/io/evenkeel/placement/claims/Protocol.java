@@ -19,7 +19,7 @@ public final class Protocol {
   /** One claim, under a number that no other has. */
   public record Item(long ticket, Subject subject, Claim claim) {}
 
-  /** Asks for room. Writes are granted in order, up to the first that does not fit. */
+  /** Asks for room. Earlier items have the first call on it. */
   public record Ask(List<Item> items) implements Request<Answer> {
     @Override
     public boolean bulky() {

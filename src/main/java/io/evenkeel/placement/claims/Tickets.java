@@ -38,6 +38,11 @@ public final class Tickets {
       return grants.getOrDefault(ticket.number, 0) == ticket.claims.size();
     }
 
+    /** False if its only server has said that it does not fit. */
+    public boolean mayHoldRoom(Ticket ticket) {
+      return !obstacles.containsKey(ticket.number) || ticket.claims.size() > 1;
+    }
+
     /** The words for which it had to wait, whether or not it was granted in the end. */
     public Set<Long> obstacles(Ticket ticket) {
       return obstacles.getOrDefault(ticket.number, Set.of());

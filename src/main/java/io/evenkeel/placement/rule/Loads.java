@@ -132,7 +132,9 @@ public final class Loads {
   }
 
   public synchronized void cancel(List<Charge> charges) {
-    forget(Set.copyOf(charges)::contains);
+    if (!charges.isEmpty()) {
+      forget(Set.copyOf(charges)::contains);
+    }
   }
 
   /** Notes a change as one of this leader's latest. */

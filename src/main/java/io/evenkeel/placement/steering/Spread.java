@@ -47,6 +47,21 @@ public final class Spread {
     return true;
   }
 
+  /** The least that the busiest server can be left with. */
+  public static int best(List<Holding> groups) {
+    int tooFew = -1;
+    int enough = groups.stream().mapToInt(Holding::listings).sum();
+    while (enough - tooFew > 1) {
+      int most = (tooFew + enough) / 2;
+      if (fits(groups, most)) {
+        enough = most;
+      } else {
+        tooFew = most;
+      }
+    }
+    return enough;
+  }
+
   private int placeSome(int group, int wanted) {
     var reached = new HashMap<Integer, Step>();
     var queue = new ArrayDeque<Integer>();

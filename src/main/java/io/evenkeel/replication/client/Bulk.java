@@ -73,8 +73,7 @@ final class Bulk {
   }
 
   private void answered(int group, List<Integer> slots, List<WriteResult> some) {
-    record(slots, some);
-    List<Integer> rest = slots.subList(some.size(), slots.size());
+    List<Integer> rest = record(slots, some);
     if (rest.isEmpty()) {
       return;
     }
@@ -83,20 +82,27 @@ final class Bulk {
     if (some.getFirst() instanceof WriteResult.Failed failed && failed.status() > 409) {
       WriteResult refused =
           failed.isUnknown() ? WriteErrors.refused(group, Obstacle.NOT_LEADER) : failed;
-      record(rest, Collections.nCopies(rest.size(), refused));
+      var _ = record(rest, Collections.nCopies(rest.size(), refused));
     } else {
       sendNext(group, rest, Math.max(LEAST_WRITES, 4 * some.size()));
     }
   }
 
-  private void record(List<Integer> slots, List<WriteResult> some) {
-    for (int i = 0; i < some.size(); i++) {
-      results[slots.get(i)] = some.get(i);
+  /** Returns the slots that are still to be sent, in their order. */
+  private List<Integer> record(List<Integer> slots, List<WriteResult> some) {
+    var rest = new ArrayList<Integer>();
+    for (int i = 0; i < slots.size(); i++) {
+      if (i < some.size() && !some.get(i).equals(WriteErrors.DEFERRED)) {
+        results[slots.get(i)] = some.get(i);
+        unanswered--;
+      } else {
+        rest.add(slots.get(i));
+      }
     }
-    unanswered -= some.size();
     if (unanswered == 0) {
       done.complete(List.of(results));
     }
+    return rest;
   }
 
   private static long bytes(WriteOp op) {

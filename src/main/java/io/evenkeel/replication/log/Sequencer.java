@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decides the writes of one part, in order, against everything logged before, and logs them. */
@@ -31,6 +32,7 @@ final class Sequencer {
   private final Map<String, Listing> written = new HashMap<>();
   private final List<Edit> edits = new ArrayList<>();
   private final List<byte[]> analyses = new ArrayList<>();
+  private final Set<String> passedOver = new HashSet<>();
   private long replacedBytes;
   private Marks marks;
 
@@ -46,7 +48,8 @@ final class Sequencer {
    * not be committed yet, and a repeat of the part must not succeed after its client saw a 409.
    *
    * <p>If the placer makes a write wait, only those before it are logged, and the router sends the
-   * rest as a new part. If it is the first, nothing is logged and there is no receipt.
+   * rest as a new part, with any that the placer passed over. If that is all of them, nothing is
+   * logged and there is no receipt.
    */
   static @Nullable Receipt log(Member member, Leader leader, int[] candidates, Part part) {
     var sequencer = new Sequencer(member, leader, candidates);
@@ -62,7 +65,7 @@ final class Sequencer {
         break;
       }
     }
-    if (items.isEmpty() && !part.ops().isEmpty()) {
+    if (items.size() == sequencer.passedOver.size() && !part.ops().isEmpty()) {
       return null;
     }
     var receipt = new Receipt(part.request(), List.copyOf(items));
@@ -70,7 +73,11 @@ final class Sequencer {
     return receipt;
   }
 
+  /** Returns null if the write has to wait. */
   private Receipt.@Nullable Item decide(WriteOp op, List<WriteOp> following) {
+    if (passedOver.contains(op.id())) {
+      return null;
+    }
     long hash = Hashes.of(op.id());
     Listing before = stored(op, hash);
     if (!Versions.allow(op, before)) {
@@ -80,7 +87,7 @@ final class Sequencer {
     replacedBytes += replaced == null ? 0 : replaced.length;
     Owner owner = owner(op, hash, before, following);
     if (owner == null) {
-      return null;
+      return passedOver.contains(op.id()) ? Receipt.Item.DEFERRED : null;
     }
     var after =
         new Listing(
@@ -119,7 +126,10 @@ final class Sequencer {
     var ids = new HashSet<>(List.of(first.id()));
     long bytes = 0;
     for (WriteOp op : following) {
-      if (steps.size() == most || bytes >= MOST_REPLACED_BYTES || !ids.add(op.id())) {
+      if (steps.size() >= most
+          || passedOver.contains(op.id())
+          || bytes >= MOST_REPLACED_BYTES
+          || !ids.add(op.id())) {
         break;
       }
       long hash = Hashes.of(op.id());
@@ -132,7 +142,7 @@ final class Sequencer {
     return steps;
   }
 
-  /** Returns null if the write has to wait. */
+  /** Returns null if the write is not to be logged yet. */
   private @Nullable Owner owner(
       WriteOp op, long hash, @Nullable Listing before, List<WriteOp> following) {
     Placer placer = isWordless(op, before) ? Placer.BY_HASH : member.host.parts.placer();
@@ -147,7 +157,10 @@ final class Sequencer {
                 new Placer.Step(op, hash, before),
                 following,
                 most -> preview(op, following, most)));
-    if (server == Placer.WAIT) {
+    if (server == Placer.PASS_OVER) {
+      passedOver.add(op.id());
+    }
+    if (server < 0) {
       return null;
     }
     if (before != null) {

@@ -31,8 +31,7 @@ class SpreadTest {
               .max()
               .orElseThrow();
 
-      assertThat(Spread.fits(groups, best)).isTrue();
-      assertThat(Spread.fits(groups, best - 1)).isEqualTo(best == 0);
+      assertThat(Spread.best(groups)).isEqualTo(best);
     }
   }
 
