@@ -21,7 +21,9 @@ final class Definitions {
 
   /** From the reply to {@code GET /INDEX}, without what the cluster stamped on the index. */
   static JsonNode of(Response reply) {
-    JsonNode found = reply.orThrow().json().elements().next();
+    JsonNode all = reply.orThrow().json();
+if (all.size() != 1) { throw new CommandException("That name stands for " + all.size() + " indexes; name one of them."); }
+JsonNode found = all.elements().next();
     ObjectNode definition = Json.object().set("mappings", found.required("mappings"));
     if (found.path("settings").path("index") instanceof ObjectNode settings) {
       settings.remove(List.of("uuid", "creation_date", "provided_name", "version"));
@@ -32,8 +34,18 @@ final class Definitions {
         : definition.set("aliases", found.get("aliases"));
   }
 
-  /**
-   * Says how an index would treat an export's listings otherwise than the index that they came
+  /** A restore beside the original must not join its aliases, or searches would find each listing twice. */
+static void dropAliasesInUse(ClusterClient client, ObjectNode aliases) {
+ for (String alias : aliases.propertyStream().map(Map.Entry::getKey).toList()) {
+  if (new Retry().send(client, Request.get("/" + Request.escape(alias) + "/_alias")).status() != 404) {
+   aliases.remove(alias);
+   System.out.printf("The alias %s is in use, and stays where it is.%n", Quote.of(alias));
+  }
+ }
+}
+
+/**
+ * Says how an index would treat an export's listings otherwise than the index that they came
    * from. Fields that only the index has make no difference.
    */
   static Optional<String> difference(JsonNode exported, JsonNode index) {

@@ -121,5 +121,8 @@ class LoadAndExportIT {
     assertThat(Files.readString(second)).contains("{\"from\":2499.10}");
     assertThat(cluster.send("GET", "/jobs/_mapping", "").json()).isEqualTo(mapping);
     assertThat(cluster.send("PUT", versioned + 76, "{}").status()).isEqualTo(409);
+
+Launcher.succeed("load", first, url, "--index=restored");
+assertThat(cluster.send("GET", "/_alias/current", "").json().fieldNames()).toIterable().containsExactly("jobs");
   }
 }
