@@ -9,7 +9,7 @@ node that started it, and other nodes forward to that one.
 |---|---|
 | On its router, with the router's address in the id | A router would dial whatever address a client wrote, and no router could list all tasks. |
 | In the coordinators' map | Every step of progress would be a Raft commit and a new map on every server. |
-| In a hidden index, as OpenSearch's results are | A cluster has one index, and each report would be an fsync on three servers. |
+| In a hidden index, as OpenSearch's results are | Each report would be an fsync on three servers. |
 | In the memory of the tree's root, refilled by the routers' reports (chosen) | Results do not outlive both the root and the task's router. |
 
 A task whose router falls silent is shown as lost after 30 s. So that this is true, a background task starts no batch once its reports have

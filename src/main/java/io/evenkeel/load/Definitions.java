@@ -3,6 +3,7 @@ package io.evenkeel.load;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.client.ClusterClient;
+import io.evenkeel.client.CommandException;
 import io.evenkeel.client.Json;
 import io.evenkeel.client.Request;
 import io.evenkeel.client.Response;
@@ -22,8 +23,11 @@ final class Definitions {
   /** From the reply to {@code GET /INDEX}, without what the cluster stamped on the index. */
   static JsonNode of(Response reply) {
     JsonNode all = reply.orThrow().json();
-if (all.size() != 1) { throw new CommandException("That name stands for " + all.size() + " indexes; name one of them."); }
-JsonNode found = all.elements().next();
+    if (all.size() != 1) {
+      throw new CommandException(
+          "That name stands for " + all.size() + " indexes; name one of them.");
+    }
+    JsonNode found = all.elements().next();
     ObjectNode definition = Json.object().set("mappings", found.required("mappings"));
     if (found.path("settings").path("index") instanceof ObjectNode settings) {
       settings.remove(List.of("uuid", "creation_date", "provided_name", "version"));
@@ -34,18 +38,22 @@ JsonNode found = all.elements().next();
         : definition.set("aliases", found.get("aliases"));
   }
 
-  /** A restore beside the original must not join its aliases, or searches would find each listing twice. */
-static void dropAliasesInUse(ClusterClient client, ObjectNode aliases) {
- for (String alias : aliases.propertyStream().map(Map.Entry::getKey).toList()) {
-  if (new Retry().send(client, Request.get("/" + Request.escape(alias) + "/_alias")).status() != 404) {
-   aliases.remove(alias);
-   System.out.printf("The alias %s is in use, and stays where it is.%n", Quote.of(alias));
+  /**
+   * A restore beside the original must not join its aliases, or searches would find each listing
+   * twice.
+   */
+  static void dropAliasesInUse(ClusterClient client, ObjectNode aliases) {
+    for (String alias : aliases.propertyStream().map(Map.Entry::getKey).toList()) {
+      if (new Retry().send(client, Request.get("/" + Request.escape(alias) + "/_alias")).status()
+          != 404) {
+        aliases.remove(alias);
+        System.out.printf("The alias %s is in use, and stays where it is.%n", Quote.of(alias));
+      }
+    }
   }
- }
-}
 
-/**
- * Says how an index would treat an export's listings otherwise than the index that they came
+  /**
+   * Says how an index would treat an export's listings otherwise than the index that they came
    * from. Fields that only the index has make no difference.
    */
   static Optional<String> difference(JsonNode exported, JsonNode index) {

@@ -177,7 +177,9 @@ public final class LoadCommand implements Callable<Integer> {
               .readValue(Json.object().<JsonNode>set("mappings", additions));
       if (whole.get("aliases") instanceof ObjectNode aliases) {
         aliases.remove(index); // An export may be restored under what was its alias.
-if (definitionFile == null) { Definitions.dropAliasesInUse(client, aliases); }
+        if (definitionFile == null) {
+          Definitions.dropAliasesInUse(client, aliases);
+        }
       }
       client.send(Request.put(base, whole)).orThrow();
     } else if (!plan.additions().isEmpty()) {

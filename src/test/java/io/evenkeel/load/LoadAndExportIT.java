@@ -122,7 +122,9 @@ class LoadAndExportIT {
     assertThat(cluster.send("GET", "/jobs/_mapping", "").json()).isEqualTo(mapping);
     assertThat(cluster.send("PUT", versioned + 76, "{}").status()).isEqualTo(409);
 
-Launcher.succeed("load", first, url, "--index=restored");
-assertThat(cluster.send("GET", "/_alias/current", "").json().fieldNames()).toIterable().containsExactly("jobs");
+    Launcher.succeed("load", first, url, "--index=restored");
+    assertThat(cluster.send("GET", "/_alias/current", "").json().fieldNames())
+        .toIterable()
+        .containsExactly("jobs");
   }
 }

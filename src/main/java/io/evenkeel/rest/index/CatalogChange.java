@@ -1,7 +1,7 @@
 package io.evenkeel.rest.index;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.evenkeel.client.Json;
+import io.evenkeel.http.Json;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.runtime.ApiException;
