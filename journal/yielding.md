@@ -122,6 +122,7 @@ Pacing stays for moves and copies, because those run on the threads that writes 
 | A restarted store, whose threads would inherit the priority of the check that found the damage | Real, likewise. Failures are passed on by an ordinary thread. |
 | Every thread, at a safepoint | The longest of 979 took 23 ms to reach. |
 | Writes, for a flush | Nice 10 keeps a tenth of a core. That is why it is not 19, or the idle class. |
+| Writes, in an overload | Offered 14,000 searches and 300 writes a second, no answer was partial or stale, and write p99 was 0.4 s. The servers were only 75% busy, so this is weak evidence. |
 | A cold server's searches, for the compiler | It keeps its priority until it has been quiet for 5 s after 100,000 searches. |
 
 ### The result
@@ -131,6 +132,7 @@ Pacing stays for moves and copies, because those run on the threads that writes 
 | Before, and afterwards | 6% to 7% | 33 to 64 ms | 0 | 0.3 s | |
 | One of six lost | 8% to 22% | 50 to 114 ms | 2,044 of 540,000 | 0.9 s, and 2.5 s at the kill | 140 s |
 | One of six drained, the first 120 s | 8% to 11% | 60 to 420 ms, and 62 to 160 before | 0 | 0.3 s | |
+| A seventh added on starved cores, the first 120 s | 6% to 10% | 44 to 103 ms, and 43 to 77 before | 0 | 0.4 s | |
 
 Those 429s came in one stall of 1.3 s, as terms were counted again and G1's refinement thread took up to a third of three cores. In one run with
 `-XX:-G1UseConcRefinement`, the two later counts passed unnoticed, but 2,338 searches were refused as the rebuild began. The flag is not set.
