@@ -93,13 +93,15 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
         new Tickets(host.calls(), host.network(), host.maps(), new SecureRandom().nextLong());
     reporter = new Reporter(host.server(), counting, host.network(), counter, loads::means);
     watcher = new Watcher(planning, host.network(), loads);
+    waits = new Waits(counting, watcher::hurry);
     moves =
         new MoveDriver(
-            host.maps(), new MoveDriver.Tools(planning, host.records(), loads, tickets, steers));
+            host.maps(),
+            new MoveDriver.Tools(planning, host.records(), loads, tickets, waits::stuck, steers));
     census =
         new CensusTaker(counting, host.tree(), host.maps(), host.coordinators(), host.network());
     desk = new Desk(counting, counter.ledger(), () -> counter.exact().isDone(), census::hurry);
-    waits = new Waits(counting, watcher::hurry);
+
     intents = new Intents(planning, tickets, loads, waits);
     admitter = new Admitter(host.maps(), loads, moves, desk, intents);
   }

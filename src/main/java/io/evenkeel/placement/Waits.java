@@ -59,6 +59,12 @@ final class Waits {
     hurry.run();
   }
 
+  /** Notes words that keep listings from leaving a server. */
+  synchronized void stuck(Set<Long> words) {
+    stuckWords.addAll(words);
+    hurry.run();
+  }
+
   synchronized void admitted(long idHash) {
     if (!waiting.isEmpty()) {
       waiting.remove(idHash);

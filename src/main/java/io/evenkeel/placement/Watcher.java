@@ -95,7 +95,7 @@ final class Watcher {
             promised
                 ? "Writes are held to the promise of balance"
                 : "No write waits for balance now, because a server is "
-                    + (allHelp ? "away or filling" : "counting its words or cannot publish moves"));
+                    + (allHelp ? "away or filling" : "counting its words"));
       }
 
       loads.watch(watch.watched(), watch.upServers(), promised);

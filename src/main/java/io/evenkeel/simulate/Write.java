@@ -16,7 +16,7 @@ final class Write {
 
   int at = -1;
 
-  /** When the gate first refused it, or -1. */
+  /** When it first found no room, or -1. */
   long refusedAtNanos = -1;
 
   Write(Verb verb, Traffic traffic, boolean special) {

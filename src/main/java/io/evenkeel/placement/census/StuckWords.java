@@ -89,17 +89,19 @@ final class StuckWords {
               Names names = named.answer() == null ? Names.NONE : named.answer();
               for (int i = 0; i < words.length; i++) {
                 int slot = list.slotOf(words[i]);
+                List<Spread.Holding> holdings = holdings(counts, i, map);
+                // What a draining server still has will be in the mean once it has moved.
+                double mean =
+                    holdings.stream().mapToDouble(Spread.Holding::listings).sum() / tally.servers();
                 double floor =
                     pinned.contains(words[i]) ? Means.FLOOR : floors.trackedFrom(words[i]);
                 int limit =
-                    Deal.capAt(
-                        Math.max(
-                            tally.mean(slot), Math.max(Means.FLOOR, Dealer.FLOOR_PART * floor)));
-                List<Spread.Holding> holdings = holdings(counts, i, map);
+                    Deal.capAt(Math.max(mean, Math.max(Means.FLOOR, Dealer.FLOOR_PART * floor)));
+
                 if (!Spread.fits(holdings, limit - WORKING_ROOM)) {
                   hopeless.add(words[i]);
                   found.put(words[i], names.of(words[i]));
-                  logIfNew(words[i], names, holdings, tally.mean(slot));
+                  logIfNew(words[i], names, holdings, mean);
                 } else if (unlevelable.containsKey(words[i]) && tally.max()[slot] > limit) {
                   found.put(words[i], names.of(words[i]));
                 }

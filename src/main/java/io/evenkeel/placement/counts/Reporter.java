@@ -40,8 +40,7 @@ public final class Reporter {
   /**
    * A report on its way.
    *
-   * @param report null if the server cannot help to keep the promise now, because it is counting
-   *     its words again or its moves are not being published
+   * @param report null while the server is counting its words again
    * @param pressed whether some leader's writes are waiting
    */
   public record Update(int server, @Nullable Report report, boolean pressed) implements Message {
@@ -148,7 +147,7 @@ public final class Reporter {
       timer = loop.schedule(Duration.ofNanos(BRIEF_RECOUNT_NANOS - recounting), this::send);
       return;
     }
-    sentCounts = counter.exact().isDone() && !counter.movesAreStalled();
+    sentCounts = counter.exact().isDone();
     var update = new Update(self, sentCounts ? report() : null, isPressed());
     watchers.forEach(watcher -> network.send(watcher, update));
     sentAtNanos = loop.nowNanos();

@@ -58,9 +58,6 @@ public final class ShareCounter implements Ledger.Counts {
   /** How often a recount looks whether the search index has caught up. */
   private static final Duration RETRY = Duration.ofMillis(50);
 
-  /** Moves take this long to be published only when the coordinators cannot. */
-  private static final long STALLED_NANOS = Duration.ofSeconds(5).toNanos();
-
   /** So many writes between two polls are sample enough to spot risers by. */
   private static final int MOST_SKETCHED = 200;
 
@@ -85,8 +82,6 @@ public final class ShareCounter implements Ledger.Counts {
 
     /** How many listings of each index are counted. */
     final LongIntHashMap listings = new LongIntHashMap();
-
-    long movingSinceNanos;
 
     /** The changes that have come while the group waits to be recounted, by position. */
     final Map<Long, List<Change>> waiting = new TreeMap<>();
@@ -186,11 +181,6 @@ public final class ShareCounter implements Ledger.Counts {
     shares.forEach(
         (id, each) -> progress.put(id, new Report.Progress(each.position, each.generation)));
     return progress;
-  }
-
-  boolean movesAreStalled() {
-    return shares.values().stream()
-        .anyMatch(s -> !s.moving.isEmpty() && loop.nowNanos() - s.movingSinceNanos > STALLED_NANOS);
   }
 
   /** Whether the change can matter to this server's counts. Thread-safe. */
@@ -310,15 +300,13 @@ public final class ShareCounter implements Ledger.Counts {
       }
       share.generation = published;
       share.moving.values().removeIf(listing -> listing.owner().generation() <= published);
-      share.movingSinceNanos = loop.nowNanos();
+
       listener.run();
     }
   }
 
-  private boolean isMoving(Share share, Listing listing) {
-    if (share.moving.isEmpty()) {
-      share.movingSinceNanos = loop.nowNanos();
-    }
+  private static boolean isMoving(Share share, Listing listing) {
+
     return listing.owner().generation() > share.generation;
   }
 
@@ -498,7 +486,7 @@ public final class ShareCounter implements Ledger.Counts {
   /** Notes the group's moving listings. Returns false if one has changed since it was indexed. */
   private boolean findMoving(int group, long generation, HeldListings held) {
     Share share = shareOf(group);
-    share.movingSinceNanos = loop.nowNanos();
+
     var buffer = new BytesRefBuilder();
     boolean[] current = {true};
     for (LiveSegment live : held.segments()) {

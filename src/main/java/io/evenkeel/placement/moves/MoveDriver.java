@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,10 +52,16 @@ public final class MoveDriver {
   /**
    * What all the groups of one server share.
    *
+   * @param stuck hears of the words for which a leaving server's listings find no room
    * @param steers false under hash placement, where only a leaving server's listings move
    */
   public record Tools(
-      Loop loop, RecordReader records, Loads loads, Tickets tickets, boolean steers) {}
+      Loop loop,
+      RecordReader records,
+      Loads loads,
+      Tickets tickets,
+      Consumer<Set<Long>> stuck,
+      boolean steers) {}
 
   private final MapSource maps;
   private final Tools tools;
@@ -213,7 +220,14 @@ public final class MoveDriver {
           tools
               .tickets()
               .ask(asked)
-              .thenCompose(answers -> started.move(id, granted(moves, asked, answers)))
+              .thenCompose(
+                  answers -> {
+                    List<Move> granted = granted(moves, asked, answers);
+                    if (granted.isEmpty() && !map.group(id).leavingOwners().isEmpty()) {
+                      asked.forEach(ticket -> tools.stuck().accept(answers.obstacles(ticket)));
+                    }
+                    return started.move(id, granted);
+                  })
               .thenAcceptAsync(count -> moved(id, asked, count), tools.loop());
     }
   }

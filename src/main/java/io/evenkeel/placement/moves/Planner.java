@@ -118,7 +118,7 @@ public final class Planner<M extends Movable> {
     return batch;
   }
 
-  /** Chooses a new server for a listing, or returns its own if it must stay for now. */
+  /** Chooses a new server for a listing. */
   @FunctionalInterface
   public interface Replacer<M> {
     int serverFor(M listing);

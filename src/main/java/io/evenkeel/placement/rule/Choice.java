@@ -24,15 +24,12 @@ public final class Choice {
     }
   }
 
-  /** Places anew a listing whose server is leaving. Returns that server if it has to wait. */
+  /** Places anew a listing whose server is leaving. */
   public int replace(int group, long generation, int[] candidates, int server, long[] words) {
     WordChange listing = WordChange.adding(words);
     synchronized (loads) {
       int target = best(candidates, listing);
-      View view = loads.view(target);
-      if (view != null && !loads.mayFit(view, listing.gained)) {
-        return server;
-      }
+
       loads.chargeMove(group, generation, server, target, listing);
       return target;
     }

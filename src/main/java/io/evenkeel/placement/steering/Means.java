@@ -11,9 +11,6 @@ import java.util.Set;
  */
 public record Means(
     SteeredWords words, float[] bySlot, Floors floors, Set<Long> pinned, Set<Long> unlevelable) {
-  /** The most that a server may have of a tracked word, as a multiple of the word's mean. */
-  public static final double PROMISE = 1.3;
-
   /** The smallest mean that can be held within the promise, and so the least of a tracked word. */
   public static final int FLOOR = 32;
 
