@@ -3,6 +3,7 @@ package io.evenkeel.http;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.MemoryBudget;
 import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * The memory and time that rendering one response may take. A read is refused when it runs out of
@@ -12,11 +13,18 @@ import java.time.Duration;
 final class Allowance {
   private static final long TURN_NANOS = Duration.ofMillis(1).toNanos();
 
+  /** A rendering is long after this many turns, which a highlighted page of ten never takes. */
+  private static final int FREE_TURNS = 10;
+
+  private static final SlowLane LONG_RENDERINGS =
+      new SlowLane(Math.max(1, Runtime.getRuntime().availableProcessors() / 4));
+
   private final MemoryBudget.Claim claim;
   private final Duration limit;
   private final boolean refusable;
   private long startNanos;
   private long turnStartNanos;
+  private int turns;
   private volatile boolean cancelled;
 
   Allowance(MemoryBudget.Claim claim, Duration limit, boolean refusable) {
@@ -63,7 +71,13 @@ final class Allowance {
 
   @SuppressWarnings("ThreadPriorityCheck") // A virtual thread's yield does hand over its carrier.
   private void giveWay() {
-    Thread.yield();
+    boolean isLong = refusable && ++turns > FREE_TURNS;
+    long waitNanos = isLong ? LONG_RENDERINGS.book(TURN_NANOS, System.nanoTime()) : 0;
+    if (waitNanos > 0) {
+      LockSupport.parkNanos(waitNanos);
+    } else {
+      Thread.yield();
+    }
     turnStartNanos = System.nanoTime();
   }
 

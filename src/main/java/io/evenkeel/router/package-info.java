@@ -1,6 +1,6 @@
 /**
  * Wires a router together: the process that speaks HTTP to clients and keeps nothing that matters.
- * Its map, searches and replicated writes share one loop.
+ * The map and writes share one loop; cheap searches, costly ones and reads by id have one each.
  */
 @NullMarked
 package io.evenkeel.router;

@@ -1,15 +1,20 @@
 package io.evenkeel.runtime;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.File;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
+import java.util.Map;
 import java.util.concurrent.ThreadFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +31,15 @@ public final class Background {
 
   /** The C library's PRIO_PROCESS, which on Linux names one thread. */
   private static final int BY_ID = 0;
+
+  /**
+   * However nice it is, a thread keeps its core to the end of its slice, unless the one that wakes
+   * has a shorter slice. The usual one is at most 3 ms. Linux heeds this from 6.12 on.
+   */
+  private static final long SLICE_NANOS = 4_000_000;
+
+  /** The number of sched_setattr, which most C libraries lack, by processor. */
+  private static final Map<String, Long> SCHED_SETATTR = Map.of("amd64", 314L, "aarch64", 274L);
 
   private Background() {}
 
@@ -78,8 +92,27 @@ public final class Background {
           (int)
               libc("setpriority", JAVA_INT, JAVA_INT, JAVA_INT)
                   .invokeExact(BY_ID, thread, now + NICENESS);
+      lengthenSlice(thread, now + NICENESS);
     } catch (Throwable failure) {
       LOG.warn("A thread's priority could not be lowered", failure);
+    }
+  }
+
+  private static void lengthenSlice(int thread, int niceness) throws Throwable {
+    Long number = SCHED_SETATTR.get(System.getProperty("os.arch"));
+    if (number == null) {
+      return;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      // struct sched_attr: its size first, the niceness at 16 and the slice at 24. The rest is 0.
+      MemorySegment attributes = arena.allocate(JAVA_LONG, 6);
+      attributes.set(JAVA_INT, 0, (int) attributes.byteSize());
+      attributes.set(JAVA_INT, 16, niceness);
+      attributes.set(JAVA_LONG, 24, SLICE_NANOS);
+      var _ =
+          (int)
+              libc("syscall", JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG)
+                  .invokeExact(number.longValue(), (long) thread, attributes, 0L);
     }
   }
 

@@ -11,7 +11,7 @@ import java.util.List;
  * in small frames of their own and run on other threads. A wrong guess costs only time.
  */
 public final class PlanCost {
-  private static final int MAX_CHEAP_HITS = 200;
+  static final int MAX_CHEAP_HITS = 200;
   private static final int MAX_CHEAP_LEAVES = 64;
 
   private static final int MAX_CHEAP_BUCKETS = 1000;

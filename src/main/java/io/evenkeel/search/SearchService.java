@@ -53,7 +53,11 @@ public final class SearchService {
 
     CompletableFuture<List<ReadResult>> read(
         IndexInfo index, List<String> ids, Excerpt excerpt, Duration timeout) {
-      return documents.read(index.id(), ids, excerpt, timeout, payer);
+      var read = documents.read(index.id(), ids, excerpt, timeout, payer);
+      // The reads' loop serves both lanes, so a large page is put together on its own lane's.
+      return ids.size() > PlanCost.MAX_CHEAP_HITS
+          ? read.whenCompleteAsync((_, _) -> {}, loop)
+          : read;
     }
   }
 

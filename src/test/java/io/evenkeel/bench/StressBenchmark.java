@@ -128,7 +128,13 @@ public final class StressBenchmark {
     var target = new Target(connection.endpoint(), index);
     var ledger = new Ledger(listings);
     oracle = new Oracle(corpus, ledger);
-    feed = new Feed(target, corpus, Part.WHOLE, new SearchClient(target.endpoint(), target::searchPath), ledger);
+    feed =
+        new Feed(
+            target,
+            corpus,
+            Part.WHOLE,
+            new SearchClient(target.endpoint(), target::searchPath),
+            ledger);
     searches = new Searches(corpus, workload.mix(), feed.resume() << 20);
   }
 

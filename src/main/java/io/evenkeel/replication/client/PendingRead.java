@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class PendingRead {
   private static final int MOST_URGENT_IDS = 200;
 
+  /** A large read asks in rounds, so that no step of it holds up the loop or the network. */
+  private static final int IDS_PER_ROUND = 400;
+
   /** One id, and how far the asking has got. */
   static final class Lookup {
     final PendingRead read;
@@ -63,6 +66,7 @@ final class PendingRead {
   private final ReadResult[] results;
   private int unanswered;
   private int asked;
+  private int askedInRound;
   private long bytes;
 
   /** Null while it waits for room. */
@@ -113,11 +117,15 @@ final class PendingRead {
       unasked.remove();
     }
     long expected = excerpt.likelyBytes(asked + 1);
-    if (unasked.isEmpty() || (asked > 0 && !requireNonNull(place).mayExpect(expected))) {
+    askedInRound = asked == 0 ? 0 : askedInRound;
+    if (unasked.isEmpty()
+        || askedInRound == IDS_PER_ROUND
+        || (asked > 0 && !requireNonNull(place).mayExpect(expected))) {
       return null;
     }
     charge(bytes + expected);
     asked++;
+    askedInRound++;
     unasked.element().asked = true;
     return done.isDone() ? null : unasked.remove();
   }
