@@ -53,6 +53,12 @@ async function run({ client, pids }, index, bodies) {
   return { cpu: nanos / 1e6 / bodies.length, wait: median(waits), totals };
 }
 
+/** An older version refuses some kinds of search. Its figures for those are NaN. */
+function unsupported(error) {
+  if (error.statusCode !== 400) throw error;
+  return { cpu: NaN, wait: NaN, totals: [] };
+}
+
 /** Each row draws the body of a search. */
 export async function timeRows(index, rows) {
   const chosen = Object.entries(rows).filter(([name]) => name.match(process.env.ROWS ?? ''));
@@ -61,7 +67,7 @@ export async function timeRows(index, rows) {
     for (const [name, draw] of chosen) {
       const bodies = Array.from({ length: SEARCHES }, draw);
       const runs = [];
-      for (const engine of engines) runs.push(await run(engine, index, bodies));
+      for (const engine of engines) runs.push(await run(engine, index, bodies).catch(unsupported));
       const result = results.get(name);
       result.more += runs[0].totals.filter((total, at) => total > runs.at(-1).totals[at]).length;
       result.fewer += runs[0].totals.filter((total, at) => total < runs.at(-1).totals[at]).length;
