@@ -34,6 +34,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 
 - [Plans that need nothing from the server](self-contained-plans.md)
 - [Making the kernel the index](kernel-as-index.md), and [the kernel as a cache](search-kernel.md) before it
+- [Vectors in the kernel](vectors.md)
 - [Finding phrases](phrases.md)
 - [Reading mapped memory](reading-mapped-memory.md)
 - [Lucene over the base](lucene-over-the-base.md)

@@ -19,4 +19,4 @@ The guess is checked, not trusted. The merge ends the list at the earliest last 
 may have more, and a page left short is searched again in full. The same rule holds at a relay. The test
 puts all the best hits on one server.
 
-The thresholds were not built, and this change was not timed on its own. The counts above are arithmetic.
+The counts above are arithmetic. [A threshold was later timed](kernel-as-index.md#a-threshold), and lost.

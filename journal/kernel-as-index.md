@@ -62,24 +62,56 @@ server, 33 µs, would leave 6 for the network, hits and writes. Three tenths of 
   the cache. That led to the reads that were not inlined. Fetching ahead has not been measured by itself since.
 - A host that disables speculative store bypass would have explained the profile. It did not: a C loop showed full speed.
 
+## A second pass
+
+Each figure is the thread CPU time of one build over another's, [run at once on one core](vectors.md#method).
+
+| Change | Time | |
+|---|---|---|
+| [Vectors](vectors.md) | 0.86 | Kept |
+| Binding with arrays in place of lists, and words before filters (91f399b) | 0.97, 0.96 | Kept. A search allocates 4.7 kB, down from 6.2. |
+| Sorting a frame so that searches with a radius run together | 1.01, 0.97, 0.99, 0.99 | Dropped |
+| Counting a one-byte facet column in the loop that reads it | 0.98 | Dropped: a second path for 2% |
+| The same without fetching ahead | 1.01 | Dropped |
+| Asking for one hit, not three | 0.97 | |
+
+### A threshold
+
+The kernel took a value that the page is known to reach, and left out whatever sorts after it (1e741a1; `IndexBenchmark --threshold`).
+The benchmark gave it the value that a first round on other servers would find.
+
+| The threshold is | Like a first round on | Time |
+|---|---|---|
+| The server's own tenth hit | One server | 0.98 |
+| Its own best hit | About ten servers | 0.93 |
+| Just above its best hit | A hundred or more, if scores did not tie | 0.83 |
+
+It was removed, and the first round was not built. That round doubles a search's trips through the cluster, and the tail of those trips is
+what limits the rate. The last row is also out of reach for most searches: about 100 of a server's listings tie for its best score
+when a search has no radius, so other servers' best is the same.
+
+### No allocation
+
+Nothing is allocated for a match or a posting. What is left is about 1 kB for the decoded plan, and 1.2 kB of clauses for each
+segment. Removing a quarter of it, with the list handling around it, gave 3.5%. The rest would need pooled clauses that are bound again for
+each segment, and a second reader of plans that works from their bytes. Binding and decoding are 12% of the kernel, of which over a third is
+waiting for the terms' cache lines, so the gain is under 8%. It was not built.
+
 ## What remains
 
 | Share | |
 |---|---|
-| Matching bitmaps and lists | 24% |
-| Ranking | 23% |
-| Facets | 20% |
+| Ranking | 24% |
+| Facets | 21% |
+| Matching bitmaps and lists | 20% |
 | Binding the plan to three segments | 10% |
+| Fetching term lookups | 9% |
 | Checking phrases | 8% |
-| Fetching term lookups | 7% |
-| Radii | 5% |
+| Radii and the edges of ranges | 8% |
 
-- **A threshold from the router** was not built. With no hits at all a search takes 32 against 42, so that is the most it could give, and
-  a server must still show that nothing beats it. For a new search it needs a second round of messages, which costs more than that.
-- **A search allocates 5 to 6 kB**, for its plan and its clauses, and none for each match. Running from the plan's bytes with pooled clauses
-  would save part of the 10%, at the price of a second reader of plans. Decoding a plan takes 0.5 µs.
-- Next to try: searching a frame's radius-free searches together, run by run, so that they share the facet columns; and the Vector API
-  on dense sets, now that the loops are no longer waiting.
+- A ranked search without a radius scores about 800 listings, of which 100 tie for the top. Lists have no peaks, so every match in a title
+  is scored. A test on each posting's detail might save 4%.
+- Facets read 3 columns for each match. One byte for a pair of small fields, such as category and job type, might save 5%.
 
 ## The first seconds
 

@@ -123,11 +123,13 @@ public final class Slots {
   }
 
   public int count() {
-    int count = 0;
+    long count = 0;
     for (long left = runs; left != 0; left &= left - 1) {
-      count += Vectors.count(words, lowest(left) << 6);
+      for (int word = lowest(left) << 6, end = word + WORDS; word < end; word++) {
+        count += Long.bitCount(words[word]);
+      }
     }
-    return count;
+    return (int) count;
   }
 
   public void set(Slots other) {

@@ -2,11 +2,9 @@ package io.evenkeel.index.segment;
 
 import static io.evenkeel.index.segment.Slots.WORDS;
 import static java.nio.ByteOrder.nativeOrder;
-import static jdk.incubator.vector.VectorOperators.ADD;
-import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
-import static jdk.incubator.vector.VectorOperators.EQ;
+import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.GE;
-import static jdk.incubator.vector.VectorOperators.NE;
+import static jdk.incubator.vector.VectorOperators.OR;
 import static jdk.incubator.vector.VectorOperators.XOR;
 
 import java.lang.foreign.MemorySegment;
@@ -18,8 +16,9 @@ import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * The loops that use the processor's vectors, and the only class that names the Vector API. It
- * keeps to operations that SSE, AVX and NEON all have, since Java is very slow at imitating one.
+ * The loops that use the processor's vectors, and the only class that names the Vector API. Java is
+ * very slow at imitating an operation that the processor lacks. So there are no masks of longs
+ * here, which fail where a vector holds only two: {@code (-x | x) >> 63} stands for "x is not 0".
  * Each loop is compiled by itself (conf/jvm/server.options), for the same reason.
  *
  * <p>Most work on the 64 words of one run of {@link Slots}, which start at {@code at}, and return
@@ -41,27 +40,27 @@ public final class Vectors {
 
   /** The summary of 64 words. */
   public static long summary(long[] words, int at) {
-    long summary = 0;
+    var summary = LongVector.zero(LONGS);
     for (int i = 0; i < WORDS; i += LONGS.length()) {
-      summary |= LongVector.fromArray(LONGS, words, at + i).compare(NE, 0).toLong() << i;
+      var some = LongVector.fromArray(LONGS, words, at + i);
+      summary =
+          summary.or(
+              some.neg()
+                  .or(some)
+                  .lanewise(ASHR, 63)
+                  .and(LongVector.fromArray(LONGS, WORD_BITS, i)));
     }
-    return summary;
-  }
-
-  static int count(long[] words, int at) {
-    var counts = LongVector.zero(LONGS);
-    for (int i = 0; i < WORDS; i += LONGS.length()) {
-      counts = counts.add(LongVector.fromArray(LONGS, words, at + i).lanewise(BIT_COUNT));
-    }
-    return (int) counts.reduceLanes(ADD);
+    return summary.reduceLanes(OR);
   }
 
   /** Copies the words that have a bit in {@code wanted}, and zeroes the others. */
   static void copy(long[] from, int at, long wanted, long[] out) {
     var bits = LongVector.broadcast(LONGS, wanted);
     for (int i = 0; i < WORDS; i += LONGS.length()) {
-      LongVector.fromArray(LONGS, from, at + i)
-          .blend(0, bits.and(LongVector.fromArray(LONGS, WORD_BITS, i)).compare(EQ, 0))
+      bits.and(LongVector.fromArray(LONGS, WORD_BITS, i))
+          .neg()
+          .lanewise(ASHR, 63)
+          .and(LongVector.fromArray(LONGS, from, at + i))
           .intoArray(out, at + i);
     }
   }
@@ -76,16 +75,21 @@ public final class Vectors {
 
   /** Writes {@code from & (other ^ flip)}. */
   static long and(long[] from, int at, long[] other, int otherAt, long flip, long[] out) {
-    long summary = 0;
+    var summary = LongVector.zero(LONGS);
     for (int i = 0; i < WORDS; i += LONGS.length()) {
       var both =
           LongVector.fromArray(LONGS, other, otherAt + i)
               .lanewise(XOR, flip)
               .and(LongVector.fromArray(LONGS, from, at + i));
       both.intoArray(out, at + i);
-      summary |= both.compare(NE, 0).toLong() << i;
+      summary =
+          summary.or(
+              both.neg()
+                  .or(both)
+                  .lanewise(ASHR, 63)
+                  .and(LongVector.fromArray(LONGS, WORD_BITS, i)));
     }
-    return summary;
+    return summary.reduceLanes(OR);
   }
 
   /**
@@ -93,7 +97,7 @@ public final class Vectors {
    * reads the bitmap's start again, which costs neither a cache miss nor a branch.
    */
   static long andMapped(long[] from, int at, long used, long bitmap, long flip, long[] out) {
-    long summary = 0;
+    var summary = LongVector.zero(LONGS);
     for (int i = 0; i < WORDS; i += LONGS.length()) {
       long isUsed = -((used >>> i) & ((1L << LONGS.length()) - 1)) >> 63;
       var both =
@@ -102,9 +106,14 @@ public final class Vectors {
               .lanewise(XOR, flip)
               .and(LongVector.fromArray(LONGS, from, at + i));
       both.intoArray(out, at + i);
-      summary |= both.compare(NE, 0).toLong() << i;
+      summary =
+          summary.or(
+              both.neg()
+                  .or(both)
+                  .lanewise(ASHR, 63)
+                  .and(LongVector.fromArray(LONGS, WORD_BITS, i)));
     }
-    return summary;
+    return summary.reduceLanes(OR);
   }
 
   /** A bit for each of the 64 ints at an address whose low byte is at least that. */
