@@ -81,7 +81,7 @@ public final class BenchCommand implements Callable<Integer> {
       Target.awaitCluster(connection.endpoint(), Duration.ofSeconds(awaitSeconds));
     }
     CpuMeter cpu = cpuMeter();
-    try (var target = new Target(connection.endpoint(), index)) {
+    try (var target = new Target(connection.endpoint(), index, running.timeout)) {
       Loader.Loaded loaded = loading.load(target, corpus, part, report());
       List<Result.Measurement> measured =
           workloads.isEmpty() ? List.of() : measure(target, corpus, part, cpu, workloads);

@@ -48,6 +48,12 @@ final class RunOptions {
   List<Double> rates = new ArrayList<>();
 
   @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      description = "The searches' own timeout, such as 50ms. One that times out counts as partial.")
+  @Nullable String timeout;
+
+  @Option(
       names = "--flat-out",
       description = "Stop after the warm-up, and report its last round: the rate at any latency.")
   boolean flatOut;

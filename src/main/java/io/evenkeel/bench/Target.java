@@ -9,6 +9,7 @@ import io.evenkeel.client.Request;
 import io.evenkeel.client.Response;
 import io.evenkeel.corpus.Corpus;
 import io.evenkeel.local.Wait;
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.function.Predicate;
 
@@ -20,9 +21,16 @@ public final class Target implements AutoCloseable {
   private final Endpoint endpoint;
   private final ClusterClient client;
   private final String index;
+  private final @Nullable String searchTimeout;
   private final boolean isOpenSearch;
 
   public Target(Endpoint endpoint, String index) {
+    this(endpoint, index, null);
+  }
+
+  /** Every search carries the timeout, if there is one. */
+  Target(Endpoint endpoint, String index, @Nullable String searchTimeout) {
+    this.searchTimeout = searchTimeout;
     this.endpoint = endpoint;
     this.index = index;
     client = new ClusterClient(endpoint);
@@ -67,6 +75,7 @@ public final class Target implements AutoCloseable {
   /** A user keeps to one preference, or OpenSearch's replicas would show old after new. */
   String searchPath(int user) {
     return path("/_search?preference=user-" + user)
+        + (searchTimeout == null ? "" : "&timeout=" + Request.escape(searchTimeout))
         + (isOpenSearch ? "&max_concurrent_shard_requests=32" : "");
   }
 
