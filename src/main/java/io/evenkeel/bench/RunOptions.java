@@ -50,7 +50,8 @@ final class RunOptions {
   @Option(
       names = "--timeout",
       paramLabel = "TIME",
-      description = "The searches' own timeout, such as 50ms. One that times out counts as partial.")
+      description =
+          "The searches' own timeout, such as 50ms. One that times out counts as partial.")
   @Nullable String timeout;
 
   @Option(

@@ -9,9 +9,9 @@ import io.evenkeel.client.Request;
 import io.evenkeel.client.Response;
 import io.evenkeel.corpus.Corpus;
 import io.evenkeel.local.Wait;
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The index under test, and all that differs between the engines. Thread-safe. */
 public final class Target implements AutoCloseable {

@@ -14,7 +14,6 @@ import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Lateness;
 import io.evenkeel.runtime.Request;
 import io.prometheus.metrics.core.metrics.Counter;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -74,8 +73,7 @@ final class Ask {
       List<Integer> owners = range.owners();
       return new AskRange(gather.frame, glossary.known(), owners.getFirst(), owners.getLast());
     }
-    List<Share> shares = new ArrayList<>(units.size());
-    units.forEach(unit -> shares.add(((Unit.Single) unit).share()));
+    List<Share> shares = units.stream().map(unit -> ((Unit.Single) unit).share()).toList();
     return new AskShares(gather.frame, glossary.known(), shares);
   }
 

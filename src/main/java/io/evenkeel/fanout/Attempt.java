@@ -1,6 +1,6 @@
 package io.evenkeel.fanout;
 
-import static java.util.Comparator.comparingDouble;
+import static java.util.Comparator.comparing;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.runtime.Address;
@@ -12,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Attempt {
   private static final int NOBODY = -1;
-
-  /** A server's first cover costs it the most, so one that has some counts as this much quicker. */
-  private static final double COVERING_ADVANTAGE = 1.5;
 
   private final Gather gather;
   private final Peers peers;
@@ -171,8 +167,7 @@ final class Attempt {
           rank < bestRank
               || (rank == bestRank
                   && unit instanceof Unit.Single
-                  && best != unit.firstChoice()
-                  && quickest(covering).compare(server, best) < 0);
+                  && quickest(unit, covering).compare(server, best) < 0);
       if (better && mayAsk(server, unit) && !peers.lateness.isLost(address)) {
         best = server;
         bestRank = rank;
@@ -181,15 +176,11 @@ final class Attempt {
     return best;
   }
 
-  /** Among equals, neighbours in one zone need the fewest covers between them. */
-  private Comparator<Integer> quickest(Set<Integer> covering) {
-    ToDoubleFunction<Integer> millis =
-        server ->
-            Math.floor(
-                peers.get(server).usualNanos
-                    / 1e6
-                    / (covering.contains(server) ? COVERING_ADVANTAGE : 1));
-    return comparingDouble(millis).thenComparing(server -> peers.map().server(server).zone());
+  /** The owner first. Among equals, neighbours in one zone need the fewest covers between them. */
+  private Comparator<Integer> quickest(Unit unit, Set<Integer> covering) {
+    return comparing((Integer server) -> server != unit.firstChoice())
+        .thenComparingInt(server -> peers.get(server).usualMillis(covering.contains(server)))
+        .thenComparing(server -> peers.map().server(server).zone());
   }
 
   private boolean isRelieved(int server) {

@@ -38,7 +38,6 @@ public final class FanOut {
   private final List<Gather> out = new ArrayList<>();
   private volatile int lastOwners = 1;
   private boolean sendIsDue;
-  private boolean ticking;
 
   public FanOut(Loop loop, Calls calls, MapSource maps, Lane lane, int directOwners) {
     this.loop = loop;
@@ -141,20 +140,18 @@ public final class FanOut {
     }
     Pace.Flight flight = pace.sent(loop.nowNanos(), batch.size(), batch.waitNanos());
     var gather = new Gather(peers, lane, batch, cut, flight, this::sendSoon);
-    out.add(gather);
-    gather.start();
-    if (!ticking) {
-      ticking = true;
+    if (out.isEmpty()) {
       loop.schedule(TICK, this::tick);
     }
+    out.add(gather);
+    gather.start();
   }
 
   private void tick() {
     List.copyOf(out).forEach(Gather::check);
     sendSoon();
     out.removeIf(Gather::isDone);
-    ticking = !out.isEmpty();
-    if (ticking) {
+    if (!out.isEmpty()) {
       loop.schedule(TICK, this::tick);
     }
   }

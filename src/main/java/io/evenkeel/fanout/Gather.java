@@ -98,13 +98,10 @@ final class Gather {
    * among few can be most of the frame, and a frame that a later one has passed is in no queue.
    */
   double allowancesTaken(long ageNanos, int hops, boolean peerIsLate) {
-    if (medianNanos < 0 && firstRequests >= MANY_REQUESTS && !flight.isOvertaken()) {
-      return 0;
-    }
-    boolean measurable = medianNanos >= 0 || peerIsLate || isStuck(ageNanos);
-    return measurable
-        ? (double) ageNanos / Lateness.allowanceNanos(Math.max(0, medianNanos), hops)
-        : 0;
+    boolean inNoQueue = firstRequests < MANY_REQUESTS || flight.isOvertaken();
+    boolean measurable = medianNanos >= 0 || (inNoQueue && (peerIsLate || isStuck(ageNanos)));
+    double allowanceNanos = Lateness.allowanceNanos(Math.max(0, medianNanos), hops);
+    return measurable ? ageNanos / allowanceNanos : 0;
   }
 
   boolean isStuck(long ageNanos) {

@@ -11,6 +11,7 @@ import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Lateness;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.WatchedClock;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,6 +43,11 @@ final class Peers {
 
     /** The part of all frames that it should sit out. It settles where the server keeps up. */
     private double rest;
+
+    /** Its first cover in a frame costs it the most, so with one it counts as a third quicker. */
+    int usualMillis(boolean isCovering) {
+      return (int) (usualNanos / (isCovering ? 1.5e6 : 1e6));
+    }
 
     void answered(long tookNanos, boolean wasOverdue) {
       usualNanos += (tookNanos - usualNanos) / FRAMES_AVERAGED;
@@ -99,18 +105,13 @@ final class Peers {
     var known = new TreeMap<>(byServer);
     double[] usual =
         known.values().stream().mapToDouble(peer -> peer.usualNanos).sorted().toArray();
-    return known.entrySet().stream()
-        .map(each -> figures(each.getKey(), each.getValue(), usual[usual.length / 2]))
-        .toList();
-  }
-
-  private PeerFigures figures(int server, Peer peer, double medianNanos) {
-    return new PeerFigures(
-        server,
-        Math.max(0, peer.usualNanos - medianNanos) / 1e6,
-        lateness.isLate(address(server)),
-        peer.asked,
-        peer.overdue,
-        peer.covered);
+    List<PeerFigures> figures = new ArrayList<>();
+    known.forEach(
+        (id, peer) -> {
+          double millis = Math.max(0, peer.usualNanos - usual[usual.length / 2]) / 1e6;
+          boolean late = lateness.isLate(address(id));
+          figures.add(new PeerFigures(id, millis, late, peer.asked, peer.overdue, peer.covered));
+        });
+    return figures;
   }
 }

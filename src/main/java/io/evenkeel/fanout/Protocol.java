@@ -9,23 +9,20 @@ import java.util.List;
 final class Protocol {
   private Protocol() {}
 
-  /** Asks a server for one answer over all the shares, whether it owns them or covers them. */
-  record AskShares(Frame frame, Glossary.Known known, List<Share> shares)
-      implements Request<Reply> {
+  sealed interface AskFrame extends Request<Reply> {
+    Frame frame();
+
     @Override
-    public boolean bulky() {
-      return frame.costly();
+    default boolean bulky() {
+      return frame().costly();
     }
   }
 
+  /** Asks a server for one answer over all the shares, whether it owns them or covers them. */
+  record AskShares(Frame frame, Glossary.Known known, List<Share> shares) implements AskFrame {}
+
   /** Asks a relay for every share of the owners from {@code first} to {@code last}. */
-  record AskRange(Frame frame, Glossary.Known known, int first, int last)
-      implements Request<Reply> {
-    @Override
-    public boolean bulky() {
-      return frame.costly();
-    }
-  }
+  record AskRange(Frame frame, Glossary.Known known, int first, int last) implements AskFrame {}
 
   /**
    * The packed answer to each job, or no bytes if everything was refused.

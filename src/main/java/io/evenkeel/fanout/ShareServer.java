@@ -33,16 +33,16 @@ import org.slf4j.LoggerFactory;
 public final class ShareServer {
   private static final Logger LOG = LoggerFactory.getLogger(ShareServer.class);
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-  private static final Counter SEARCHES =
-      Counter.builder()
-          .name("evenkeel_share_searches")
-          .help("Plans run on this server, covers included")
-          .withoutExemplars()
-          .register();
   private static final Counter FRAMES =
       Counter.builder()
           .name("evenkeel_share_frames")
           .help("Frames answered by this server")
+          .withoutExemplars()
+          .register();
+  private static final Counter SEARCHES =
+      Counter.builder()
+          .name("evenkeel_share_searches")
+          .help("Plans run on this server, covers included")
           .withoutExemplars()
           .register();
 
@@ -95,8 +95,7 @@ public final class ShareServer {
    * dropped, and its sender would wait for a server that answers pings.
    */
   public static void refuseFramesForNow() {
-    Codec.accept(AskShares.class);
-    Codec.accept(Protocol.AskRange.class);
+    Codec.accept(Protocol.AskFrame.class);
   }
 
   public static ShareServer serve(
@@ -202,10 +201,7 @@ public final class ShareServer {
   }
 
   private Reply reply(AskShares ask, ClusterMap asOf, PackedAnswers answers, List<Share> searched) {
-    List<Share> refused =
-        searched.size() == ask.shares().size()
-            ? List.of()
-            : ask.shares().stream().filter(each -> !searched.contains(each)).toList();
+    List<Share> refused = ask.shares().stream().filter(each -> !searched.contains(each)).toList();
     return new Reply(
         answers.bytes(),
         answers.glossary().beyond(ask.known()),

@@ -41,12 +41,6 @@ sealed interface Unit {
     public List<Integer> candidates(ClusterMap current) {
       Group group = current.group(share.group());
       var servers = new ArrayList<>(group.inSyncServers());
-      boolean ownerIsInSync = servers.remove(Integer.valueOf(share.owner()));
-      // Spreads an owner's shares evenly over its neighbours.
-      Collections.rotate(servers, share.group() + share.owner());
-      if (ownerIsInSync) {
-        servers.addFirst(share.owner());
-      }
       // This node's map may be behind a rejoin.
       group.members().stream().filter(member -> !servers.contains(member)).forEach(servers::add);
       return servers;
