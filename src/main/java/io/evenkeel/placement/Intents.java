@@ -1,4 +1,5 @@
 package io.evenkeel.placement;
+import java.util.LinkedHashMap;
 
 import io.evenkeel.placement.claims.Protocol.Subject;
 import io.evenkeel.placement.claims.Tickets;
@@ -63,8 +64,9 @@ final class Intents {
   private final Tickets tickets;
   private final Loads loads;
   private final Waits waits;
-  private final Map<Key, Held> held = new HashMap<>();
+  private final Map<Key, Held> held = new LinkedHashMap<>();
   private final Map<Integer, Integer> windows = new HashMap<>();
+  private boolean sweeping;
   private volatile Runnable retry = () -> {};
 
   Intents(Loop loop, Tickets tickets, Loads loads, Waits waits) {
@@ -152,13 +154,36 @@ final class Intents {
     int granted = asked.size() - refused.size();
     if (granted == 0) {
       refused.forEach(each -> held.remove(each.key, each));
-    } else {
-      loop.schedule(LEASE, () -> giveUp(asked));
+    } else if (!sweeping) {
+      sweeping = true;
+      loop.schedule(LEASE, this::sweep);
     }
     if (granted == 0 && asked.size() > 1) {
       windows.put(group, Math.max(LEAST_WINDOW, asked.size() / 2));
     } else if (2 * granted >= window(group)) {
       windows.put(group, Math.min(2 * window(group), MOST_WINDOW));
+    }
+  }
+
+  /** One timer serves all grants, since each would wake the loop, and nearly all are taken. */
+  private synchronized void sweep() {
+    long now = loop.nowNanos();
+    List<Held> granted = held.values().stream().filter(each -> each.granted).toList();
+    giveUp(granted.stream().filter(each -> now - each.grantedAtNanos >= LEASE.toNanos()).toList());
+    sweeping = !granted.isEmpty();
+    if (sweeping) {
+      loop.schedule(LEASE.dividedBy(4), this::sweep);
+    }
+  }
+
+  /** One timer serves all grants, since each would wake the loop, and nearly all are taken. */
+  private synchronized void sweep() {
+    long stale = loop.nowNanos() - LEASE.toNanos();
+    List<Held> answered = held.values().stream().filter(each -> each.state != State.ASKING).toList();
+    giveUp(answered.stream().filter(each -> each.answeredAtNanos - stale <= 0).toList());
+    sweeping = !answered.isEmpty();
+    if (sweeping) {
+      loop.schedule(LEASE.dividedBy(4), this::sweep);
     }
   }
 

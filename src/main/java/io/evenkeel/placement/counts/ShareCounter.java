@@ -58,6 +58,9 @@ public final class ShareCounter implements Ledger.Counts {
   /** How often a recount looks whether the search index has caught up. */
   private static final Duration RETRY = Duration.ofMillis(50);
 
+  private static final int LOOKED_AGAIN_ONE_IN = 2000;
+  private static final int MOST_POLLS_BETWEEN_LOOKS = 10;
+
   /** So many writes between two polls are sample enough to spot risers by. */
   private static final int MOST_SKETCHED = 200;
 
@@ -114,6 +117,13 @@ public final class ShareCounter implements Ledger.Counts {
   private long recountingSinceNanos;
   private long changes;
   private long changesAtNews;
+
+  // The unsteered words that were common at the last look.
+  private List<Long> common = List.of();
+  private long changesAtLook;
+  private long listAtLook;
+  private int pollsSinceLook;
+
   private long sketched;
   private FrequentLongsSketch written = Sketch.open();
 
@@ -244,7 +254,15 @@ public final class ShareCounter implements Ledger.Counts {
 
   /** Takes what has happened since the last call. */
   public News takeNews(LongToIntFunction commonFrom) {
-    List<Long> common = counts.unsteered(steered.get(), commonFrom);
+    // Looking at every word takes milliseconds, and a few changes bring none far past the mark.
+    long few = counts.count(SteeredWords.EVERY_LISTING) / LOOKED_AGAIN_ONE_IN;
+    long listId = steered.get().id();
+    if (changes - changesAtLook >= few || listId != listAtLook || ++pollsSinceLook >= MOST_POLLS_BETWEEN_LOOKS) {
+      common = counts.unsteered(steered.get(), commonFrom);
+      changesAtLook = changes;
+      listAtLook = listId;
+      pollsSinceLook = 0;
+    }
     var news = new News(changes - changesAtNews, sketched, Sketch.of(written), common);
     changesAtNews = changes;
     sketched = 0;

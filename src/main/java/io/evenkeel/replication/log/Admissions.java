@@ -193,6 +193,7 @@ public final class Admissions {
   }
 
   public void tick() {
+    parked.retry();
     while (!expiries.isEmpty()
         && host.now() - expiries.firstEntry().getValue() > Timing.ATTEMPT_MEMORY) {
       expiries.pollFirstEntry();

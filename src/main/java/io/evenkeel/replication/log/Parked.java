@@ -14,9 +14,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
  */
 final class Parked {
 
-  /** Notices the parts that are overdue, and whatever else has changed for them. */
-  private static final Duration RETRY = Duration.ofMillis(50);
-
   /** One attempt at one part. */
   interface Waiter {
     /** Whether its request has many writes. Small requests are tried first. */
@@ -36,8 +33,6 @@ final class Parked {
   /** Whether there are parts, and no retry is on its way to the loop. */
   private final AtomicBoolean wakeable = new AtomicBoolean();
 
-  private boolean timed;
-
   Parked(Loop loop) {
     this.loop = loop;
   }
@@ -49,7 +44,6 @@ final class Parked {
 
   void add(Waiter waiter) {
     entries.add(new Entry(waiter, loop.nowNanos()));
-    keepTimer();
   }
 
   /** Tries parts again. Any thread may call it. */
@@ -59,7 +53,8 @@ final class Parked {
     }
   }
 
-  private void retry() {
+  /** Call it at each tick too, to notice overdue parts and whatever else has changed for them. */
+  void retry() {
     if (entries.isEmpty()) {
       return;
     }
@@ -77,18 +72,5 @@ final class Parked {
       entry.waiter.giveUp();
     }
     return overdue;
-  }
-
-  private void keepTimer() {
-    if (!timed && !entries.isEmpty()) {
-      timed = true;
-      loop.schedule(
-          RETRY,
-          () -> {
-            timed = false;
-            retry();
-            keepTimer();
-          });
-    }
   }
 }
