@@ -20,7 +20,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 
 - [Laying out the record store](record-store.md)
 - [Noticing damage, and the scrub](damage-and-scrub.md)
-- [What a write costs outside the index](write-cost.md)
+- [What a write costs](write-cost.md)
 - [When a write is acknowledged](acknowledging-writes.md)
 - [Leases, and evicting without storms](leases-and-eviction.md)
 - [Reading an id whose write is in flight](reading-writes-in-flight.md)

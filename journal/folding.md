@@ -18,11 +18,36 @@ brought a fold to about 40. The profile is now flat: reading and renumbering tok
 
 The roofline for one fold is about 10 µs: 490 sightings at 15 ns, and 2.5 kB written. For the delta it is about 30, of which parsing and splitting the text are 20.
 
-**Merging postings lists directly** was put at 5 µs for a fold of bases. It needs a second algorithm beside the one for deltas, and hints and pairs
-change when terms are renumbered. It was not built, and is the next thing to try for a cheaper write.
+## Carrying postings (6aefeee)
 
-**A listing is still analysed twice** on the server that serves it, for the index and for the word counts, and once on the router. Sharing the result
-between two threads would save about 8 µs a copy of over 300.
+Merging postings directly had been put at 5 µs a listing, against 40. But a posting's hint counts the units before its term, pairs belong to the 192
+commonest terms, and both change when terms are renumbered.
+
+| Design | Verdict |
+|---|---|
+| Merge all bases' postings, with hints that count tokens | Texts must still be renumbered and pairs found again. By the profile it saves 3 µs of 20, and every phrase search reads more text. Not built. |
+| Keep the largest base's numbers, with empty entries for terms that have died | Every reader would meet terms without postings, and deleted words would stay in the file. Not built. |
+| Keep its numbers, and fill the gaps with new terms or else with its rarest ones | Chosen. The few listings that have a renumbered term take the old path, so there is still one writer. |
+
+It applies when one base has half of the listings, and its numbering is within 3% of the best. Both paths ran in turn in one process, on a busy machine:
+
+| Fold | Turning all inside out | Carrying |
+|---|---|---|
+| 126,000 listings and 5,000, µs a listing | 25.7 | 14.5 |
+| 5,000 and a delta of 384, ms | 173 | 132 |
+
+The guess was wrong by three times. Two thirds of what is left is reading each posting, working out its ceiling for the new average length, and writing it: 340 postings at 28 ns.
+A small base gains little, because it has 25 terms for each listing and its time goes on those. A bulk load gains nothing, because it folds eight equal
+bases. There a listing costs 49 µs from a delta, 43 in the next fold and 30 to 35 in the third.
+
+Folding 24 standby bases at a time and not eight would save an estimated 38 µs a listing during a load. Half of that would only move to just after it,
+when the first searches come, so it was not done.
+
+## The delta in a load (9fb0887)
+
+A delta's arrays doubled as it grew, which was 18% of all that a server allocated. After a full delta, the next now starts at that size. Its cells also hold
+words of up to twelve letters, five bits each, which spares two cache misses for most words of over seven. Together they took a listing from 55 to 52 µs
+on a busy machine, which is within its noise. The profile is flat: the cell's cache miss 15%, finding the cell 23%, links 22%, hashing 13%, tokens 8%.
 
 ## When to fold
 
@@ -36,4 +61,5 @@ dead slots, come to a part of it. That part is 1/24 for served listings while wr
 - **All folds stopped resting when the delta was nearly full.** On 12 machines, a burst of moves then gave a whole core of two to a fold that nothing
   waited for. Folds of bases alone now always rest, at a lower priority.
 
-At 20 writes a second, folds should take about 4% of a core by these figures. With the store's share, [a server measured 13%](write-cost.md), against a target of 4.
+At 20 writes a second, 14 of which add a listing, the served shelf folds its small base every 27 s and its large one every 10 minutes. By the figures above that is 0.9% of a core,
+and about as much again for standby. See [the whole cost of a write](write-cost.md).

@@ -1,4 +1,4 @@
-# What a write costs outside the index
+# What a write costs
 
 ## The problem
 
@@ -28,7 +28,7 @@ entries for a member that is catching up, 512 KiB at a time and in order.
 At `b58f632` these threads took 6.4%, and the whole server 13.3% with 640 wake-ups a second, of which 2.6% was the compiler still
 warming up. Idle, the server took 2.0%. The targets of 4% and 1% are missed.
 
-## The roofline
+## The first roofline
 
 A write is ten messages: the request and its reply, and two rounds with each follower. It is also two RocksDB batches, one read and one
 fsync at each of three members. In a bulk load, where all of that is warm and shared, a copy costs these threads 55 µs, which at 60 copies a
@@ -43,7 +43,7 @@ synced copies is about 12 wake-ups a write, against 26 now, or 3% of a core on t
 | Keeping applied listings in memory and writing them later | It saves about 0.4% of a core, and every reader would have to merge two sources. |
 | Fewer heartbeats when idle | They are 0.5% of a core with five neighbours, but every lease and eviction time rests on their period. |
 
-## Bulk load
+## The store in a bulk load
 
 Three servers loaded 250,000 listings of 2.7 KB. This is CPU for each copy, of 444 µs for the whole server.
 
@@ -63,3 +63,85 @@ Receiving, sending and writing the bytes twice would take about 15 µs. Dropping
 A restart scans every listing. RocksDB tells the kernel that its files are read at random, which turns reading ahead off, but a
 group's listings lie together in each blob file. With that advice off, a scan of 300,000 listings from a cold page cache took 4.1 and
 5.9 s, against 31 and 62 s. From a warm cache it takes 3 s either way, at 9 µs a listing, and a quarter of that is the checksum.
+
+## At full size
+
+`bin/write-cost` ran 12 servers and a router on 12 cores of an otherwise idle AMD EPYC virtual machine, with 2.4M listings, once for each commit.
+Between the two, placement also began to claim room for each write from its server, which is one more round trip, and the scrub began to read every file.
+
+### Twenty writes a second, and none
+
+Figures are % of a core for each server, with wake-ups a second. They were taken from 50 to 95 s after the load, so the compiler and RocksDB were still settling.
+
+| Thread | Writing, `4e577e9` | `6aefeee` | Idle, `4e577e9` | `6aefeee` |
+|---|---|---|---|---|
+| Network | 1.65 (256) | 2.10 (248) | 0.44 (56) | 0.51 (56) |
+| Store | 1.80 (210) | 2.04 (197) | | |
+| Loop | 1.59 (205) | 0.73 (60) | 0.20 (18) | 0.25 (18) |
+| Reads, which is the scrub when idle | 0.36 (12) | 0.80 (15) | 0.17 | 0.19 |
+| Indexer | 0.81 (44) | 0.75 (37) | 0.01 | 0.02 |
+| Word counts | 0.51 (24) | 0.77 (25) | 0.16 | 0.26 |
+| Optimizing compiler | 0.83 | 1.61 | 0.05 | 0.21 |
+| RocksDB's compaction | 0.69 | 0.47 | | |
+| Folds and the rest, with threads that ended | 5.2 | 1.6 | 0.38 | 0.53 |
+| **In all** | **13.4 (834)** | **10.9 (675)** | **1.4 (128)** | **2.0 (119)** |
+
+The targets of 4% and 1% are missed. The whole gain is in the row of the folds, and a window of 45 s may or may not have a large one, or one left from the load.
+Over all 95 s, which began as the load ended, write p99 was 648 ms before and 1,377 ms after.
+
+| Change | By itself |
+|---|---|
+| An idle loop lends its turn to the thread that has its next task, and a replaced listing's words are found while it is read ahead (f3cc0b3) | Side by side on six servers, before claims: 745 wake-ups fell to 544, but the CPU of these threads only from 7.9% to 7.5% |
+| [Carrying postings through a fold](folding.md#carrying-postings-6aefeee) | A large fold costs 44% less and a small one 24%: about 0.8% of a core |
+| Looking for stalls twice a second, not 20 times, while there are no searches | 0.12% to 0.04% when idle |
+| Looking through all words for common ones only after some have changed, and one timer for all claims | Made after this run. The look was most of the word counts' 0.26% when idle. |
+
+The first row was our wrong guess. Threads that do nothing but wake each other take 41 to 52 µs a wake-up here, with or without a timeout, so we expected 200 fewer to save 1%.
+But most of a step's cost is bringing its code and data back into the caches, and that only moved to the other thread. One cold read of RocksDB takes 140 µs, against 20 in a loop.
+The profile is flat: the kernel's switches have 13%, RocksDB's writes 6%, reads 5% and syncs 5%, sockets 12%, and the delta 2%.
+
+**The roofline** for this protocol has four parts, for each server.
+
+| Part | % of a core |
+|---|---|
+| 20 writes at 22 wake-ups of 45 µs: 12 messages received, three syncs of two each, three applies, one indexer | 2.0 |
+| Their work at the speed of a bulk load, about 680 µs a write without folds | 1.4 |
+| Folds at today's cost | 1.8 |
+| Idling: 44 heartbeats each way, 8 ticks and the scrub | 0.7 |
+| In all | 5.9 |
+
+A settled server, without the compiler's and the compaction's 2%, is at about 1.5 times that. So 4% needs another protocol, such as those under "Not built" above, or fewer
+folds, for which every search would pay. A wake-up is that dear because it starts an idle virtual core. It should cost less on a server that searches keep busy, which was not measured.
+
+### A bulk load
+
+CPU µs for each listing, over all nodes. The real text is New York City's, 120,000 listings on three servers, where starting weighs more.
+
+| | `4e577e9` | `6aefeee` | Real text, `4e577e9` | `6aefeee` | Roofline |
+|---|---|---|---|---|---|
+| Router | 73 | 80 | 228 | 248 | 30 |
+| Indexers | 222 | 126 | 360 | 133 | 45 |
+| Folds | 166 | 178 | 223 | 175 | 75 |
+| Placement: the loop, word counts and move plans | 237 | 253 | 243 | 245 | 30 |
+| Store and RocksDB | 181 | 178 | 262 | 237 | 45 |
+| Network | 79 | 122 | 76 | 127 | 25 |
+| Collector | 96 | 79 | 68 | 72 | 0 |
+| Compilers, threads that ended, and the rest | 213 | 171 | 666 | 682 | 0 |
+| **In all** | **1,267** | **1,187** | **2,126** | **1,919** | **250** |
+| Listings a second | 9,316 | 9,918 | 5,044 | 5,591 | |
+
+The target of twice OpenSearch's 7,947 a second allows 750 µs, and is missed: this is 1.25 times. The cores were full throughout. The first tenth of the load took 59 s and each
+later one 20 s, so a warm cluster loads 12,000 a second, and starting 12 cold JVMs that compile for themselves is a sixth of the whole.
+
+The roofline is an estimate for this design: one analysis at 30 µs; for each copy, 250 dictionary look-ups at 60 ns, 2.5 folds of 10 µs and 15 µs to write it twice; 23 kB sent at 1 GB/s; and 250
+words placed, claimed and counted at 40 ns each time. We are at 4.7 times that, and no thread has over an eighth of the whole.
+
+| Tried | Result |
+|---|---|
+| [Analysing once](analysing-listings.md#analysing-once-a212851) | The indexers' 96 µs, less up to 50 in the network and the router |
+| Reusing the buffers of encoding and of frames, and sizing a delta like the last (9fb0887) | They were about two fifths of the 100 kB that a server allocated for each copy. The collector's CPU fell by 17 µs. |
+| Merging postings | [No gain in a load](folding.md#carrying-postings-6aefeee) |
+| Finding what is costly to compile | 3,100 optimizing compilations, none over 4% of the time. A fifth is the search kernel's rehearsal, which the first searches need. |
+
+What is left, by the profile: profiles from an ahead-of-time cache (up to 200 µs), a first level of bases that is not inverted (about 100), claims and counts by word number instead of by hash
+(about 80), and no LZ4 nor second pass through RocksDB's log (about 50). All four together would just reach the target.

@@ -1,5 +1,4 @@
 package io.evenkeel.placement;
-import java.util.LinkedHashMap;
 
 import io.evenkeel.placement.claims.Protocol.Subject;
 import io.evenkeel.placement.claims.Tickets;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -167,19 +167,8 @@ final class Intents {
 
   /** One timer serves all grants, since each would wake the loop, and nearly all are taken. */
   private synchronized void sweep() {
-    long now = loop.nowNanos();
-    List<Held> granted = held.values().stream().filter(each -> each.granted).toList();
-    giveUp(granted.stream().filter(each -> now - each.grantedAtNanos >= LEASE.toNanos()).toList());
-    sweeping = !granted.isEmpty();
-    if (sweeping) {
-      loop.schedule(LEASE.dividedBy(4), this::sweep);
-    }
-  }
-
-  /** One timer serves all grants, since each would wake the loop, and nearly all are taken. */
-  private synchronized void sweep() {
     long stale = loop.nowNanos() - LEASE.toNanos();
-    List<Held> answered = held.values().stream().filter(each -> each.state != State.ASKING).toList();
+    List<Held> answered = held.values().stream().filter(each -> each.state != State.ASKED).toList();
     giveUp(answered.stream().filter(each -> each.answeredAtNanos - stale <= 0).toList());
     sweeping = !answered.isEmpty();
     if (sweeping) {

@@ -257,7 +257,9 @@ public final class ShareCounter implements Ledger.Counts {
     // Looking at every word takes milliseconds, and a few changes bring none far past the mark.
     long few = counts.count(SteeredWords.EVERY_LISTING) / LOOKED_AGAIN_ONE_IN;
     long listId = steered.get().id();
-    if (changes - changesAtLook >= few || listId != listAtLook || ++pollsSinceLook >= MOST_POLLS_BETWEEN_LOOKS) {
+    if (changes - changesAtLook >= few
+        || listId != listAtLook
+        || ++pollsSinceLook >= MOST_POLLS_BETWEEN_LOOKS) {
       common = counts.unsteered(steered.get(), commonFrom);
       changesAtLook = changes;
       listAtLook = listId;

@@ -2,7 +2,6 @@ package io.evenkeel.replication.log;
 
 import io.evenkeel.replication.Timing;
 import io.evenkeel.runtime.Loop;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
