@@ -170,8 +170,8 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   }
 
   private void reported(Reporter.Update update) {
-    watcher.receive(update);
-    if (update.pressed()) {
+    boolean recounted = watcher.receive(update);
+    if (recounted || update.pressed()) {
       moves.hurry();
     }
     reconsider();

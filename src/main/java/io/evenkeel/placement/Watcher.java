@@ -52,12 +52,15 @@ final class Watcher {
     takeAll();
   }
 
-  void receive(Update update) {
+  /** Returns whether it is the server's first report since it began to count its words again. */
+  boolean receive(Update update) {
     Update before = latest.put(update.server(), update);
-    if (update.report() == null || (before != null && before.report() == null)) {
+    boolean recounted = before != null && before.report() == null;
+    if (update.report() == null || recounted) {
       updateWatch();
     }
     take(update);
+    return recounted;
   }
 
   /** Takes the reports that came before the list or the map that they go with. */

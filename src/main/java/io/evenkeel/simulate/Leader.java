@@ -81,6 +81,10 @@ final class Leader {
     loads.watch(servers, upServers, healthy && method == Method.EVENKEEL);
   }
 
+  boolean hasWritesWaiting() {
+    return duties.stream().anyMatch(duty -> !duty.group().waiting.isEmpty());
+  }
+
   /** The servers whose ledgers it may use. */
   BitSet servers() {
     var servers = new BitSet();

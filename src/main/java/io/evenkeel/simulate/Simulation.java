@@ -11,6 +11,7 @@ import io.evenkeel.placement.steering.Tally;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -169,9 +170,7 @@ final class Simulation {
   }
 
   private boolean anyWaiting() {
-    return leaders.stream()
-        .flatMap(leader -> leader.duties.stream())
-        .anyMatch(duty -> anyLeft(duty.group()));
+    return leaders.stream().anyMatch(Leader::hasWritesWaiting);
   }
 
   /** Keeps the tick's worst ratio. */
@@ -274,11 +273,18 @@ final class Simulation {
   }
 
   private void work(Leader.Briefing briefing) {
+    // In a large cluster, a waiting write hurries only the reports of its leader's neighbours.
+    var hurried = new BitSet();
+    leaders.stream()
+        .filter(Leader::hasWritesWaiting)
+        .forEach(leader -> hurried.or(leader.servers()));
+    List<Leader> active =
+        leaders.stream().filter(leader -> !briefing.pressed() || hurried.get(leader.id)).toList();
     if (method != Method.HASHING) {
-      leaders.parallelStream().forEach(leader -> leader.listen(briefing));
+      active.parallelStream().forEach(leader -> leader.listen(briefing));
     }
     turns.take(rounds, leader -> leader.write(briefing));
-    leaders.parallelStream().forEach(leader -> leader.planMoves(briefing));
+    active.parallelStream().forEach(leader -> leader.planMoves(briefing));
     turns.take(rounds++, leader -> leader.startMoves(briefing));
     var subtrees =
         leaders.stream()

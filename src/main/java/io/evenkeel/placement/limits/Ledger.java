@@ -152,12 +152,18 @@ public final class Ledger {
             Math.max(mostUnlisted[space], counts.count(claimed.key) + claimed.value);
       }
     }
+    for (var claimed : claimedLosses) {
+      int slot = words.slotOf(claimed.key);
+      if (slot >= 0) {
+        least[slot] -= claimed.value;
+      }
+    }
     long[] leastLeft = new long[least.length];
     for (int slot = 1; slot < least.length; slot++) {
       caps[slot] = keptCap(caps[slot], most[slot]);
       most[slot] = bounded ? Math.max(most[slot], caps[slot]) : 0;
       long word = words.hashes()[slot];
-      int left = Math.max(0, least[slot] - claimedLosses.get(word));
+      int left = Math.max(0, least[slot]);
       credit[slot] = keptCredit(word, credit[slot], left);
       leastLeft[slot] = (long) left - credit[slot];
     }

@@ -94,6 +94,7 @@ public final class MoveDriver {
         (group, epoch) -> {
           if (!epoch.equals(epochs.get(group))) {
             tools.loop().schedule(LANDING, tools.loads().abandoning(group));
+            hurry();
           }
         });
     ClusterMap map = maps.current();
@@ -155,7 +156,7 @@ public final class MoveDriver {
     return started == null ? 0 : led.keySet().stream().mapToLong(started::moved).sum();
   }
 
-  /** Ends the groups' rests, because writes are waiting. */
+  /** Ends the groups' rests, because writes are waiting or a member has come back. */
   public void hurry() {
     led.values().forEach(group -> group.planner.hurry());
   }
