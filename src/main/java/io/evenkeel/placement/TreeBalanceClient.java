@@ -169,7 +169,7 @@ public final class TreeBalanceClient implements BalanceClient {
     Counted counted = answerOf(gathered);
     Tally tally = counted.tally();
     int[] tracked =
-        Arrays.stream(tally.tracked(about.words(), CensusTaker.pinnedIn(maps.current())))
+        Arrays.stream(counted.tracked(about.words(), CensusTaker.pinnedIn(maps.current())))
             .boxed()
             .sorted(Comparator.comparingDouble(i -> -tally.ratio(i)))
             .mapToInt(Integer::intValue)

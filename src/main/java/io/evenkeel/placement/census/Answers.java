@@ -27,6 +27,7 @@ import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.placement.steering.Tally;
 import io.evenkeel.runtime.Loop;
+import io.evenkeel.schema.Schema;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.Arrays;
@@ -188,7 +189,8 @@ public final class Answers {
         up ? stake : Stake.NONE,
         leading.moved().getAsLong(),
         leading.waited().getAsLong(),
-        up && map.server(self).filling() ? Map.of(self, counts[SteeredWords.TOTAL]) : Map.of());
+        up && map.server(self).filling() ? Map.of(self, counts[SteeredWords.TOTAL]) : Map.of(),
+        map.indexes().stream().map(index -> Schema.parse(index.definition()).wordSpace()).toList());
   }
 
   private CountsBy countHere(WordCounts counts, long[] words) {

@@ -218,7 +218,7 @@ public final class CensusTaker {
     Set<Long> pinned = pinnedIn(map);
     Tally tally = answer.tally();
     listings = tally.sums()[SteeredWords.TOTAL];
-    float worst = (float) tally.worstRatio(tally.tracked(counted.hashes(), pinned));
+    float worst = (float) tally.worstRatio(answer.tracked(counted.hashes(), pinned));
     endFillings(answer, worst);
     Means means = current.update(counted, tally, pinned);
 

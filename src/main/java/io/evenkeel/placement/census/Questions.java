@@ -6,10 +6,13 @@ import io.evenkeel.placement.steering.News;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.placement.steering.Tally;
 import io.evenkeel.runtime.Message;
+import io.evenkeel.schema.WordKeys;
 import io.evenkeel.tree.Question;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -71,16 +74,33 @@ public final class Questions {
    *
    * @param waited how many writes have waited for balance
    * @param filling how many listings each filling server serves
+   * @param spaces the word spaces of the indexes that every server has
    */
   public record Counted(
-      Tally tally, Stake stake, long moved, long waited, Map<Integer, Integer> filling) {
+      Tally tally,
+      Stake stake,
+      long moved,
+      long waited,
+      Map<Integer, Integer> filling,
+      List<Integer> spaces) {
+    /**
+     * The positions of the tracked words, less those of an index that some server has deleted
+     * already.
+     */
+    public int[] tracked(long[] words, Set<Long> pinned) {
+      return Arrays.stream(tally.tracked(words, pinned))
+          .filter(i -> spaces.contains(WordKeys.spaceOf(words[i])))
+          .toArray();
+    }
+
     Counted merge(Counted other) {
       return new Counted(
           tally.merge(other.tally),
           stake.merge(other.stake),
           moved + other.moved,
           waited + other.waited,
-          union(filling, other.filling));
+          union(filling, other.filling),
+          spaces.stream().filter(other.spaces::contains).toList());
     }
   }
 
