@@ -100,10 +100,10 @@ public final class KnownListings {
     }
   }
 
-  /** Those on these servers that have not moved since that generation, newest first. */
-  synchronized List<Known> movable(IntPredicate servers, long settledGeneration) {
+  /** Those of an index on these servers that have not moved since that generation, newest first. */
+  synchronized List<Known> movable(long indexId, IntPredicate servers, long settledGeneration) {
     return byId.sequencedValues().reversed().stream()
-        .filter(each -> servers.test(each.owner()))
+        .filter(each -> each.id().indexId() == indexId && servers.test(each.owner()))
         .filter(each -> each.placed().generation() <= settledGeneration)
         .toList();
   }

@@ -11,7 +11,9 @@ import io.evenkeel.store.Listing;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
@@ -29,13 +31,8 @@ final class LedGroup {
 
   private final int id;
   private final MoveDriver.Tools tools;
-  private final Cursor levelling = new Cursor();
+  private final Map<Long, Pass> levelling = new HashMap<>();
   private final Cursor evacuation = new Cursor();
-
-  /** The evictions when the search last began to read the group, and when it had read all. */
-  private long evictionsAtStart;
-
-  private long evictionsWhenAllKnown = -1;
 
   LedGroup(int id, MoveDriver.Tools tools, long knownBytes) {
     this.id = id;
@@ -48,6 +45,7 @@ final class LedGroup {
   /** Plans the next batch. */
   List<Planned<Known>> plan(ClusterMap map, int[] candidates, long settled, float headroom) {
     Group group = map.group(id);
+    levelling.keySet().removeIf(map::hasDeleted);
 
     List<Integer> leaving = group.leavingOwners();
     boolean lost = leaving.stream().anyMatch(server -> !map.serves(server, group));
@@ -58,7 +56,7 @@ final class LedGroup {
     long now = tools.loop().nowNanos();
     var batch = new ArrayList<Planned<Known>>();
     if (tools.steers()) {
-      batch.addAll(planner.level(situation, new Search(map, settled), now));
+      batch.addAll(planner.level(situation, new Search(map.indexes(), settled), now));
     }
     if (!situation.leaving().isEmpty()) {
       Planner.Replacer<Known> replacer =
@@ -91,37 +89,66 @@ final class LedGroup {
     return learnt;
   }
 
+  /** How far the search has read the stored listings of one index. */
+  private final class Pass {
+    final Cursor cursor = new Cursor();
+
+    /** The evictions when it last began to read them, and when it had read all. */
+    long evictionsAtStart;
+
+    long evictionsWhenAllKnown = -1;
+  }
+
   /** The listings in memory, which are the likeliest cause of a new excess, and then the rest. */
   private final class Search implements Planner.Stock<Known> {
-    private final ClusterMap map;
+    private final List<IndexInfo> indexes;
     private final long settled;
     private int analysed;
 
-    Search(ClusterMap map, long settled) {
-      this.map = map;
+    Search(List<IndexInfo> indexes, long settled) {
+      this.indexes = indexes;
       this.settled = settled;
     }
 
     @Override
+    public Search in(IntPredicate wantedSpaces) {
+      return new Search(
+          indexes.stream()
+              .filter(index -> wantedSpaces.test(Schema.parse(index.definition()).wordSpace()))
+              .toList(),
+          settled);
+    }
+
+    @Override
     public void offer(IntPredicate wantedFrom, Predicate<Known> visitor) {
-      if (!known.movable(wantedFrom, settled).stream().allMatch(visitor)
-          || evictionsWhenAllKnown == known.evictions()) {
+      if (indexes.stream()
+          .allMatch(
+              index -> known.movable(index.id(), wantedFrom, settled).stream().allMatch(visitor))) {
+        indexes.forEach(index -> offerStored(index, wantedFrom, visitor));
+      }
+    }
+
+    private void offerStored(IndexInfo index, IntPredicate wantedFrom, Predicate<Known> visitor) {
+      Pass pass = levelling.computeIfAbsent(index.id(), _ -> new Pass());
+      if (pass.evictionsWhenAllKnown == known.evictions()) {
         return;
       }
-      boolean passEnded =
-          levelling.read(
-              map,
-              (listing, index) -> {
+      analysed = 0;
+      boolean ended =
+          pass.cursor.read(
+              List.of(index),
+              (listing, _) -> {
                 if (known.wordsOf(listing) != null) {
                   return true;
                 }
                 Known learnt = learn(listing, index);
                 boolean offered = isFree(listing, settled) && wantedFrom.test(learnt.owner());
-                return (!offered || visitor.test(learnt)) && ++analysed < MOST_ANALYSED;
+                return (!offered || visitor.test(learnt))
+                    && ++analysed < MOST_ANALYSED / indexes.size();
               });
-      if (passEnded) {
-        evictionsWhenAllKnown = evictionsAtStart;
-        evictionsAtStart = known.evictions();
+      if (ended) {
+        pass.evictionsWhenAllKnown = pass.evictionsAtStart;
+        pass.evictionsAtStart = known.evictions();
       }
     }
   }
@@ -139,7 +166,7 @@ final class LedGroup {
     @Override
     public void offer(IntPredicate wantedFrom, Predicate<Known> visitor) {
       evacuation.read(
-          map,
+          map.indexes(),
           (listing, index) ->
               !(isFree(listing, settled) && wantedFrom.test(listing.owner().server()))
                   || visitor.test(learn(listing, index)));
@@ -155,9 +182,9 @@ final class LedGroup {
     private long indexId;
     private long nextHash;
 
-    /** Goes on until the reader returns false, and says whether it came to the group's end. */
-    boolean read(ClusterMap map, BiPredicate<Listing, IndexInfo> reader) {
-      for (IndexInfo index : map.indexes()) {
+    /** Goes on until the reader returns false, and says whether it came to the end. */
+    boolean read(List<IndexInfo> indexes, BiPredicate<Listing, IndexInfo> reader) {
+      for (IndexInfo index : indexes) {
         if (index.id() > indexId) {
           indexId = index.id();
           nextHash = 0;

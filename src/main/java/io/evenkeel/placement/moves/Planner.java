@@ -42,6 +42,11 @@ public final class Planner<M extends Movable> {
      * false. It may stop sooner, and goes on from there the next time.
      */
     void offer(IntPredicate wantedFrom, Predicate<M> visitor);
+
+    /** The same stock, which may pass over the indexes whose word spaces are not wanted. */
+    default Stock<M> in(IntPredicate wantedSpaces) {
+      return this;
+    }
   }
 
   /**
@@ -105,12 +110,14 @@ public final class Planner<M extends Movable> {
       restNanos = 0;
       return batch;
     }
-    stock.offer(
-        relief::isWantedFrom,
-        listing -> {
-          add(batch, listing, relief.relieve(listing.owner(), listing.words()));
-          return relief.isWanted();
-        });
+    stock
+        .in(relief::isWantedIn)
+        .offer(
+            relief::isWantedFrom,
+            listing -> {
+              add(batch, listing, relief.relieve(listing.owner(), listing.words()));
+              return relief.isWanted();
+            });
     // An excess that no move can cure must not be searched for without end.
     restNanos =
         batch.isEmpty() ? Math.clamp(2 * restNanos, FIRST_REST_NANOS, LONGEST_REST_NANOS) : 0;

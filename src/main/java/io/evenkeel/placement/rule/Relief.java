@@ -3,8 +3,10 @@ package io.evenkeel.placement.rule;
 import static io.evenkeel.placement.steering.SteeredWords.TOTAL;
 
 import com.carrotsearch.hppc.IntIntHashMap;
+import io.evenkeel.schema.WordKeys;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +76,7 @@ public final class Relief {
   private final long turn;
   private final List<View> targets = new ArrayList<>();
   private final List<Source> sources = new ArrayList<>();
+  private final BitSet spaces = new BitSet();
   private final long listId;
   private int levellingLeft;
   private int reliefLeft;
@@ -113,6 +116,12 @@ public final class Relief {
   /** Whether moves off that server would. It is far cheaper than {@link #relieve}. */
   public boolean isWantedFrom(int server) {
     return sourceOf(server) != null;
+  }
+
+  /** Whether moves of the listings of the index with that word space would. */
+  public boolean isWantedIn(int space) {
+    return spaces.get(space)
+        || sources.stream().anyMatch(source -> source.wanted().containsKey(TOTAL));
   }
 
   /** Returns where the listing should go, or its own server if it should stay. */
@@ -180,6 +189,7 @@ public final class Relief {
                   ? CLOSED_IN_BURST * gap(view, slot)
                   : Math.min(CLOSED_AT_ONCE * gap(view, slot), over))) {
         source.filter()[cellOf(words[slot])] |= 1L << words[slot];
+        spaces.set(WordKeys.spaceOf(words[slot]));
       }
     }
     if (gap(view, TOTAL) > UNEVEN * levels.mean[TOTAL] + 2 * RAREST_EXCESS) {
