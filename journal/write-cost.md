@@ -87,14 +87,14 @@ Figures are % of a core for each server, with wake-ups a second. They were taken
 | **In all** | **13.4 (834)** | **10.9 (675)** | **1.4 (128)** | **2.0 (119)** |
 
 The targets of 4% and 1% are missed. The whole gain is in the row of the folds, and a window of 45 s may or may not have a large one, or one left from the load.
-Over all 95 s, which began as the load ended, write p99 was 648 ms before and 1,377 ms after.
+Over all 95 s, which began as the load ended, write p99 was 648 ms before and 1,377 ms after. That was not traced: six servers with 30,000 listings each had 96 ms.
 
 | Change | By itself |
 |---|---|
 | An idle loop lends its turn to the thread that has its next task, and a replaced listing's words are found while it is read ahead (f3cc0b3) | Side by side on six servers, before claims: 745 wake-ups fell to 544, but the CPU of these threads only from 7.9% to 7.5% |
 | [Carrying postings through a fold](folding.md#carrying-postings-6aefeee) | A large fold costs 44% less and a small one 24%: about 0.8% of a core |
 | Looking for stalls twice a second, not 20 times, while there are no searches | 0.12% to 0.04% when idle |
-| Looking through all words for common ones only after some have changed, and one timer for all claims | Made after this run. The look was most of the word counts' 0.26% when idle. |
+| Looking through all words for common ones only after some have changed, and one timer for all claims | Made after this run. On six small servers of a busy machine, the idle word counts went from 0.23% to 0.11%. The timers' gain was not measured. |
 
 The first row was our wrong guess. Threads that do nothing but wake each other take 41 to 52 µs a wake-up here, with or without a timeout, so we expected 200 fewer to save 1%.
 But most of a step's cost is bringing its code and data back into the caches, and that only moved to the other thread. One cold read of RocksDB takes 140 µs, against 20 in a loop.
