@@ -77,7 +77,13 @@ final class RandomPlans {
 
   private Node unusual(int depth) {
     List<String> words = some(3, this::commonWord).stream().distinct().sorted().toList();
-    return switch (random.nextInt(7)) {
+    return switch (random.nextInt(9)) {
+      case 6 ->
+          new Node.Wildcard("body", Sample.word(random).replaceFirst(".$", oneIn(2) ? "?" : "*1"));
+      case 7 ->
+          new Node.TermSet(
+              "_id",
+              some(200, () -> "id" + random.nextInt(9000)).stream().distinct().sorted().toList());
       case 0 -> new Node.Synonyms("body", words, weight(), averageLength());
       case 1 -> new Node.Fuzzy("body", Sample.word(random), 1, 0, true, weight(), averageLength());
       case 2 -> new Node.TermRange("body", words.getFirst(), oneIn(2), words.getLast(), oneIn(2));

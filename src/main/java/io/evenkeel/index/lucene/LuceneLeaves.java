@@ -1,13 +1,18 @@
 package io.evenkeel.index.lucene;
 
+import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Segment;
+import io.evenkeel.index.segment.TermField;
 import io.evenkeel.query.lucene.LuceneQueries;
 import io.evenkeel.query.plan.Node;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.IdentityHashMap;
 import java.util.function.IntConsumer;
+import org.apache.lucene.index.OrdTermState;
+import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Scorer;
@@ -25,13 +30,17 @@ public final class LuceneLeaves {
     this.spend = spend;
   }
 
-  /** Whether such a leaf has scores, or only filters. */
-  public static boolean scores(Node leaf) {
-    return !(leaf instanceof Node.TermSet
-        || leaf instanceof Node.TermRange
-        || leaf instanceof Node.Prefix
-        || leaf instanceof Node.Wildcard
-        || leaf instanceof Node.Caseless);
+  /** Passes on the number of each term that fits a pattern, a range or a list. */
+  public void expand(Node leaf, TermField field, Postings.Buffer buffer, IntConsumer numbers) {
+    var query = (MultiTermQuery) matching.computeIfAbsent(leaf, LuceneQueries::matching);
+    try {
+      TermsEnum terms = query.getTermsEnum(new FieldTerms(field, buffer, spend));
+      while (terms.next() != null) {
+        numbers.accept((int) ((OrdTermState) terms.termState()).ord);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Null if nothing matches. Its documents are the segment's slots, dead ones included. */

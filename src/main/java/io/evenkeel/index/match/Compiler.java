@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Binds one search's queries to one segment after another. */
 @SuppressWarnings("ReferenceEquality") // Identity is what is meant.
 public final class Compiler {
-  /** A longer list of terms is first gathered into one bitmap, by Lucene. */
+  /** A longer list of terms is an {@link Expansion}. */
   private static final int MOST_LISTED_TERMS = 64;
 
   private static final Clause[] NO_CLAUSES = {};
@@ -48,6 +48,10 @@ public final class Compiler {
           phrases(n.field(), List.of(n), n.weight(), n.averageLength(), in, scored);
       case Node.Phrase n when SlopCheck.canFind(n) -> SlopCheck.of(n, in, scored, scratch);
       case Node.Prefix n -> prefix(n, in);
+      case Node.TermSet n -> expanded(n, n.field(), in);
+      case Node.TermRange n -> expanded(n, n.field(), in);
+      case Node.Wildcard n -> expanded(n, n.field(), in);
+      case Node.Caseless n -> expanded(n, n.field(), in);
       case Node.All _ -> Clause.ALL;
       case Node.None _ -> Clause.NONE;
       case Node.Exists n -> exists(n.field(), in);
@@ -106,7 +110,14 @@ public final class Compiler {
         field == null
             ? Clause.NONE
             : Prefixes.of(field, new BytesRef(node.prefix()), Prefixes.MOST_TERMS, scratch);
-    return listed == null ? byLucene(node, in, false) : listed;
+    return listed == null ? expanded(node, node.field(), in) : listed;
+  }
+
+  private Clause expanded(Node node, String name, Segment in) {
+    TermField field = in.terms(name);
+    return field == null || field.size() == 0
+        ? Clause.NONE
+        : new Expansion(field, each -> lucene().expand(node, field, scratch.buffer, each), scratch);
   }
 
   private static Node.Phrase phraseOf(Node phraseOrPrefix) {
@@ -260,11 +271,14 @@ public final class Compiler {
   }
 
   private Clause byLucene(Node node, Segment in, boolean scored) {
+    Scorer scorer = lucene().scorer(node, in, scored);
+    return scorer == null ? Clause.NONE : new LuceneClause(scorer, scored, scratch);
+  }
+
+  private LuceneLeaves lucene() {
     if (lucene == null) {
       lucene = new LuceneLeaves(scratch.budget::spend);
     }
-    boolean hasScores = scored && LuceneLeaves.scores(node);
-    Scorer scorer = lucene.scorer(node, in, hasScores);
-    return scorer == null ? Clause.NONE : new LuceneClause(scorer, hasScores, scratch);
+    return lucene;
   }
 }

@@ -1,0 +1,42 @@
+package io.evenkeel.index.match;
+
+import io.evenkeel.index.segment.Postings;
+import io.evenkeel.index.segment.Slots;
+import io.evenkeel.index.segment.TermField;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+
+/**
+ * The slots that have any of the terms that fit a pattern, a range or a long list. The terms are
+ * found only if some candidate is left, and one at a time, so there may be any number.
+ */
+final class Expansion extends Clause {
+  private final TermField field;
+  private final Consumer<IntConsumer> terms;
+  private final Scratch scratch;
+
+  /** {@code terms} passes on the number of each. */
+  Expansion(TermField field, Consumer<IntConsumer> terms, Scratch scratch) {
+    super(READS_EVERY_VALUE, 0);
+    this.field = field;
+    this.terms = terms;
+    this.scratch = scratch;
+  }
+
+  @Override
+  public void match(Slots in, Slots out) {
+    int mark = scratch.sets.mark();
+    Slots all = scratch.sets.take();
+    Slots one = scratch.sets.take();
+    all.clear();
+    terms.accept(
+        number -> {
+          Postings postings = field.postings(number, scratch.buffer);
+          scratch.budget.spend(1 + Long.bitCount(in.runs & postings.runs()));
+          postings.match(in, one);
+          all.or(one);
+        });
+    out.set(all);
+    scratch.sets.release(mark);
+  }
+}
