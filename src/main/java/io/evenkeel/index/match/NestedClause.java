@@ -16,11 +16,8 @@ import org.jspecify.annotations.Nullable;
  * not grow with the number of parts.
  */
 final class NestedClause extends Clause {
-  /**
-   * A radius rules out most objects unread, so it is quicker asked about all than about the objects
-   * of any but the fewest candidates. Other queries cost in proportion to their matches.
-   */
-  private static final int FEWER_FOR_A_RADIUS = 16;
+  /** A radius, or a score to reach, rules out most objects unread. Such a query is quicker asked about all than about the objects of any but the fewest candidates. Others cost in proportion to their matches. */
+  private static final int FEWER_IF_SELECTIVE = 16;
 
   /**
    * Hears of the objects in one part that the query, which is given, has just matched. It may use
@@ -84,7 +81,7 @@ final class NestedClause extends Clause {
     int mark = scratch.sets.mark();
     Slots holders = scratch.sets.take();
     holders.clear();
-    int candidates = in.count() * (hasRadius(node.query()) ? FEWER_FOR_A_RADIUS : 1);
+    int candidates = in.count() * (scored || hasRadius(node.query()) ? FEWER_IF_SELECTIVE : 1);
     forEachPart(
         part -> part.isQuickToFollow(candidates) ? in : null,
         scored,
