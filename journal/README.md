@@ -44,6 +44,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Confirming hits cheaply](confirming-hits.md)
 - [Finding wrong answers, and the `jobs` analyzer](matching-opensearch.md)
 - [Highlighting](highlighting.md)
+- [Nested objects](nested-objects.md)
 - [Collapsing, and hits inside aggregations](collapsing-and-inner-hits.md)
 - [Plans and answers as bytes](packed-answers.md)
 - [One rule for lateness](lateness.md)
@@ -56,6 +57,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 
 ## Indexing
 
+- [Changing a definition in place](redefinition.md)
 - [Analysing a listing](analysing-listings.md)
 - [Folding](folding.md), and [the cost of indexing in Lucene](indexing-cost.md) before it
 

@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  * not grow with the number of parts.
  */
 final class NestedClause extends Clause {
-  /** A radius, or a score to reach, rules out most objects unread. Such a query is quicker asked about all than about the objects of any but the fewest candidates. Others cost in proportion to their matches. */
+  /**
+   * A radius, or a score to reach, rules out most objects unread. Such a query is quicker asked
+   * about all than about the objects of any but the fewest candidates. Others cost in proportion to
+   * their matches.
+   */
   private static final int FEWER_IF_SELECTIVE = 16;
 
   /**
