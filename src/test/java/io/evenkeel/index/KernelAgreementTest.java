@@ -77,6 +77,20 @@ class KernelAgreementTest {
     agree(schema, 6_000, sources, queries, random);
   }
 
+  /** A posting has no room for so high a frequency, so it is counted in the text. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource(Seeds.SOURCE)
+  void agreesOnWordsThatComeHundredsOfTimes(long seed) {
+    var random = new Random(seed);
+    Schema schema = Schema.parse(IndexedServer.indexInfo(1, Sample.MAPPINGS).definition());
+    Supplier<String> word = () -> "w" + random.nextInt(3);
+    IntFunction<byte[]> sources =
+        _ ->
+            ("{\"body\":\"" + String.join(" ", Sample.some(random.nextInt(900), word)) + "\"}")
+                .getBytes(UTF_8);
+    agree(schema, 600, sources, () -> new Node.Term("body", word.get(), 2, 400), random);
+  }
+
   /** With so few words, matches overlap and words could take several places. */
   @ParameterizedTest(name = "seed {0}")
   @MethodSource(Seeds.SOURCE)

@@ -239,7 +239,9 @@ final class BaseTerms extends TermField implements PhraseIndex {
   /** How often a slot has a term or a pair, found by reading all its tokens. */
   int keyFrequency(int key, int slot, TokenBuffer buffer) {
     if (key < keys.terms()) {
-      return frequency(key, slot, buffer);
+      return Units.length(key) == 1
+          ? Units.count(unitsOf(slot), unitsOf(slot + 1), key)
+          : frequency(key, slot, buffer);
     }
     IntsRef tokens = tokens(slot, buffer);
     int count = 0;

@@ -2,6 +2,7 @@ package io.evenkeel.index.base;
 
 import com.carrotsearch.hppc.IntArrayList;
 import io.evenkeel.index.segment.TermField;
+import io.evenkeel.index.segment.Vectors;
 
 /**
  * Writes tokens as 16-bit units. The commonest terms take one unit, and the others two, a high and
@@ -94,6 +95,16 @@ final class Units {
       position += token < 0 ? TermField.increment(token) - 1 : 1;
       at += 2L * length(token);
     }
+  }
+
+  /** How often a term that takes one unit is in the text between two addresses. */
+  static int count(long from, long to, int term) {
+    int count = 0;
+    for (long at = from; at < to; at += Vectors.BYTES) {
+      long within = (1L << (Math.min(to - at, Vectors.BYTES) >>> 1)) - 1;
+      count += Long.bitCount(Vectors.places(at, (char) term) & within);
+    }
+    return count;
   }
 
   /** Where the token that ends at an address starts. */
