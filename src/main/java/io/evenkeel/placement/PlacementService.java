@@ -92,7 +92,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     var tickets =
         new Tickets(host.calls(), host.network(), host.maps(), new SecureRandom().nextLong());
     reporter = new Reporter(host.server(), counting, host.network(), counter, loads::means);
-    watcher = new Watcher(planning, host.network(), loads);
+    watcher = new Watcher(planning, host.network(), loads, this::promised);
     waits = new Waits(counting, watcher::hurry);
     moves =
         new MoveDriver(
@@ -169,6 +169,10 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     counting.execute(() -> counter.recount(group));
   }
 
+  private void promised() {
+    counting.execute(desk::startAfresh);
+  }
+
   private void reported(Reporter.Update update) {
     boolean recounted = watcher.receive(update);
     if (recounted || update.pressed()) {
@@ -215,7 +219,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     counter.mapChanged(map);
     List<Group> own = ownGroups.in(map);
     Watch watch = Watch.of(map, host.server(), own, up, filling);
-    desk.bounded(watch.healthy());
+
     if (steers) {
       reporter.mapChanged(map, watch);
     }

@@ -6,26 +6,41 @@ import io.evenkeel.placement.counts.Reporter.Update;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.rule.Report;
 import io.evenkeel.placement.rule.Watch;
+import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.runtime.Clock;
+import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a leader's {@link Loads} in step with the map and with the reports that it is sent. */
+/**
+ * Keeps a leader's {@link Loads} in step with the map and with the reports that it is sent, and
+ * decides when changes must claim their room. That is whenever it costs them only a short wait, and
+ * so from the moment that a server is back in sync, although it is still filling.
+ */
 final class Watcher {
   private static final Logger LOG = LoggerFactory.getLogger(Watcher.class);
 
   /** Each request makes a server report at once. */
   private static final long ASK_GAP_NANOS = Duration.ofMillis(40).toNanos();
 
-  private final Clock clock;
+  /** Writes wait this long for a server that is in sync to count its words. */
+  private static final Duration RECOUNT_PATIENCE = Duration.ofSeconds(3);
+
+  /** If filling servers lack more of all listings, the others are over many of their caps. */
+  private static final double MOST_LACKING = 0.03;
+
+  private final Loop loop;
+  private final Runnable onPromised;
+  private final Set<Integer> seenFull = new HashSet<>();
   private final Network network;
   private final Loads loads;
   private final Map<Integer, Update> latest = new HashMap<>();
@@ -34,12 +49,16 @@ final class Watcher {
   private @Nullable Watch watch;
 
   private boolean promised;
+  private Loop.@Nullable Timer patience;
+  private boolean outOfPatience;
 
-  Watcher(Clock clock, Network network, Loads loads) {
-    this.clock = clock;
+  /** It runs {@code onPromised} whenever changes begin to claim their room again. */
+  Watcher(Loop loop, Network network, Loads loads, Runnable onPromised) {
+    this.loop = loop;
+    this.onPromised = onPromised;
     this.network = network;
     this.loads = loads;
-    askedAtNanos = new AtomicLong(clock.nowNanos() - ASK_GAP_NANOS);
+    askedAtNanos = new AtomicLong(loop.nowNanos() - ASK_GAP_NANOS);
   }
 
   void mapChanged(ClusterMap map, Watch next) {
@@ -47,6 +66,7 @@ final class Watcher {
       return;
     }
     watch = next;
+    next.watched().stream().filter(id -> !next.filling().contains(id)).forEach(seenFull::add);
     watched = next.watched().stream().map(id -> map.server(id).address()).toList();
     updateWatch();
     takeAll();
@@ -56,9 +76,7 @@ final class Watcher {
   boolean receive(Update update) {
     Update before = latest.put(update.server(), update);
     boolean recounted = before != null && before.report() == null;
-    if (update.report() == null || recounted) {
-      updateWatch();
-    }
+    updateWatch();
     take(update);
     return recounted;
   }
@@ -70,7 +88,7 @@ final class Watcher {
 
   /** Asks the watched servers to report at once and often. Any thread may call it. */
   void hurry() {
-    long now = clock.nowNanos();
+    long now = loop.nowNanos();
     long last = askedAtNanos.get();
     if (now - last >= ASK_GAP_NANOS && askedAtNanos.compareAndSet(last, now)) {
       watched.forEach(server -> network.send(server, new Hurry()));
@@ -87,21 +105,64 @@ final class Watcher {
   }
 
   private void updateWatch() {
-    if (watch != null) {
-      boolean allHelp =
-          watch.watched().stream()
-              .map(latest::get)
-              .allMatch(update -> update == null || update.report() != null);
-      if (promised != (watch.healthy() && allHelp)) {
-        promised = !promised;
-        LOG.info(
-            promised
-                ? "Writes are held to the promise of balance"
-                : "No write waits for balance now, because a server is "
-                    + (allHelp ? "away or filling" : "counting its words"));
-      }
-
-      loads.watch(watch.watched(), watch.upServers(), promised);
+    if (watch == null) {
+      return;
     }
+    keepPatience(watch.healthy() && watch.watched().stream().anyMatch(this::isCounting));
+    if (promised != (watch.healthy() && !outOfPatience && isNearlyFull(watch))) {
+      promised = !promised;
+      if (promised) {
+        LOG.info("Writes are held to the promise of balance");
+        onPromised.run();
+      } else {
+        LOG.info("No write waits for balance now: a server is away, filling or counting its words");
+      }
+    }
+    loads.watch(watch.watched(), watch.upServers(), promised);
+  }
+
+  private boolean isCounting(int server) {
+    Update update = latest.get(server);
+    return update != null && update.report() == null;
+  }
+
+  private void keepPatience(boolean needed) {
+    if (needed && patience == null) {
+      patience =
+          loop.schedule(
+              RECOUNT_PATIENCE,
+              () -> {
+                outOfPatience = true;
+                updateWatch();
+              });
+    } else if (!needed && patience != null) {
+      patience.cancel();
+      patience = null;
+      outOfPatience = false;
+    }
+  }
+
+  /** A filling server that has no report is taken to be full only if it has been so before. */
+  private boolean isNearlyFull(Watch now) {
+    if (now.filling().isEmpty()) {
+      return true;
+    }
+    var totals = new HashMap<Integer, Integer>();
+    for (int server : now.watched()) {
+      Update update = latest.get(server);
+      Report report = update == null ? null : update.report();
+      if (report != null) {
+        totals.put(server, report.counts()[SteeredWords.TOTAL]);
+      } else if (!seenFull.contains(server)) {
+        return false;
+      }
+    }
+    double mean = totals.values().stream().mapToInt(Integer::intValue).average().orElse(0);
+    double lacking =
+        now.filling().stream()
+            .map(totals::get)
+            .mapToDouble(total -> total == null ? 0 : Math.max(0, mean - total))
+            .sum();
+    return lacking <= MOST_LACKING * mean * totals.size();
   }
 }

@@ -16,7 +16,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Stands in for the tree and for the servers' reports, from the true counts. */
@@ -96,13 +95,12 @@ final class CensusModel {
   }
 
   /** Takes the stakes of the servers that are up, and deals by the list of the last census. */
-  void deal(List<Ledger> ledgers, int[] up, IntPredicate bounded, long[] passed) {
+  void deal(List<Ledger> ledgers, int[] up, long[] passed) {
     SteeredWords words = means.words();
     round++;
     Stake[] stakes = new Stake[ledgers.size()];
     Arrays.parallelSetAll(
-        stakes,
-        id -> ledgers.get(id).stake(round, words, group -> passed[group], bounded.test(id)));
+        stakes, id -> ledgers.get(id).stake(round, words, group -> passed[group]));
     Stake all = Arrays.stream(up).mapToObj(id -> stakes[id]).reduce(Stake.NONE, Stake::merge);
     Deal deal = new Dealer(all, words, means, round).deal();
     ledgers.parallelStream().forEach(ledger -> ledger.take(deal, words));

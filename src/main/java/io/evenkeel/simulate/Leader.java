@@ -20,7 +20,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import org.apache.datasketches.frequencies.FrequentLongsSketch;
 
@@ -128,7 +130,11 @@ final class Leader {
           var granted = new ArrayList<Planner.Planned<GroupRun.Entry>>();
           for (var move : batch) {
             Claim claim = Claim.gaining(move.listing().words());
-            if (claim(group, Map.of(move.target(), claim), group.nextGeneration())) {
+            if (claim(
+                group,
+                Map.of(move.target(), claim),
+                group.nextGeneration(),
+                Ledger::claimForMove)) {
               granted.add(move);
             }
           }
@@ -264,7 +270,7 @@ final class Leader {
       return true;
     }
     Map<Integer, Claim> claims = change.claims(owner, group.hasPassed(owner.generation()));
-    if (!claim(group, claims, owner.generation())) {
+    if (!claim(group, claims, owner.generation(), Ledger::claim)) {
       return false;
     }
     loads.note(change);
@@ -275,11 +281,15 @@ final class Leader {
   }
 
   /** Takes all the room or none. */
-  private boolean claim(GroupRun group, Map<Integer, Claim> claims, long generation) {
+  private boolean claim(
+      GroupRun group,
+      Map<Integer, Claim> claims,
+      long generation,
+      BiFunction<Ledger, Claim, OptionalLong> how) {
     var granted = new HashMap<Integer, Claim>();
     for (var each : claims.entrySet()) {
       if (loads.binds(each.getKey())) {
-        if (ledgers.get(each.getKey()).claim(each.getValue()).isPresent()) {
+        if (how.apply(ledgers.get(each.getKey()), each.getValue()).isPresent()) {
           granted.forEach((server, claim) -> ledgers.get(server).cancel(claim));
           return false;
         }

@@ -252,7 +252,7 @@ final class Simulation {
       long searchedNanos = nowNanos - Publications.namedWithin(membership.servers()).toNanos();
       long[] passed = groups.stream().mapToLong(group -> group.pass(searchedNanos)).toArray();
       if (!ledgers.isEmpty()) {
-        census.deal(ledgers, membership.up(), id -> leaders.get(id).loads.isPromised(), passed);
+        census.deal(ledgers, membership.up(), passed);
       }
       if (risingSteeredAt < 0
           && census.means().words().slotOf(Texts.hashOf(Texts.RISING_WORD)) >= 0) {

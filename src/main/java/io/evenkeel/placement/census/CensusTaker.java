@@ -18,6 +18,7 @@ import io.evenkeel.placement.census.Questions.Polled;
 import io.evenkeel.placement.census.Questions.Revision;
 import io.evenkeel.placement.census.Questions.Steer;
 import io.evenkeel.placement.limits.Dealer;
+import io.evenkeel.placement.steering.Floors;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.placement.steering.Tally;
@@ -35,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -219,8 +221,8 @@ public final class CensusTaker {
     Tally tally = answer.tally();
     listings = tally.sums()[SteeredWords.TOTAL];
     float worst = (float) tally.worstRatio(answer.tracked(counted.hashes(), pinned));
-    endFillings(answer, worst);
     Means means = current.update(counted, tally, pinned);
+    endFillings(answer, Math.max(worst, worstAgainstFloor(counted, tally, means.floors())));
 
     var dealer = new Dealer(answer.stake(), counted, means.withUnlevelable(stuck.excused()), round);
     var steer =
@@ -248,6 +250,17 @@ public final class CensusTaker {
               return answer == null ? completedFuture(null) : then.apply(answer);
             },
             loop);
+  }
+
+  /** A word that is not tracked yet must be level too, because one write can make it so. */
+  private static double worstAgainstFloor(SteeredWords words, Tally tally, Floors floors) {
+    return IntStream.range(1, words.size())
+        .mapToDouble(
+            slot ->
+                tally.max()[slot]
+                    / Math.max(tally.mean(slot), floors.trackedFrom(words.hashes()[slot])))
+        .max()
+        .orElse(0);
   }
 
   private void endFillings(Counted counted, double worstRatio) {

@@ -24,7 +24,7 @@ public final class Fills {
    * The servers that are done, in rising order.
    *
    * @param listings how many listings each filling server serves
-   * @param worstRatio that of the least level tracked word, on any server
+   * @param worstRatio that of the least level word, on any server
    * @param groupsChanging whether any group is being copied or handed over
    */
   public List<Integer> finished(

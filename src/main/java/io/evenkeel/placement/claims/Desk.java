@@ -51,7 +51,7 @@ public final class Desk {
   private final LinkedHashMap<Long, Granted> granted = new LinkedHashMap<>();
   private final Map<Subject, List<Long>> ticketsOf = new HashMap<>();
   private final List<Runnable> awaitingDeal = new ArrayList<>();
-  private boolean bounded;
+
   private volatile IntToLongFunction passed = _ -> 0;
 
   public Desk(Loop loop, Ledger ledger, BooleanSupplier countsAreExact, Runnable askForDeal) {
@@ -66,9 +66,10 @@ public final class Desk {
     network.listen(Cancel.class, loop, (_, cancel) -> cancel.tickets().forEach(this::cancel));
   }
 
-  /** Says whether all leaders that can change this server's counts ask it first. */
-  public void bounded(boolean now) {
-    bounded = now;
+  /** Gives up the room that was dealt while changes were made without claims. */
+  public void startAfresh() {
+    ledger.revoke();
+    askForDeal.run();
   }
 
   /** Whether every search now sees that generation of the group. Any thread may ask. */
@@ -88,7 +89,7 @@ public final class Desk {
       cancel(granted.firstEntry().getKey());
     }
     passed = generationsIn(map);
-    return ledger.stake(round, words, passed, bounded);
+    return ledger.stake(round, words, passed);
   }
 
   public void take(Deal deal, SteeredWords words) {
@@ -159,7 +160,8 @@ public final class Desk {
     if (granted.containsKey(item.ticket())) {
       return true;
     }
-    OptionalLong word = ledger.claim(item.claim());
+    OptionalLong word =
+        item.subject().move() ? ledger.claimForMove(item.claim()) : ledger.claim(item.claim());
     if (word.isPresent()) {
       obstacles.add(new Obstacle(item.ticket(), word.getAsLong()));
       return false;

@@ -1,5 +1,7 @@
 package io.evenkeel.placement.limits;
 
+import java.util.List;
+
 /**
  * What a census allows every server. The arrays are by slot, and must not be changed.
  *
@@ -7,10 +9,18 @@ package io.evenkeel.placement.limits;
  * @param caps the most that a server may have
  * @param unlistedCaps the same for the words that have no slot, by word space
  * @param credit how many more listings all servers together may lose, or {@link #FREE}
+ * @param closed the untracked words that are over their caps, as they can be after a failure. No
+ *     write may add one, since that could make it tracked before moves have levelled it
  * @param losers how many claims wanted to take words away, on all those servers
  */
 public record Deal(
-    long round, int[] caps, int[] unlistedCaps, int[] credit, int servers, long losers) {
+    long round,
+    int[] caps,
+    int[] unlistedCaps,
+    int[] credit,
+    List<Long> closed,
+    int servers,
+    long losers) {
   /**
    * The highest cap, as a multiple of the mean. The hundredth up to the promise is for whoever
    * audits it, and cannot count all servers at one instant.

@@ -4,6 +4,7 @@ import io.evenkeel.placement.steering.Floors;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.schema.WordKeys;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
@@ -60,14 +61,18 @@ public final class Dealer {
   public Deal deal() {
     int[] caps = new int[words.length];
     int[] credit = new int[words.length];
+    var closed = new ArrayList<Long>();
     for (int slot = 0; slot < words.length; slot++) {
       boolean excused = slot == SteeredWords.TOTAL || means.unlevelable().contains(words[slot]);
       double wordFloor = means.pinned().contains(words[slot]) ? Means.FLOOR : floors[spaceAt(slot)];
       caps[slot] = excused ? Deal.FREE : cap(slot, wordFloor);
       credit[slot] = excused ? Deal.FREE : credit(slot, caps[slot], wordFloor);
+      if (stake.most()[slot] > caps[slot] && leastMean(slot) < rarest[spaceAt(slot)]) {
+        closed.add(words[slot]);
+      }
     }
     int[] unlistedCaps = Arrays.stream(floors).mapToInt(Deal::capAt).toArray();
-    return new Deal(round, caps, unlistedCaps, credit, stake.servers(), stake.losers());
+    return new Deal(round, caps, unlistedCaps, credit, closed, stake.servers(), stake.losers());
   }
 
   private int cap(int slot, double wordFloor) {

@@ -57,6 +57,8 @@ public final class Ledger {
   private int[] credit = {0};
   private int[] unlistedCaps = new int[WordKeys.SPACES];
 
+  private Set<Long> closed = Set.of();
+
   private long gainers;
   private long losers;
   private long stakedLosers;
@@ -66,8 +68,17 @@ public final class Ledger {
     this.counts = counts;
   }
 
-  /** Grants the claim, or returns a word for which there is no room. */
+  /** Grants a write's claim, or returns a word for which there is no room. */
   public OptionalLong claim(Claim claim) {
+    OptionalLong word =
+        closed.isEmpty()
+            ? OptionalLong.empty()
+            : Arrays.stream(claim.gained()).filter(closed::contains).findFirst();
+    return word.isPresent() ? word : claimForMove(claim);
+  }
+
+  /** The same for a move, which raises no mean and so may carry a closed word. */
+  public OptionalLong claimForMove(Claim claim) {
     gainers += claim.gained().length > 0 ? 1 : 0;
     losers += claim.lost().length > 0 ? 1 : 0;
     for (long word : claim.gained()) {
@@ -133,10 +144,8 @@ public final class Ledger {
    * Gives up most of the room, and returns the bounds that are left.
    *
    * @param generations by group, those of the census's map
-   * @param bounded false if the promise does not apply here, so that its excess holds up nobody
    */
-  public Stake stake(
-      long round, SteeredWords words, IntToLongFunction generations, boolean bounded) {
+  public Stake stake(long round, SteeredWords words, IntToLongFunction generations) {
     pass(generations);
     relist(words);
     int[] least = countsAsOf(words, generations);
@@ -161,7 +170,7 @@ public final class Ledger {
     long[] leastLeft = new long[least.length];
     for (int slot = 1; slot < least.length; slot++) {
       caps[slot] = keptCap(caps[slot], most[slot]);
-      most[slot] = bounded ? Math.max(most[slot], caps[slot]) : 0;
+      most[slot] = Math.max(most[slot], caps[slot]);
       long word = words.hashes()[slot];
       int left = Math.max(0, least[slot]);
       credit[slot] = keptCredit(word, credit[slot], left);
@@ -169,7 +178,7 @@ public final class Ledger {
     }
     for (int space = 0; space < mostUnlisted.length; space++) {
       unlistedCaps[space] = keptCap(unlistedCaps[space], mostUnlisted[space]);
-      mostUnlisted[space] = bounded ? Math.max(mostUnlisted[space], unlistedCaps[space]) : 0;
+      mostUnlisted[space] = Math.max(mostUnlisted[space], unlistedCaps[space]);
     }
     var stake = new Stake(1, leastLeft, most, mostUnlisted, gainers, losers, List.copyOf(capped));
     stakedRound = OptionalLong.of(round);
@@ -188,10 +197,19 @@ public final class Ledger {
     stakedRound = OptionalLong.empty();
     relist(words);
     unlistedCaps = deal.unlistedCaps().clone();
+    closed = Set.copyOf(deal.closed());
     for (int slot = 0; slot < caps.length; slot++) {
       caps[slot] = deal.caps()[slot];
       credit[slot] = Math.min(Deal.FREE, credit[slot] + deal.creditFor(slot, stakedLosers));
     }
+  }
+
+  /** Gives up all room until the next deal, because changes have been made without claims. */
+  public void revoke() {
+    stakedRound = OptionalLong.empty();
+    Arrays.fill(caps, 0);
+    Arrays.fill(unlistedCaps, 0);
+    Arrays.fill(credit, 0);
   }
 
   /** Leaves a word space the room of an empty index, because its index has been deleted. */

@@ -1,5 +1,6 @@
 package io.evenkeel.placement.moves;
 
+import io.evenkeel.index.Edition;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
@@ -100,7 +101,15 @@ public final class MoveDriver {
     ClusterMap map = maps.current();
     led.keySet().retainAll(epochs.keySet());
     if (!indexes.equals(map.indexes())) {
+      // A new edition of an index gives its listings other words.
+      boolean reanalysed =
+          indexes.stream()
+              .anyMatch(
+                  index -> !map.hasDeleted(index.id()) && !Edition.searched(index).isSearched(map));
       indexes = map.indexes();
+      if (reanalysed) {
+        led.clear();
+      }
       led.values().forEach(group -> group.known.forgetDeleted(map));
     }
     led.values().forEach(group -> group.known.limitTo(KNOWN_BYTES / led.size()));

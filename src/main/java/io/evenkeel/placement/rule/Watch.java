@@ -13,13 +13,15 @@ import java.util.stream.Stream;
  * @param watchers the servers that need its counts
  * @param leaders the leaders of its groups, which can change its counts
  * @param upServers how many servers the means are over
- * @param healthy whether the promise applies to it and to its groups
+ * @param filling those of the watched servers that are filling
+ * @param healthy whether moves can reach every server whose room its writes may need
  */
 public record Watch(
     List<Integer> watched,
     List<Integer> watchers,
     List<Integer> leaders,
     int upServers,
+    List<Integer> filling,
     boolean healthy) {
   /** A server has about this many neighbours anyway in a large cluster. */
   private static final int SMALL_CLUSTER = 24;
@@ -57,12 +59,17 @@ public record Watch(
     List<Group> needed = all ? map.groups() : own;
     boolean healthy =
         needed.stream().allMatch(group -> map.serving(group).size() >= group.members().size())
-            && watched.stream().noneMatch(id -> map.server(id).filling())
-            && filling * NOTICED_ONE_IN < up.size();
+            && (all || filling * NOTICED_ONE_IN < up.size());
     List<Integer> watchers =
         all
             ? map.servers().stream().filter(ServerInfo::live).map(ServerInfo::id).toList()
             : leaders;
-    return new Watch(watched, watchers, leaders, up.size(), healthy);
+    return new Watch(
+        watched,
+        watchers,
+        leaders,
+        up.size(),
+        watched.stream().filter(id -> map.server(id).filling()).toList(),
+        healthy);
   }
 }

@@ -42,6 +42,37 @@ class LedgerTest {
   }
 
   @Test
+  void anUntrackedWordThatAFailureLeftOverItsCapCanBeMovedButNotAdded() {
+    Servers servers = withCounts(44, 26, 25);
+    servers.census(0);
+
+    assertThat(servers.claimAll(1, GAIN)).isZero();
+    assertThat(servers.ledgers.get(1).claimForMove(GAIN)).isEmpty();
+  }
+
+  @Test
+  void roomThatWasDealtBeforeAFailureEndedIsNotUsedAfterIt() {
+    Servers servers = withCounts(100, 100, 100);
+    servers.census(0);
+    servers.ledgers.get(0).revoke();
+    assertThat(servers.claimAll(0, GAIN) + servers.claimAll(0, LOSS)).isZero();
+
+    servers.census(0);
+    assertThat(servers.claimAll(0, LOSS)).isPositive();
+  }
+
+  @Test
+  void overItsLimitAWordStopsOnlyTheGainsThereAndTheLossesThatLowerItsMean() {
+    Servers servers = withCounts(160, 100, 100);
+    servers.census(0);
+    servers.census(0); // The first left it some of the credit that it had before it was listed.
+
+    assertThat(servers.ledgers.get(0).claim(GAIN)).hasValue(1);
+    assertThat(servers.ledgers.get(1).claim(LOSS)).hasValue(1);
+    assertThat(servers.claimAll(1, GAIN)).isPositive();
+  }
+
+  @Test
   void aWordThatIsNotSteeredHasTheCapOfTheFloor() {
     Servers servers = withCounts(3, 0, 0);
     servers.list = SteeredWords.NONE;

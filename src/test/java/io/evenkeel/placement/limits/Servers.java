@@ -31,7 +31,7 @@ final class Servers {
   }
 
   Stake stake(int server, long passed) {
-    return ledgers.get(server).stake(round, list, _ -> passed, true);
+    return ledgers.get(server).stake(round, list, _ -> passed);
   }
 
   Deal deal(Stake stakes) {

@@ -1,0 +1,76 @@
+package io.evenkeel.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Layout;
+import io.evenkeel.placement.counts.Reporter.Update;
+import io.evenkeel.placement.rule.Loads;
+import io.evenkeel.placement.rule.Report;
+import io.evenkeel.placement.rule.Watch;
+import io.evenkeel.placement.steering.SteeredWords;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.sim.SimNode;
+import io.evenkeel.sim.SimWorld;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class WatcherTest {
+  private static final List<Integer> SERVERS = List.of(0, 1, 2);
+  private static final ClusterMap MAP = Layout.example(SERVERS.size(), 24, 3, 1);
+
+  private final SimWorld world = new SimWorld(1);
+  private final SimNode node = world.boot(new Address("leader", 1));
+  private final Loads loads = new Loads(0);
+  private int freshStarts;
+  private final Watcher watcher = new Watcher(node, node, loads, () -> freshStarts++);
+
+  @Test
+  void nothingIsClaimedWhileAServerIsAwayAndAllIsFromItsReturn() {
+    watch(true);
+    watch(false, 2);
+    assertThat(loads.binds(0)).isFalse();
+
+    report(1_000, 1_000, 980);
+    watch(true, 2);
+    assertThat(loads.binds(0)).isTrue();
+    assertThat(freshStarts).isEqualTo(2);
+  }
+
+  @Test
+  void nothingIsClaimedUntilANewServerIsNearlyFull() {
+    watch(true, 2);
+    assertThat(loads.binds(0)).isFalse();
+    report(1_000, 1_000, 800);
+    assertThat(loads.binds(0)).isFalse();
+    report(950, 950, 900);
+    assertThat(loads.binds(0)).isTrue();
+  }
+
+  @Test
+  void writesWaitForABriefRecountButNotForALongOne() {
+    watch(true);
+    watcher.receive(new Update(2, null, false));
+    world.runFor(Duration.ofSeconds(2));
+    assertThat(loads.binds(0)).isTrue();
+    world.runFor(Duration.ofSeconds(2));
+    assertThat(loads.binds(0)).isFalse();
+
+    report(1_000, 1_000, 1_000);
+    assertThat(loads.binds(0)).isTrue();
+  }
+
+  private void watch(boolean inSync, Integer... filling) {
+    watcher.mapChanged(MAP, new Watch(SERVERS, SERVERS, SERVERS, 3, List.of(filling), inSync));
+  }
+
+  private void report(int... totals) {
+    for (int server : SERVERS) {
+      int[] counts = {totals[server]};
+      var report = new Report(server, SteeredWords.NONE.id(), counts, Map.of(), SERVERS);
+      watcher.receive(new Update(server, report, false));
+    }
+  }
+}
