@@ -49,6 +49,9 @@ A delta's arrays doubled as it grew, which was 18% of all that a server allocate
 words of up to twelve letters, five bits each, which spares two cache misses for most words of over seven. Together they took a listing from 55 to 52 µs
 on a busy machine, which is within its noise. The profile is flat: the cell's cache miss 15%, finding the cell 23%, links 22%, hashing 13%, tokens 8%.
 
+Later two servers ran out of heap in a load, and those larger deltas were suspected. A heap dump showed 140 MB of *old* deltas, kept by a search thread's
+reused arrays. The kernel now lets go of every segment after a search, and the patrol holds only bases. G1 also rounds each large array up to 4 MiB, so a full delta of 23 MB takes about 34, and a server may have six.
+
 ## When to fold
 
 Every segment costs every search a few µs, and every fold costs seconds. There is one rule: fold a base with all smaller segments when they, or its

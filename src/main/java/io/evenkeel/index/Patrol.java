@@ -1,7 +1,10 @@
 package io.evenkeel.index;
 
+import io.evenkeel.index.base.Base;
+import io.evenkeel.index.base.Cancellation;
 import io.evenkeel.runtime.Background;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -49,12 +52,22 @@ final class Patrol {
   }
 
   private void run() {
+    List<Base> bases = retainBases();
+    try {
+      damaged = !bases.stream().allMatch(base -> base.isIntact(new Cancellation()));
+    } finally {
+      bases.forEach(Base::release);
+      running = false;
+    }
+  }
+
+  /** A round can take minutes, for which a whole snapshot would keep its deltas on the heap. */
+  private List<Base> retainBases() {
     Snapshot snapshot = snapshots.get();
     try {
-      damaged = !snapshot.isIntact();
+      return snapshot.retainBases();
     } finally {
       snapshot.release();
-      running = false;
     }
   }
 }

@@ -1,7 +1,6 @@
 package io.evenkeel.index;
 
 import io.evenkeel.index.base.Base;
-import io.evenkeel.index.base.Cancellation;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Selection;
 import io.evenkeel.index.segment.ShownSegment;
@@ -120,10 +119,16 @@ final class Snapshot {
     return generation >= mark.floor() && !(movesPending && generation > mark.generation());
   }
 
-  /** Whether every file still has its checksum. */
-  boolean isIntact() {
-    return segments.stream()
-        .allMatch(live -> !(live.segment() instanceof Base b) || b.isIntact(new Cancellation()));
+  /** Its bases, each of which the caller must release. */
+  List<Base> retainBases() {
+    List<Base> bases =
+        segments.stream()
+            .map(LiveSegment::segment)
+            .filter(Base.class::isInstance)
+            .map(Base.class::cast)
+            .toList();
+    bases.forEach(Base::retain);
+    return bases;
   }
 
   /** Adds a user, unless the snapshot is closed. */

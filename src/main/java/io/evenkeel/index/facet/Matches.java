@@ -1,5 +1,7 @@
 package io.evenkeel.index.facet;
 
+import static java.util.Objects.requireNonNull;
+
 import io.evenkeel.index.match.Clause;
 import io.evenkeel.index.match.Compiler;
 import io.evenkeel.index.match.Scratch;
@@ -10,12 +12,13 @@ import io.evenkeel.query.plan.Node;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
+import org.jspecify.annotations.Nullable;
 
 /** A set of listings, as a set of slots for each segment that has some. */
 public final class Matches {
   /** One segment's matches. They are listed when a facet first asks. */
   static final class Part {
-    private Segment segment;
+    private @Nullable Segment segment;
     private Slots set;
     private int size;
     private int[] slots = {};
@@ -29,7 +32,7 @@ public final class Matches {
     }
 
     Segment segment() {
-      return segment;
+      return requireNonNull(segment);
     }
 
     Slots set() {
@@ -42,7 +45,7 @@ public final class Matches {
 
     /** Whether it is quicker to count the segment's other slots, and take them from its totals. */
     boolean isMostOfSegment() {
-      return size > Slots.RUN / 4 + segment.size() / 2;
+      return size > Slots.RUN / 4 + segment().size() / 2;
     }
 
     /** The first {@link #size} are the matches. */
@@ -57,9 +60,9 @@ public final class Matches {
     /** Begins with all the segment's other slots, dead ones too. */
     int[] others() {
       if (!othersListed) {
-        Slots rest = Slots.range(0, segment.size());
+        Slots rest = Slots.range(0, segment().size());
         rest.andNot(set);
-        others = list(rest, others, segment.size() - size);
+        others = list(rest, others, segment().size() - size);
         othersListed = true;
       }
       return others;
@@ -91,7 +94,9 @@ public final class Matches {
 
   public void clear() {
     while (!parts.isEmpty()) {
-      spare.add(parts.removeLast());
+      Part part = parts.removeLast();
+      part.segment = null; // A delta would stay on the heap for as long as the part is spare.
+      spare.add(part);
     }
     size = 0;
   }
@@ -122,12 +127,12 @@ public final class Matches {
     for (Part part : parts) {
       Slots out = scratch.sets.take();
       var mark = scratch.mark();
-      Clause clause = compiler.compile(filter, part.segment, false);
+      Clause clause = compiler.compile(filter, part.segment(), false);
       scratch.budget.spend(Long.bitCount(part.set.runs));
       clause.match(part.set, out);
       scratch.release(mark);
       if (!out.isEmpty()) {
-        passed.add(part.segment, out, out.count());
+        passed.add(part.segment(), out, out.count());
       }
     }
     return passed;

@@ -39,6 +39,7 @@ public final class Kernel {
     } finally {
       kernel.scratch.clear();
       kernel.matches.clear();
+      Ranking.endAll();
     }
   }
 

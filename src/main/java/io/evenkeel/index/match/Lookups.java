@@ -4,6 +4,7 @@ import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.wire.Hashes;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
 
@@ -46,6 +47,7 @@ public final class Lookups {
       }
     }
     scratch.buffer.touched = sum;
+    Arrays.fill(fields, 0, count, null); // They would keep old deltas on the heap.
   }
 
   private void gather(Node node) {

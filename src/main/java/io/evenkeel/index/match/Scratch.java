@@ -53,6 +53,8 @@ public final class Scratch {
     ints.clear();
     floats.clear();
     doubles.clear();
+    tokens.forget();
+    buffer.tokens.forget();
     budget.restart();
     if (large) {
       large = false;

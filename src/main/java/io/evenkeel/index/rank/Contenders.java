@@ -45,6 +45,11 @@ final class Contenders {
     return own;
   }
 
+  /** Lets go of this thread's last rows, and so of their segments. */
+  static void forget() {
+    OWN.get().top = null;
+  }
+
   private void reset(TopRows rows, int hits, boolean descending, @Nullable SortValue after) {
     top = rows;
     wanted = hits;

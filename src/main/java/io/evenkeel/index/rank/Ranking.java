@@ -130,4 +130,9 @@ public final class Ranking {
   public void write(AnswerWriter out) {
     top.write(out, scratch);
   }
+
+  /** Ends this thread's rankings, so that its working memory keeps no segment on the heap. */
+  public static void endAll() {
+    Contenders.forget();
+  }
 }

@@ -20,6 +20,11 @@ public final class TokenBuffer {
     return own;
   }
 
+  /** Lets go of the last view's array, which may be a delta's. */
+  public void forget() {
+    view(own, 0, 0);
+  }
+
   public IntsRef view(int[] numbers, int from, int to) {
     view.ints = numbers;
     view.offset = from;
