@@ -79,7 +79,8 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [A router's CPU, and its first seconds](router-cpu.md)
 - [Finding the slow server and the slow search](vitals.md)
 - [JVM options](jvm-options.md)
-- [Keeping a server under 1 GB](server-memory.md)
+- [A server's memory](server-memory.md)
+- [Restarting, and the first 30 seconds](restarting.md)
 - [Starting and stopping nodes](starting-nodes.md)
 - [Loading files](loading-files.md)
 - [Tasks and scrolls behind stateless routers](long-operations.md)

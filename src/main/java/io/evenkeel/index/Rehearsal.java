@@ -29,8 +29,10 @@ final class Rehearsal {
 
   private static final int FRAMES = 200;
   private static final int PLANS_IN_FRAME = 100;
+
+  /** A start takes about 4 s besides, and should be over in 10. See journal/restarting.md. */
   private static final Duration LONGEST =
-      Duration.ofMillis(Long.getLong("evenkeel.rehearsalMillis", 8_000));
+      Duration.ofMillis(Long.getLong("evenkeel.rehearsalMillis", 5_000));
 
   private final Supplier<Snapshot> snapshots;
   private final BooleanSupplier needless;

@@ -1,5 +1,6 @@
 package io.evenkeel.index;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -95,8 +96,9 @@ class ServerIndexTest {
     }
   }
 
-  @Test
-  void aRestartDropsTheOlderFormsAndTheSecondCopiesThatACrashLeaves() throws IOException {
+  @ParameterizedTest(name = "with a checkpoint: {0}")
+  @ValueSource(booleans = {true, false})
+  void aRestartDropsTheOlderFormsAndTheSecondCopiesThatACrashLeaves(boolean checkpointed) throws IOException {
     server.start();
     writeMany(FOLDED, "nurse");
     server.fold();
@@ -105,7 +107,9 @@ class ServerIndexTest {
     }
     writeMany(FOLDED / 2, "driver");
     server.close();
-    Files.delete(checkpoint());
+    if (!checkpointed) {
+      Files.delete(checkpoint());
+    }
     server.start();
     assertAgreesWithStore();
     assertThat(ids(everything(), "nurse")).hasSize(FOLDED / 2);
@@ -538,7 +542,7 @@ class ServerIndexTest {
 
   private Stream<Path> files() throws IOException {
     try (Stream<Path> all = Files.walk(folder)) {
-      return all.filter(file -> file.toString().endsWith(".base")).toList().stream();
+      return all.filter(Files::isRegularFile).filter(file -> !file.endsWith("checkpoint")).toList().stream();
     }
   }
 }
