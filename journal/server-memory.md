@@ -1,4 +1,6 @@
-# Keeping a server under 1 GB
+# A server's memory
+
+The first three sections are about 0.1.0, whose goal was 1 GB without its page cache.
 
 **Problem.** [The first round](jvm-options.md#fitting-a-full-server-in-1-gb) reached 720 to 835 MB at 900
 searches a second. At full rate a server was resident at 998 to 1,206 MiB.
@@ -50,3 +52,32 @@ Three changes in the code go with them.
 The remark pause took 15 to 69 ms, every few seconds, on every server. Without concurrent class unloading it
 takes 1 to 3 ms, and compiled code takes 10 MB more. That option has a trap, which a later log showed: growing class data then
 starts a *full* collection, so `MetaspaceSize` is set beyond what a server uses.
+
+## Two gigabytes, with the index mapped
+
+**Problem.** With [the index in mapped files](kernel-as-index.md), a server was resident at 2.3 to 2.7 GB, and 3.1 GiB in a load. The goal is 2 GB with a heap of 512 MB.
+
+| MiB, from `/proc/PID/smaps` and the bases' tables | Before | After |
+|---|--:|--:|
+| Bases. Of each 468: texts 162, terms' postings 202, pairs 44, all else 60 | 1,420 | 1,460 to 1,530 with the dead slots of some minutes |
+| The most that dead standby slots can add | 470 | 120 |
+| Heap, of which 66 is live | 510 | about 170 |
+| RocksDB and `malloc` 105, compiled code 44, class data 45, the collector and libraries | 170 to 210 | 210 |
+| A large fold's sightings | 365 | about 75 |
+| Its new base, mapped beside its sources | 470 | 0 |
+
+| Change | Gain by itself | Cost |
+|---|---|---|
+| Sightings spill to a temporary file past 40 MiB (cb4cb50) | About 290 MiB in a large fold, worked out from its tokens | They pass through the page cache |
+| A new base is checked through a window, and brought in after its sources have gone | 470 MiB of resident size in a large fold | None. The pages are still in the page cache while memory allows, so this frees less than it seems to |
+| Standby bases are folded at an eighth dead, not a half | Up to 350 MiB after hours of writes, by arithmetic | About 0.5% of a core, estimated |
+| `HeapTrim` shrinks a calm heap | 2,219 to 1,892 MiB, 2 minutes after a burst of writes | One concurrent marking, a few times |
+
+Options alone did less. After the same burst, `MaxHeapFreeRatio=50` left 2,065 MiB, and a smaller start that grows reluctantly left 2,058, for two and three
+times the markings. G1 shrinks only after marking, when the heap is at its fullest.
+
+Three calm servers were then resident at 1,872 to 1,945 MiB, which is under 2 GiB but not under 2 GB of 10^9 bytes for the largest. They reached 2,340 to 2,380 MiB under
+800 writes a second, which is 13 times their usual rate. A bulk load still reached 3.5 GiB on 12 servers, as it leaves dead slots for later, and that run was also repairing lost servers.
+On that cluster, still folding after its repairs and offered 7,500 searches a second, the median server's peak was 2,033 MiB and the highest 2,393.
+
+The bases are three quarters of it. Standby bases without pairs would save 90 MiB, but a cover's common phrases would then be checked listing by listing. That was not built.

@@ -1,0 +1,89 @@
+# Restarting, and the first 30 seconds
+
+**Goals.** A restart serves again in 10 s. The first 30 s after a load or a restart take half the peak with p99 under 100 ms.
+**Result.** A whole cluster is green after about 22 s and not 59 to 105, or about 32 s with the warm-up that it now waits for. Both goals are missed,
+and on one core a server they cannot both be met while the JVM compiles at run time.
+
+Servers have 200,000 listings of 400 words. *Small* runs have 3 servers on a machine at a load average of 35 to 95, so only their CPU times count.
+*Full* runs have 12 servers, a router and three coordinators on 12 cores of an idle machine, and are offered 4,000 searches a second from green. Each is one run.
+
+## Where the time went
+
+| One server of a small run, to green | CPU s before | After | Change |
+|---|--:|--:|---|
+| Scanning the record store to check the index | 5.7 | 0.9 | A checkpoint (2eb16d2) |
+| Scanning it again, and analysing, for word counts | 14.4 | 2.0 to 3.5 | Counting from the index (281c1e6) |
+| Moving listings, and indexing, folding and counting them | about 40 | 0 | Forgetting a withdrawn report (281c1e6) |
+| Compiling | 12 | 4 | Less ran |
+| All threads | 86 | 14 | |
+
+We suspected the scans, the checksums and the rehearsal. But every group was in sync after 25 s, and green came after 98 s, or 176 s with the checkpoint
+alone. A server reports all-zero counts before it has opened its groups, and then no counts while it recounts. Leaders kept the zeros. So they moved
+listings to whichever server finished counting last, and then back again, in 1,700 and 4,500 versions of the map. Checksums take about 0.3 s.
+
+## The checkpoint
+
+| Way | Verdict |
+|---|---|
+| Scan only the keys | A key has no version, so an edit would not show. |
+| Fold the deltas at a clean stop | No help after a crash. |
+| Replay the log from the last fold | The log would keep minutes of entries, which now die before they reach a table file. |
+| **Note the live slots, the ids in the deltas, and each group's point in its log** | Chosen. It is about 130 kB. |
+
+Only the last was built. It is rewritten after each fold, and once a group has changed by 32 KiB, which is half of the least that a log keeps. So the log needs no
+knowledge of it. A start reads the ids that the log has edited since, and those of the deltas, from one snapshot of the store.
+
+It is a statement about immutable files and about points in logs, and two logs with the same point agree up to it. So an old checkpoint is never false, only
+useless, and it needs no sync. Without its files, its checksum, its cluster or that very point, a group is scanned as before. That is usual after a power loss
+and after a crash in a bulk load. Any failure of the index deletes it. What is lost is a full comparison at every start, which would have hidden a bug in indexing.
+
+Word counts have no checkpoint, since replaying an edit needs the listing as it was, which the store has overwritten. They are tallied from the bases' 80M term
+numbers. That is the one step still in proportion to all listings, apart from checksums. Searches do not wait for it, but green does.
+
+## The roofline is the compiler
+
+| CPU s in a full run | A server | The router |
+|---|--:|--:|
+| Starting an empty cluster, which is green in 7 to 9 s | 4.5 | about 9 |
+| The index and the counts, with their collections | 5 to 6 | |
+| Compiling until 4,000 searches a second are served well | 15 to 17 | 18 to 20 |
+
+So 12 cores need about 12 s to start, and 15 s more to compile. A server's optimizing compiler makes 3.4 MB of code, a third of it for searches, at about
+4 µs a byte. Until then a search costs three to ten times as much, and half the peak is an overload in which compiling and searching starve each other.
+
+| Full run, before the vector loops | Green, s | Correct/s in 15 s | p99 ms | p99 in seconds 1, 2 and 3 |
+|---|--:|--:|--:|---|
+| The server and the router each rehearse alone, for 8 and 4 s | 22.5 | 1,071 | 3,269 | 3,473, 2,998, 2,884 |
+| They rehearse for 20 and 15 s | 32.1 | 3,046 | 2,224 | 2,408, 2,081, 1,335 |
+| The server goes on at low priority until searches come | 24.9 | 2,689 | 2,562 | 2,818, 2,671, 2,376 |
+| It goes on at full priority, and the compiler is at nice 5 after green | 33.0 | 3,177 | 2,906 | 2,785, 3,162, 2,998 |
+| That, with `PerMethodTrapLimit=0` against recompiling | 20.8 | 2,440 | 1,851 | 2,015, 1,786, 1,384 |
+| The AOT cache with profiles, on all nodes | 21.1 | 3,103 | 1,565 | 1,688, 1,319, 827 |
+| The cache, and the server goes on until searches come | 34.4 | 3,844 | 436 | 573, 162, 93 |
+
+Longer rehearsals hardly helped the first seconds, though the kernel was then down to 85 µs. They miss frames, merging and the reading of hits.
+
+**The AOT cache** was the best single change, and is not used. With `--add-modules=jdk.incubator.vector`, Java 25 writes a cache without linked classes, and we found
+no profiles in use. The vectors make every search 14% cheaper. The cache also needs a training run on a loaded cluster after every build, and 56 MB a role. Try it again when the Vector API is final.
+
+## Rehearsing through the whole cluster (96753dd)
+
+Once an index is large, a router sends searches made from its own listings through a private HTTP port and the real servers. A router that has just started
+answers at once but is yellow until that ends, so green means ready for load. A server that nobody can cover for no longer waits for its own rehearsal: the first
+groups are in sync after 6 to 8 s, and not 13 to 16.
+
+| Full run, with the vector loops | Green, s | Correct/s | p99 ms | Rehearsed in 20 s | A server's optimizing compiler, to green |
+|---|--:|--:|--:|--:|--:|
+| After a load, without it and without vectors | | 3,450 | 1,158 | | |
+| After a load, with it | | 3,424 | 427 | 13,465 | |
+| After `kill -9`, with no rehearsal of the server's own | 31.1 | 1,548 | 1,373 | 6,417 | 11.3 s |
+| Lower thresholds for that compiler | 44.2 | 2,457 | 2,019 | 6,900 | 16.9 s |
+| `MaxInlineLevel=5`, `InlineSmallCode=600`, `FreqInlineSize=100` | 32.9 | 2,990 | 882 | 25,097 | 8.0 s |
+| As shipped, offered 7,500 | 32.4 | 4,837 | 958 | 17,039 | 12.0 s |
+| That, with a class-data archive and all nodes in one session | 33.0 | 5,061 | 616 | 18,687 | 11.9 s |
+
+**These rows are poor evidence.** Five servers died at about the end of the load, probably of a full heap, as others did at that commit. The later runs were still
+repairing and folding. So the rehearsal's own gain after a restart is not known, and it costs about 10 s of yellow.
+
+Two leads remain. Less inlining cut compiling by a third, but [made searches 4% slower](jvm-options.md#inlining-less-702b5c6). A class-data archive
+had servers listening after 2.8 s and not 4.5, and the router after 4.0 s and not 8.2, but is written at a clean stop, which it delays.
