@@ -1,9 +1,9 @@
 package io.evenkeel.cli;
 
-import io.evenkeel.server.HeapTrim;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.NodeConfig;
 import io.evenkeel.local.NodeLog;
+import io.evenkeel.server.HeapTrim;
 import io.evenkeel.server.Server;
 import java.io.IOException;
 import java.util.logging.Level;

@@ -1,6 +1,5 @@
 package io.evenkeel.index;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -33,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ServerIndexTest {
   private static final Plan ALL = Plan.of(Node.ALL, 10_000);
@@ -98,7 +98,8 @@ class ServerIndexTest {
 
   @ParameterizedTest(name = "with a checkpoint: {0}")
   @ValueSource(booleans = {true, false})
-  void aRestartDropsTheOlderFormsAndTheSecondCopiesThatACrashLeaves(boolean checkpointed) throws IOException {
+  void aRestartDropsTheOlderFormsAndTheSecondCopiesThatACrashLeaves(boolean checkpointed)
+      throws IOException {
     server.start();
     writeMany(FOLDED, "nurse");
     server.fold();
@@ -376,12 +377,14 @@ class ServerIndexTest {
   }
 
   @Test
-  void anIndexWhoseFolderVanishesIsRebuiltWhileTheServerRuns() throws IOException {
+  void anIndexWhoseFolderVanishesIsRebuiltWhileTheServerRuns(@TempDir Path elsewhere)
+      throws IOException {
     server.start();
     writeMany(200, "nurse");
     server.refresh();
 
-    IOUtils.rm(folder.resolve("1"));
+    // At one stroke, since a checkpoint may be written between the steps of a deletion.
+    Files.move(folder.resolve("1"), elsewhere.resolve("1"));
     writeMany(FOLDED, "driver");
     server.fold();
     IndexedServer.await(() -> Files.exists(folder.resolve("1")));
@@ -542,7 +545,11 @@ class ServerIndexTest {
 
   private Stream<Path> files() throws IOException {
     try (Stream<Path> all = Files.walk(folder)) {
-      return all.filter(Files::isRegularFile).filter(file -> !file.endsWith("checkpoint")).toList().stream();
+      return all
+          .filter(Files::isRegularFile)
+          .filter(file -> !file.endsWith("checkpoint"))
+          .toList()
+          .stream();
     }
   }
 }
