@@ -39,7 +39,10 @@ public final class HeapTrim {
       boolean concurrent =
           vm.getVMOption("UseG1GC").getValue().equals("true")
               && vm.getVMOption("ExplicitGCInvokesConcurrent").getValue().equals("true");
-      for (int periods = 1; concurrent; ) {
+      if (!concurrent) {
+        return;
+      }
+      for (int periods = 1; ; ) {
         long before = collections();
         Thread.sleep(PERIOD.multipliedBy(periods));
         long size = Runtime.getRuntime().totalMemory();
