@@ -94,7 +94,8 @@ final class Ask {
     if (!settled && open && ageNanos >= Lateness.GRACE_NANOS) {
       // A relay that answers pings mostly waits for its range, which a second relay would too.
       int hops = units.getFirst() instanceof Unit.Range ? 2 : 1;
-      int leeway = hops == 1 || peers.lateness.isStalled(address) ? 1 : 3;
+      int leeway =
+          hops == 1 || gather.isStuck(ageNanos) || peers.lateness.isStalled(address) ? 1 : 3;
       double allowances =
           gather.allowancesTaken(ageNanos, hops, peers.lateness.isLate(address)) / leeway;
       if (allowances >= 1 || ageNanos >= 3 * Lateness.GRACE_NANOS) {
@@ -116,6 +117,7 @@ final class Ask {
     if (!overdue) {
       overdue = true;
       peers.get(server).overdue++;
+      peers.get(server).overdueAtNanos = peers.loop.nowNanos();
       debt = gather.frame.costly() ? null : peers.lateness.overdue(address, false);
     }
     // Older frames get at the budget first, and hopeless ones can keep it empty for seconds.
@@ -135,8 +137,7 @@ final class Ask {
     if (got != null) {
       peers.maps.heard(address, got.newestMap());
       if (!got.isRefusal()) {
-        peers.get(server).answered(gather.ageNanos() - sentAtNanos, debt != null);
-        gather.answered(gather.ageNanos() - sentAtNanos);
+        gather.answered(server, gather.ageNanos() - sentAtNanos, debt != null);
       }
     } else if (Futures.cause(requireNonNull(failure)) instanceof CallException call
         && call.kind() == CallException.Kind.UNREACHABLE) {

@@ -58,7 +58,7 @@ final class Attempt {
 
   /** Whether its outcome can still count. */
   boolean matters() {
-    return parent == null ? !gather.isDone() : parent.matters();
+    return parent == null ? !gather.done : parent.matters();
   }
 
   /** Notes that an ask has its outcome, and takes back the units that this leaves to others. */
@@ -155,7 +155,7 @@ final class Attempt {
     int best = NOBODY;
     int bestRank = Integer.MAX_VALUE;
     List<Integer> candidates = unit.candidates(map);
-    int most = gather.isOutdated() ? unit.regulars() : candidates.size();
+    int most = gather.outdated ? unit.regulars() : candidates.size();
     for (int place = 0; place < Math.min(most, candidates.size()); place++) {
       int server = candidates.get(place);
       Address address = peers.address(server);
@@ -197,7 +197,7 @@ final class Attempt {
    */
   private void postponeOrGiveUp(Unit unit) {
     boolean hopeless =
-        (gather.isOutdated() && peers.map().version() > gather.frame.mapVersion())
+        (gather.outdated && peers.map().version() > gather.frame.mapVersion())
             || (unit instanceof Unit.Single && gather.cut.relayed())
             || peers.outages.meet(unit)
             || gather.ageNanos() >= peers.lateness.patienceNanos();

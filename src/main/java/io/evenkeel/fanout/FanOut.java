@@ -150,7 +150,7 @@ public final class FanOut {
   private void tick() {
     List.copyOf(out).forEach(Gather::check);
     sendSoon();
-    out.removeIf(Gather::isDone);
+    out.removeIf(gather -> gather.done);
     if (!out.isEmpty()) {
       loop.schedule(TICK, this::tick);
     }

@@ -37,11 +37,11 @@ final class Gather {
   private final Map<Unit, Set<Integer>> failures = new HashMap<>();
 
   int slowest = -1;
+  boolean outdated;
+  boolean done;
   private int firstRequests;
   private int firstAnswers;
   private long medianNanos = -1;
-  private boolean outdated;
-  private boolean done;
 
   /** {@code whenRoom} runs once the frame no longer holds the next ones back. */
   Gather(
@@ -75,10 +75,6 @@ final class Gather {
     peers.lateness.budget().earn(firstRequests);
   }
 
-  boolean isDone() {
-    return done;
-  }
-
   /** Call it every few milliseconds. */
   void check() {
     if (!done && peers.loop.nowNanos() - deadlineNanos >= 0) {
@@ -109,7 +105,8 @@ final class Gather {
   }
 
   /** Notes an answer, whether or not it will count. */
-  void answered(long tookNanos) {
+  void answered(int server, long tookNanos, boolean wasOverdue) {
+    peers.get(server).answered(tookNanos, medianNanos, wasOverdue);
     if (++firstAnswers == Math.ceilDiv(firstRequests, 2)) {
       reachMedian(tookNanos);
     }
@@ -134,10 +131,6 @@ final class Gather {
 
   void forgiveFailures(Unit unit) {
     failures.remove(unit);
-  }
-
-  boolean isOutdated() {
-    return outdated;
   }
 
   /** Merges what counts so far, and names the owners of the rest. */

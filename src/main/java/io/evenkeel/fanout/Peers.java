@@ -38,20 +38,28 @@ final class Peers {
     PeerGlossary glossary = new PeerGlossary();
     long asked;
     long overdue;
+    long overdueAtNanos;
     long covered;
     double usualNanos;
 
     /** The part of all frames that it should sit out. It settles where the server keeps up. */
     private double rest;
 
+    /** The part of its recent answers that came well after their frame's median. */
+    private double behind;
+
     /** Its first cover in a frame costs it the most, so with one it counts as a third quicker. */
     int usualMillis(boolean isCovering) {
       return (int) (usualNanos / (isCovering ? 1.5e6 : 1e6));
     }
 
-    void answered(long tookNanos, boolean wasOverdue) {
+    /** Any server stalls now and then, and resting one that is mostly quick would gain nothing. */
+    void answered(long tookNanos, long medianNanos, boolean wasOverdue) {
       usualNanos += (tookNanos - usualNanos) / FRAMES_AVERAGED;
-      rest = Math.clamp(rest + (wasOverdue ? REST_STEP : -REST_STEP / 30), 0, 1 - REST_STEP);
+      behind +=
+          ((medianNanos >= 0 && tookNanos > 1.25 * medianNanos ? 1 : 0) - behind) / FRAMES_AVERAGED;
+      double step = wasOverdue && behind > 2 / 3.0 ? REST_STEP : -REST_STEP / 30;
+      rest = Math.clamp(rest + step, 0, 1 - REST_STEP);
     }
   }
 
@@ -86,14 +94,15 @@ final class Peers {
   }
 
   /**
-   * Whose work goes to others in the next frame: the late, and then in turn the lastingly slow. To
-   * replace a relay costs nothing, so every late one is.
+   * Whose work goes to others in the next frame: the late, and then in turn the lastingly slow that
+   * were overdue in the last second. To replace a relay costs nothing, so every late one is.
    */
   Set<Address> toRelieve(Units.Cut cut) {
     int most = Math.ceilDiv(cut.owners().size(), OWNERS_PER_RELIEVED);
     Set<Address> relieved = lateness.toRelieve(cut.relayed() ? Integer.MAX_VALUE : most);
     byServer.entrySet().stream()
         .filter(each -> each.getValue().rest > 2 * REST_STEP && !cut.relayed())
+        .filter(each -> loop.nowNanos() - each.getValue().overdueAtNanos < 1e9)
         .sorted(comparingDouble(each -> -each.getValue().rest))
         .limit(Math.max(0, most - relieved.size()))
         .filter(each -> loop.random().nextDouble() < each.getValue().rest)
@@ -103,8 +112,7 @@ final class Peers {
 
   List<PeerFigures> figures() {
     var known = new TreeMap<>(byServer);
-    double[] usual =
-        known.values().stream().mapToDouble(peer -> peer.usualNanos).sorted().toArray();
+    double[] usual = known.values().stream().mapToDouble(p -> p.usualNanos).sorted().toArray();
     List<PeerFigures> figures = new ArrayList<>();
     known.forEach(
         (id, peer) -> {

@@ -190,11 +190,11 @@ class FanOutTest {
       hedged += rig.world.nowNanos() - startNanos < Duration.ofMillis(100).toNanos() ? 1 : 0;
       rig.world.runFor(Duration.ofMillis(300)); // With a queue, it would be set aside instead.
     }
-    assertThat(hedged).isGreaterThanOrEqualTo(55);
+    assertThat(hedged).isEqualTo(100);
     double seconds = rig.world.nowNanos() / 1e9;
     assertThat((double) rig.secondPasses)
-        .as("5% of 1,200 requests, 4 a second, and the savings, at half the cost each")
-        .isLessThan(2 * (60 + 4 * seconds + 20));
+        .as("2% of 1,200 requests, 4 a second, and the savings, at half the cost each")
+        .isLessThan(2 * (24 + 4 * seconds + 20));
   }
 
   @Test
@@ -210,13 +210,15 @@ class FanOutTest {
   }
 
   @Test
-  void aServerThatCannotKeepUpIsCoveredButKeptBusyAndThenUsedAgain() {
+  void aServerThatCannotKeepUpIsCoveredButStillTriedAndThenUsedAgain() {
     rig.queueFrames(3, Duration.ofMillis(40));
     assertThat(slowestOfSteadySearches(1000)).isLessThan(Duration.ofMillis(80));
-    assertThat(rig.framesQueued).as("of 100 that it has time for").isBetween(80, 125);
+    assertThat(rig.framesQueued)
+        .as("of 100 that it has time for; it rests between them")
+        .isBetween(55, 80);
     assertThat(rig.secondPasses)
-        .as("5% of the requests, at half the cost each")
-        .isLessThanOrEqualTo(12 * 1000 / 10);
+        .as("2% of the requests, at half the cost each")
+        .isLessThanOrEqualTo(12 * 1000 / 25);
 
     rig.queueFrames(3, Duration.ofMillis(1));
     rig.world.runFor(Duration.ofSeconds(1));
@@ -229,10 +231,11 @@ class FanOutTest {
   void aServerThatIsAlwaysSlowSitsOutMostFramesAndSoonNone() {
     rig.searchTimes.put(3, Duration.ofMillis(30));
     int quick = 0;
-    for (int i = 0; i < 200; i++) {
+    for (int i = 0; i < 240; i++) {
       long startNanos = rig.world.nowNanos();
       rig.assertComplete(rig.search(Duration.ofMillis(35)));
-      quick += rig.world.nowNanos() - startNanos < Duration.ofMillis(5).toNanos() ? 1 : 0;
+      quick +=
+          i >= 40 && rig.world.nowNanos() - startNanos < Duration.ofMillis(5).toNanos() ? 1 : 0;
       rig.world.runFor(Duration.ofMillis(40)); // It owes nothing when the next frame leaves.
     }
     assertThat(quick).isGreaterThan(160);
