@@ -88,7 +88,7 @@ class KernelAgreementTest {
         _ ->
             ("{\"body\":\"" + String.join(" ", Sample.some(random.nextInt(900), word)) + "\"}")
                 .getBytes(UTF_8);
-    agree(schema, 600, sources, () -> new Node.Term("body", word.get(), 2, 400), random);
+    agree(schema, 2_400, sources, () -> new Node.Term("body", word.get(), 2, 400), random);
   }
 
   /** With so few words, matches overlap and words could take several places. */
