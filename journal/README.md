@@ -83,5 +83,6 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Restarting, and the first 30 seconds](restarting.md)
 - [Starting and stopping nodes](starting-nodes.md)
 - [Loading files](loading-files.md)
+- [Several indexes, aliases and reindexing](several-indexes.md)
 - [Tasks and scrolls behind stateless routers](long-operations.md)
 - [What a bulk costs a router](cost-of-a-bulk.md)

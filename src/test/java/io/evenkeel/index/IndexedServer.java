@@ -225,6 +225,12 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
     publishIndex(info);
   }
 
+  /** Later writes go to it. */
+  void addIndex(IndexInfo info) {
+    var both = Stream.concat(map.indexes().stream(), Stream.of(info)).toList();
+    publish(new ClusterMap(map.version() + 1, map.servers(), map.groups(), both, List.of()));
+  }
+
   void publishIndex(IndexInfo info) {
     publish(
         new ClusterMap(

@@ -510,6 +510,30 @@ class ServerIndexTest {
     assertAgreesWithStore();
   }
 
+  @Test
+  void anIndexThatIsNotReadyKeepsNoOtherFromAnswering() {
+    server.start().refresh();
+    server.addIndex(IndexedServer.indexInfo(2, Sample.MAPPINGS));
+    int group = IndexedServer.groupOf("a");
+    var ahead = new Listing(2, Hashes.of("a"), "a", source("cook"), 1, false, 1, 1, 2, Owner.of(0));
+    server.replaceGroup(group, List.of(ahead), 1);
+    ServerIndexes indexes = server.indexes();
+    long version = server.current().version();
+    IndexedServer.await(() -> indexes.searchablePosition(group, 1, version) == 1);
+
+    server.write("a", source("nurse"), 0);
+
+    assertThat(indexes.searchablePosition(group, 1, version))
+        .as("with no wait, since the write is not its own")
+        .isEqualTo(2);
+    try (View view = indexes.open(1, server.current(), IndexedServer.OWN)) {
+      assertThat(view.refused()).doesNotContain(group);
+      assertThat(IndexedServer.search(view, ALL).total()).isZero();
+    }
+    assertThat(indexes.searchablePosition(group)).isEqualTo(ServerIndex.NOT_READY);
+    assertThat(indexes.readyPosition(group)).isEqualTo(2);
+  }
+
   private void assertAgreesWithStore() {
     server.refresh();
     assertThat(server.search(everything(), ALL).hits())
