@@ -5,7 +5,7 @@ to 600 listings of one server. Its [gate](waiting-for-balance.md) had a forecast
 write through when patience ran out. A [rising floor](bulk-load-and-filling.md) hid the first load. The cause was that a delete landed
 in 0.1 s and a move took seconds, so no wait could be both short and enough.
 
-All figures are from a shared machine with more busy threads than cores. [Placement](../docs/placement.md#on-real-processes) has the results.
+All figures are from a shared machine with more busy threads than cores. [Claims](claims-on-room.md) have since replaced this rule.
 
 ## Making a round short
 

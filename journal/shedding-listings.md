@@ -35,3 +35,5 @@ On 12 machines of 2 cores with 200,000 listings each (e7c2a4b), no rate held, no
 
 The guess was that equal searches make servers' times comparable over 20 s. A large fold lasts longer than that. So it is off by default. To be on, it needs moves
 paced to a few hundred a second, and a measure over several minutes. Pacing alone [was tried](forty-eight-machines.md#shedding-lost), and was not enough.
+
+It was removed in d6e08f0. The last commit that has it is 79e90df.
