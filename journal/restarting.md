@@ -87,3 +87,9 @@ repairing and folding. So the rehearsal's own gain after a restart is not known,
 
 Two leads remain. Less inlining cut compiling by a third, but [made searches 4% slower](jvm-options.md#inlining-less-702b5c6). A class-data archive
 had servers listening after 2.8 s and not 4.5, and the router after 4.0 s and not 8.2, but is written at a clean stop, which it delays.
+
+## One server
+
+A server's own rehearsal is now 5 s and not 8, so that a start of about 4 s fits in 10. That sum has not been timed on an idle machine. In a small run at a load
+average of 160 to 200, under 1,000 searches and 60 writes a second, a server was in sync in all its groups 25, 18.5 and 16.7 s after `kill -9`, a clean stop and `kill -9`. It was 65 s before, on 12 servers.
+No answer was wrong, stale or partial. That cluster had itself just started, with only 3,343 searches rehearsed, and in its first 13 s it refused half of the searches and let one time out.
