@@ -84,13 +84,14 @@ public final class StressBenchmark {
     }
   }
 
-  @Command(description = "Twice and five times the flat-out rate, each followed by half of it.")
+  @Command(description = "Twice and five times the peak rate, each followed by half of it.")
   void overload() {
     connect();
-    step(new Pace.Flat(warmUp));
-    Step flat = step(new Pace.Flat(seconds));
-    print("flat out", flat);
-    double peak = flat.correctPerSecond();
+    double flatOut = step(new Pace.Flat(warmUp)).correctPerSecond();
+    // A little past what a few clients reach, since more in flight make larger frames.
+    Step full = step(new Pace.Open(1.3 * flatOut, seconds, false));
+    print("peak", full);
+    double peak = Math.max(flatOut, full.correctPerSecond());
     for (String timeout : List.of("", "&timeout=50ms")) {
       parameters = timeout;
       for (int times : List.of(2, 5)) {
