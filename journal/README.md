@@ -48,6 +48,8 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Highlighting](highlighting.md)
 - [Nested objects](nested-objects.md)
 - [Collapsing, and hits inside aggregations](collapsing-and-inner-hits.md)
+- [What a search costs a server outside the kernel](a-server-outside-the-kernel.md)
+- [A router under stress](router-under-stress.md), and [its one budget for memory](one-memory-budget.md)
 - [Plans and answers as bytes](packed-answers.md)
 - [One rule for lateness](lateness.md)
 - [Pacing frames](frame-pacing.md)

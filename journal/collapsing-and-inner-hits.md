@@ -46,3 +46,10 @@ would have been a second mechanism.
 The limit was checked against what a request might need, which refused three nested facets on an index of one listing. Now each server
 counts the buckets that it writes. The router writes the aggregations once to nowhere, if their plans could pass the limit, so that a
 refusal never comes half way through a response. The same pass finds the `top_hits` that will be shown.
+
+## The best score under a sort
+
+With `track_scores`, `max_score` is the best of all matches, which a sort can keep off the page. It was first found by a second search, and
+was null in sorted `top_hits` and `inner_hits`. Now a list of hits carries its bucket's best score, and a sorted page gets it from a hidden
+`top_hits` of one (22e579b). The server ranks the matches a second time, by score. Tracking a maximum in the first ranking would mean scoring
+every match, where either ranking alone skips most.

@@ -111,3 +111,26 @@ crowded machine.
 | 22 s in which two relays were killed | 260 | 0 | 0 | 410 |
 
 The counts include each run's warm-up. The slowest write at the kill took 1.9 s.
+
+## Peers and growing costs at 2,000 servers
+
+| Node | Talks to | At 2,000 servers |
+|---|---|---|
+| Server | Its neighbours, its place in the map's tree and the [tree](../docs/architecture.md#packages) of questions, and its range's relays | About 35, by counting |
+| Relay | The same, its range, and some of the routers | Up to about 160 |
+| Router | Every server, up to 256. Above that, two relays in each range. | About 90 |
+| Leading coordinator | Those relays, the map's top level, and one server in each range while listings move | 100 to 160 |
+
+| What | How much at 2,000 servers |
+|---|---|
+| Every node holds the whole map. | 2.8 MB of heap, and 0.4 MB to send to a node that starts |
+| Every node gets every change of the map. | One bit for each group twice a second while listings move, at 0.1 ms of CPU each time, and more during a repair |
+| At a first start or a full restart, every server dials the coordinators to get the map and register, about 400 a second. [Why](#the-start-of-the-whole-cluster). | Up to 2,052 peers on each coordinator, until their connections have been idle for a minute |
+| At a full restart, a coordinator refers most of them to the few servers that it has just given the map. | Several hundred peers on each of those, for as long |
+| After a loss, the neighbours of the lost servers talk to the leading coordinator. | About 500 servers for 20 lost |
+| A relay connects to whichever server covers or hedges for one of its range. | Up to 24 for each late server |
+| A router asks directly for the shares that its relays leave out. | Three peers for each group that cannot be answered, and a whole range if its relay is cut off |
+| A relay serves a quarter of the routers, for each range that it relays. | About 13 of 50 for each range |
+| Each router polls one of four relays for term statistics, and fetches each version from it. | Up to two requests a second for each router |
+| A router asks the first server itself for a refresh, its first statistics, a change of mapping or a balance report. | One peer for each router that has done so in the last minute |
+| A router asks every coordinator how it is, when a client asks for health or status. | The same, on each coordinator |
