@@ -19,11 +19,13 @@ final class IoThread extends SingleThreadIoEventLoop {
   /** Up to this many in flight, there is too little to gather. */
   private static final int LEAST_REQUESTS = 16;
 
+  private final IoThreads group;
   private int inFlight;
   private long lastPassNanos;
 
-  IoThread(IoEventLoopGroup parent, Executor executor, IoHandlerFactory handlers) {
+  IoThread(IoThreads parent, Executor executor, IoHandlerFactory handlers) {
     super(parent, executor, handlers);
+    group = parent;
   }
 
   /** How long it has worked since the last call, waits for a core included. Any thread may ask. */
@@ -41,8 +43,10 @@ final class IoThread extends SingleThreadIoEventLoop {
 
   @Override
   protected int runIo() {
-    if (inFlight > LEAST_REQUESTS) {
-      long gap = Math.min(MAX_GAP_NANOS, (inFlight - LEAST_REQUESTS) * NANOS_PER_REQUEST);
+    // The whole router's, or each thread that was added would make all of them less efficient.
+    long requests = (long) inFlight * group.inUse();
+    if (requests > LEAST_REQUESTS) {
+      long gap = Math.min(MAX_GAP_NANOS, (requests - LEAST_REQUESTS) * NANOS_PER_REQUEST);
       LockSupport.parkNanos(lastPassNanos + gap - System.nanoTime());
     }
     int handled = super.runIo();

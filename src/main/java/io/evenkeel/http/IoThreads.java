@@ -38,6 +38,10 @@ final class IoThreads extends MultiThreadIoEventLoopGroup {
     return at(placeFor(connections.get()));
   }
 
+  int inUse() {
+    return staffing.inUse();
+  }
+
   /** A number by which a new connection finds its thread from now on. */
   int nextSeat() {
     return connections.getAndIncrement();
