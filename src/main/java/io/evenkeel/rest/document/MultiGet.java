@@ -10,6 +10,7 @@ import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Limits;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Futures;
 import io.evenkeel.store.Listing;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -80,7 +81,20 @@ final class MultiGet {
         (index, positions) ->
             results.put(index, reads.read(index, List.copyOf(positions.keySet()))));
     return CompletableFuture.allOf(results.values().toArray(CompletableFuture[]::new))
-        .handle((_, _) -> RestResponse.object(200, json -> write(json, results)));
+        .handle(
+            (_, _) -> {
+              results.values().forEach(MultiGet::throwIfRefusedForMemory);
+              return RestResponse.object(200, json -> write(json, results));
+            });
+  }
+
+  /** That concerns the whole request, whose client must back off or split it. */
+  private static void throwIfRefusedForMemory(CompletableFuture<Reads.Read> read) {
+    if (read.isCompletedExceptionally()
+        && Futures.cause(read.exceptionNow()) instanceof ApiException refusal
+        && (refusal.status() == 413 || refusal.status() == 429)) {
+      throw refusal;
+    }
   }
 
   private void write(JsonGenerator json, Map<String, CompletableFuture<Reads.Read>> results)
