@@ -80,8 +80,9 @@ public final class PlanCost {
       case Node.MinScore least -> leaves(least.query());
       case Node.Nested nested when nested.mode() == Node.Nested.Mode.NONE ->
           1 + leaves(nested.query());
-      case Node.TermSet set -> set.texts().size();
-      case Node.NumberSet set -> set.values().size();
+      // A set's members are looked up but never scored.
+      case Node.TermSet set -> Math.ceilDiv(set.texts().size(), 2);
+      case Node.NumberSet set -> Math.ceilDiv(set.values().size(), 2);
       case Node.Phrase phrase when phrase.slop() == 0 -> phrase.words().size();
       case Node.All _,
           Node.None _,
