@@ -13,16 +13,25 @@ import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.Replica;
+import io.evenkeel.placement.census.Answers;
+import io.evenkeel.placement.census.Questions;
+import io.evenkeel.placement.claims.Desk;
+import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.schema.Editions;
+import io.evenkeel.schema.Redefinition;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import io.evenkeel.store.RecordReader;
+import io.evenkeel.tree.Gathered;
+import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -64,9 +73,17 @@ class ShareCounterTest {
   private HeldListings held = new HeldListings(0, List.of(), new HashMap<>());
   private SplittableRandom random = new SplittableRandom(1);
 
+  private boolean toldOfMaps = true;
+
   ShareCounterTest() {
     maps.apply(new Command.CreateIndex("jobs", DEFINITION, 0, 1));
-    maps.subscribe(loop, counter::mapChanged);
+    maps.subscribe(
+        loop,
+        map -> {
+          if (toldOfMaps) {
+            counter.mapChanged(map);
+          }
+        });
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -128,6 +145,48 @@ class ShareCounterTest {
     }
 
     assertThat(counter.counts().count(SteeredWords.EVERY_LISTING)).isZero();
+  }
+
+  @Test
+  void aCensusGetsNoCountsThatANewMapHasJustEmptied() {
+    IntStream.range(0, 100).forEach(_ -> commit(0));
+    assertExact();
+    Tree tree = answeringTree();
+    assertThat(census(tree).missing()).doesNotContain(self);
+
+    // The question overtakes the news of a switch, and the new edition has nothing to count yet.
+    toldOfMaps = false;
+    held.positions().clear();
+    String begun = Editions.begin(Schema.parse(DEFINITION), StrictJson.newObject(), 2, 0);
+    var end = new Redefinition.End(Redefinition.Outcome.SWITCHED, 0, 0, "");
+    maps.apply(new Command.UpdateIndex(indexId(), 1, begun));
+    maps.apply(new Command.UpdateIndex(indexId(), 2, Editions.end(Schema.parse(begun), end, 3)));
+
+    assertThat(census(tree).missing()).contains(self);
+    assertExact();
+    assertThat(census(tree).missing()).doesNotContain(self);
+  }
+
+  /** Starts every server's place in the tree, and gives that of the only one which answers. */
+  private Tree answeringTree() {
+    List<Tree> trees =
+        maps.current().servers().stream()
+            .map(server -> world.boot(server.address()))
+            .map(node -> new Tree(node.self(), maps, node.calls()))
+            .toList();
+    var desk = new Desk(loop, counter.ledger(), () -> counter.exact().isDone(), () -> {});
+    var leading = new Answers.Leading(() -> 0, () -> 0, List::of);
+    new Answers(self, loop, maps, new Loads(self), counter, desk, leading, _ -> {})
+        .registerWith(trees.get(self));
+    return trees.get(self);
+  }
+
+  private Gathered<Questions.Counted> census(Tree tree) {
+    var words = Questions.Revision.between(SteeredWords.NONE, SteeredWords.NONE);
+    var gathered =
+        tree.gather(new Questions.Count(words, maps.current().version(), 0), Duration.ofSeconds(3));
+    assertThat(world.runUntil(gathered::isDone, Duration.ofSeconds(30))).isTrue();
+    return gathered.join();
   }
 
   private void publish(int id) {

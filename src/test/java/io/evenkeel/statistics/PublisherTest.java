@@ -1,0 +1,78 @@
+package io.evenkeel.statistics;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.index.Edition;
+import io.evenkeel.index.ServedListings;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.Layout;
+import io.evenkeel.map.LocalCoordinator;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.sim.SimNode;
+import io.evenkeel.sim.SimWorld;
+import io.evenkeel.statistics.Publisher.AskSize;
+import io.evenkeel.statistics.Publisher.Size;
+import io.evenkeel.tree.Tree;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** When the root of three servers has them count their terms. */
+class PublisherTest {
+  private static final int LOST = 2;
+
+  private final SimWorld world = new SimWorld(1);
+  private final LocalCoordinator maps =
+      new LocalCoordinator(Layout.example(3, 1, 3, 1), world::nowNanos);
+  private long listingsEach = 20_000;
+  private int countings;
+
+  @BeforeEach
+  void start() {
+    maps.apply(new Command.CreateIndex("jobs", Schema.define("{}".getBytes(UTF_8)), 0, 1));
+    for (ServerInfo server : maps.current().servers()) {
+      SimNode node = world.boot(server.address());
+      var tree = new Tree(node.self(), maps, node.calls());
+      Publisher.start(node, node.calls(), tree, maps, this::count, node);
+      tree.register(
+          AskSize.class, node, _ -> completedFuture(new Size(listingsEach, 0)), Size::plus);
+    }
+    assertThat(countingsInAMinute()).isEqualTo(3);
+  }
+
+  @Test
+  void aMassDeleteIsCounted() {
+    listingsEach /= 2;
+
+    assertThat(countingsInAMinute()).isEqualTo(3);
+  }
+
+  @Test
+  void nothingIsCountedWhileALostServersListingsMoveToTheOthers() {
+    maps.apply(new Command.DeclareLost(LOST));
+    assertThat(maps.current().server(LOST).state()).isEqualTo(ServerInfo.State.GONE);
+    assertThat(maps.current().group(0).owners()).contains(LOST);
+
+    for (; listingsEach <= 30_000; listingsEach += 5_000) {
+      assertThat(countingsInAMinute()).isZero();
+    }
+    // They now have more than all three had, which only new listings can explain.
+    assertThat(countingsInAMinute()).isEqualTo(2);
+  }
+
+  private int countingsInAMinute() {
+    countings = 0;
+    world.runFor(Duration.ofMinutes(1));
+    return countings;
+  }
+
+  private <T> T count(Edition edition, Function<ServedListings, T> reading) {
+    countings++;
+    return reading.apply(new ServedListings(List.of(), 0));
+  }
+}
