@@ -21,8 +21,22 @@ is the usual way to add a synonym.
 Term statistics belong to an edition. The root counts the new one's before it switches, and routers fetch them, so no search waits.
 Words are counted again after the switch, and writes wait for that.
 
-One window is not closed by proof. A write that a leader logged before it heard of the redefinition, and that commits only after two
-rounds of "ready" a second apart, is not checked. A value of it that does not fit stays in the source and is not indexed.
+## Writes that were logged before it began
+
+Such a write was checked against the old definition alone, and a stuck disk can keep it from committing for seconds. At first only two
+rounds of "ready" a second apart stood in its way. If it came later, a value of it that did not fit was stored and not indexed.
+`LateWritesTest` shows that with a stalled sync, a stalled index and a change of leader.
+
+Now each leader keeps a *cutoff*: the end of its log when it last began an epoch or took a map with new definitions. It vouches for its
+group when its map has the redefinition, the cutoff is committed, and its new edition has read that far. The root switches only when
+every group is vouched for. No unchecked write can follow:
+
+- What this leader logs after the cutoff, it admits under that map or a later one.
+- A later leader has a later epoch, which it can learn only from a later map.
+- An earlier leader's entries cannot come after a committed entry of this epoch.
+
+It costs a number for each group in the servers' answers, and nothing for a write. Two other ways were not built. Waiting until a leader's
+log is all applied might never end under steady writes. A marker entry in each log would need a new format.
 
 ## Runs
 

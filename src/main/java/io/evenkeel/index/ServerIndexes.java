@@ -151,6 +151,15 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
             parts.folder().toFile().getUsableSpace());
   }
 
+  /**
+   * How far an edition has read a group's log. While it is being built, it gets past no listing
+   * that it cannot read.
+   */
+  public long position(Edition edition, int group) {
+    Feed feed = feed(edition);
+    return feed == null ? NOT_READY : feed.searchablePosition(group);
+  }
+
   /** Reads all the listings that this server holds, by index id. Their segments must not escape. */
   public void readHeld(Consumer<Map<Long, HeldListings>> reading) {
     readHeld(searched().values().iterator(), new HashMap<>(), reading);

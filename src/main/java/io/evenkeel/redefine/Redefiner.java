@@ -21,13 +21,20 @@ import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.ToLongBiFunction;
+import java.util.stream.Stream;
 
 /**
  * The root's part in redefinitions: it shows them as tasks, and ends each when the servers have
  * built its edition, when one cannot, or when it is cancelled. Two roots at once do no harm, since
  * an end holds only for the mapping version that it was decided at. Confined to a loop.
+ *
+ * <p>A write that was logged before its leader heard of the redefinition was checked against the
+ * old definition alone, and may commit at any time. So the switch also waits until each group's
+ * leader has committed all such writes, and its own new edition has read them.
  */
 public final class Redefiner {
   private static final Duration PERIOD = Duration.ofMillis(250);
@@ -55,7 +62,43 @@ public final class Redefiner {
       Function<Edition, CompletableFuture<Boolean>> count,
       InstantSource time) {}
 
-  record AskBuild(Edition edition) implements Question<Build> {}
+  /**
+   * What a server knows of an edition that is being built.
+   *
+   * @param position how far the edition has read a group's log
+   * @param cutoffs for groups that the server leads, the position after which every write has been
+   *     checked against the edition
+   */
+  public record Local(
+      Function<Edition, Build> build,
+      ToLongBiFunction<Edition, Integer> position,
+      Function<Edition, CompletableFuture<Map<Integer, Long>>> cutoffs) {
+
+    private Report report(Edition edition, Map<Integer, Long> cutoffs) {
+      List<Integer> checked =
+          cutoffs.entrySet().stream()
+              .filter(cutoff -> position.applyAsLong(edition, cutoff.getKey()) >= cutoff.getValue())
+              .map(Map.Entry::getKey)
+              .toList();
+      return new Report(build.apply(edition), checked);
+    }
+  }
+
+  record AskBuild(Edition edition) implements Question<Report> {}
+
+  /**
+   * Some servers' answer.
+   *
+   * @param checked the groups that can never hold a listing which the edition cannot read. Around a
+   *     change of leader, one may be named twice
+   */
+  record Report(Build build, List<Integer> checked) {
+    Report plus(Report other) {
+      return new Report(
+          build.plus(other.build),
+          Stream.concat(checked.stream(), other.checked.stream()).toList());
+    }
+  }
 
   /** One running redefinition. */
   private static final class Watch {
@@ -78,15 +121,18 @@ public final class Redefiner {
     this.parts = parts;
   }
 
-  /** {@code builds} says how far this server has got with an edition. */
-  public static void start(Parts parts, Function<Edition, Build> builds) {
+  public static void start(Parts parts, Local local) {
     parts
         .tree()
         .register(
             AskBuild.class,
             parts.loop(),
-            ask -> completedFuture(builds.apply(ask.edition())),
-            Build::plus);
+            ask ->
+                local
+                    .cutoffs
+                    .apply(ask.edition)
+                    .thenApplyAsync(cutoffs -> local.report(ask.edition, cutoffs), parts.loop()),
+            Report::plus);
     var redefiner = new Redefiner(parts);
     parts.loop().every(PERIOD, redefiner::tick);
   }
@@ -147,10 +193,11 @@ public final class Redefiner {
         .gather(new AskBuild(watch.edition), GATHER_TIMEOUT)
         .thenApplyAsync(
             gathered -> {
-              Build build = gathered.answer();
-              if (build == null) {
+              Report report = gathered.answer();
+              if (report == null) {
                 return false;
               }
+              Build build = report.build;
               watch.build = build;
               String failure = build.failure();
               if (failure != null) {
@@ -159,7 +206,10 @@ public final class Redefiner {
                     Redefinition.Outcome.FAILED,
                     failure.substring(0, Math.min(failure.length(), MOST_FAILURE_CHARS)));
               }
-              return failure == null && build.unready() == 0 && hasAllAnswers(gathered.missing());
+              return failure == null
+                  && build.unready() == 0
+                  && Set.copyOf(report.checked).size() == parts.maps().current().groups().size()
+                  && hasAllAnswers(gathered.missing());
             },
             parts.loop());
   }

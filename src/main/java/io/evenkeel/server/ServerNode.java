@@ -178,7 +178,10 @@ public final class ServerNode implements AutoCloseable {
             board,
             edition -> Publisher.count(edition, calls, node.address()),
             InstantSource.system()),
-        index::build);
+        new Redefiner.Local(
+            index::build,
+            index::position,
+            edition -> replication.cutoffs(edition.indexId(), edition.number())));
     placement.moveWith(replication);
     replication.failure().thenAccept(failure::complete);
     replication.start();

@@ -82,9 +82,13 @@ class EditionsOnAServerTest {
     begin();
     awaitBuild(build -> build.unready() == 0);
 
+    int group = IndexedServer.groupOf("late");
+    assertThat(server.indexes().position(NEXT, group)).isNotNegative();
+
     pay("late", "plenty");
 
     assertThat(awaitBuild(build -> build.failure() != null).failure()).contains("[late]");
+    assertThat(server.indexes().position(NEXT, group)).isEqualTo(ServerIndexes.NOT_READY);
     server.close();
     server.start();
     assertThat(awaitBuild(build -> build.failure() != null).unready()).isOne();

@@ -109,7 +109,7 @@ final class Rig {
   }
 
   void freezeMap(int server) {
-    requireNonNull(serverMaps.get(server)).freeze();
+    maps(server).freeze();
   }
 
   void cutBothWays(int one, int other) {
@@ -147,6 +147,10 @@ final class Rig {
 
   SimServer server(int server) {
     return requireNonNull(servers.get(server));
+  }
+
+  SimMaps maps(int server) {
+    return requireNonNull(serverMaps.get(server));
   }
 
   MemoryDisk disk(int server) {

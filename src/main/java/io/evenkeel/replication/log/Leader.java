@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,10 @@ public final class Leader implements Leading {
   private List<Link> needed = List.of();
   private long epochStart;
   private long epochNanos;
+
+  /** Every later entry is logged under the definitions that the map has now, or newer ones. */
+  private long cutoff;
+
   private long reassuredNanos;
 
   private boolean flushDue;
@@ -73,6 +78,7 @@ public final class Leader implements Leading {
     joins.beginEpoch();
     append(marks(), List.of(), null);
     epochStart = log.last().position();
+    cutoff = epochStart;
     epochNanos = host.now();
   }
 
@@ -86,6 +92,20 @@ public final class Leader implements Leading {
     wanted.forEach(
         replica -> links.computeIfAbsent(replica, _ -> new Link(member, replica, copies)));
     needed = peers.stream().map(peer -> requireNonNull(links.get(peer))).toList();
+  }
+
+  /** Notes that the host has just taken a map in which some index's definition is new. */
+  public void definitionsChanged() {
+    cutoff = log.last().position();
+  }
+
+  /**
+   * A position after which no write that was admitted under older definitions can ever be
+   * committed. There is none until that position is committed itself, because another leader could
+   * still bring a longer log from an earlier epoch.
+   */
+  public OptionalLong cutoff() {
+    return log.committed() >= cutoff ? OptionalLong.of(cutoff) : OptionalLong.empty();
   }
 
   public Moves moves() {

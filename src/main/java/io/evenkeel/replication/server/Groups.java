@@ -66,6 +66,13 @@ final class Groups {
     return held == null ? null : held.leader();
   }
 
+  /** Of the groups that this server leads, by group. */
+  Map<Integer, Leader> leaders() {
+    Map<Integer, Leader> leaders = new HashMap<>();
+    roles.forEach((group, held) -> leaders.compute(group, (_, _) -> held.leader()));
+    return leaders;
+  }
+
   void receive(GroupMessage message) {
     Roles held = roles.get(message.group());
     if (held != null) {
@@ -83,6 +90,9 @@ final class Groups {
     }
     host.map = map;
     mapChanged = true;
+    if (!map.indexes().equals(earlier.indexes())) {
+      leaders().values().forEach(Leader::definitionsChanged);
+    }
     for (Group group : map.groupsChangedSince(earlier)) {
       boolean stored = unopened.remove(group.id());
       if (!members.containsKey(group.id()) && (stored || group.involves(host.self.server()))) {

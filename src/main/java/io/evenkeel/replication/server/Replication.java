@@ -2,6 +2,7 @@ package io.evenkeel.replication.server;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.ClientMessage.AwaitSearchable;
 import io.evenkeel.replication.ClientMessage.ReadIds;
@@ -32,6 +33,7 @@ import io.evenkeel.store.Excerpt;
 import io.evenkeel.store.StoreException;
 import io.evenkeel.wire.Codec;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -99,6 +101,27 @@ public final class Replication implements ShareGuard, Mover {
   public CompletableFuture<Void> stop() {
     parts.loop().execute(this::halt);
     return stopped;
+  }
+
+  /**
+   * By group, a committed position after which every write is admitted under that version of the
+   * index's mapping or a later one. It names only groups that this server leads, and only once that
+   * is certain.
+   */
+  public CompletableFuture<Map<Integer, Long>> cutoffs(long indexId, int mappingVersion) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          Map<Integer, Long> cutoffs = new HashMap<>();
+          IndexInfo index = host.map.index(indexId);
+          if (index != null && index.mappingVersion() >= mappingVersion) {
+            groups
+                .leaders()
+                .forEach(
+                    (group, leader) -> leader.cutoff().ifPresent(at -> cutoffs.put(group, at)));
+          }
+          return cutoffs;
+        },
+        parts.loop());
   }
 
   @Override
