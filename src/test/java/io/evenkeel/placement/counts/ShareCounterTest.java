@@ -39,6 +39,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -174,6 +175,15 @@ class ShareCounterTest {
             .map(server -> world.boot(server.address()))
             .map(node -> new Tree(node.self(), maps, node.calls()))
             .toList();
+    trees.forEach(
+        tree ->
+            tree.register(
+                Questions.Count.class,
+                loop,
+                _ ->
+                    CompletableFuture.<Questions.Counted>failedFuture(
+                        new IllegalStateException("no counts here")),
+                (first, _) -> first));
     var desk = new Desk(loop, counter.ledger(), () -> counter.exact().isDone(), () -> {});
     var leading = new Answers.Leading(() -> 0, () -> 0, List::of);
     new Answers(self, loop, maps, new Loads(self), counter, desk, leading, _ -> {})
