@@ -22,7 +22,9 @@ Sharing leaked twice, and both showed only on a running cluster.
   indexes with hot words took a warm copy from 7.1 and 8.8 s to 4.2 and 5.3 s, on a machine whose load also fell.
 
 The gate of the time also let a second index's first load through: 60 of 567 healthy looks were over 1.3x, up to 1.96x, a few of them from the
-first leak. With that mended and the gate replaced by claims, the same workload had 0 of 199.
+first leak. With that mended and the gate replaced by claims, the same workload had 0 of 199 while no server was harmed. Under every kind of fault (seed 1803, commit
+`57c20f2`) it had 99 of 537, for up to 5.9 s. Nearly all began as health returned, after a copy had been loaded while a server was away. The ratio then stood still for
+seconds, so moves were not starting. The cause was not traced.
 
 ## The store
 
