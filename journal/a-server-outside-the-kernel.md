@@ -3,9 +3,14 @@
 A server's whole CPU per search was 81 to 93 µs in a cluster of 12 at its peak, and the kernel alone 45 to 51. The target for the
 whole is 33 µs, "at 30,000 a second in frames off a real socket", and nothing measured that.
 
-**Method.** `FrameBenchmark` ([commands](../docs/performance.md)) feeds one real server of 200,000 listings with frames of searches
+**Method.** `FrameBenchmark` feeds one real server of 200,000 listings with frames of searches
 that never recur, asks for three hits, reads a 48th of the ten that a page shows, with no cache, and keeps 20 writes a second going for
 each server. The parts are from async-profiler, on a shared 32-core VM at a load average of 55 to 65, so all are high by perhaps a third.
+
+```sh
+bin/evenkeel up --dir cluster --servers 2 && bin/evenkeel bench --listings 400000 --load-only
+java @conf/jvm/all.options -cp 'target/classes:target/test-classes:target/lib/*' io.evenkeel.bench.FrameBenchmark --dir cluster --port 9900
+```
 
 ## The profile, at 30,000 a second (8428694)
 

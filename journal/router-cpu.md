@@ -39,11 +39,44 @@ therefore cheaper than many idle ones.
 | No sampling of buffers for leaks | About 1 µs in the profile |
 
 The pause follows the requests in flight and not the rate. By rate it would also engage when the cluster answers quickly, and save
-more then, but a few clients that each wait for their answer would lose a third of their speed. Two I/O threads stay, because one would
-cap a router near 13,000 searches a second.
+more then, but a few clients that each wait for their answer would lose a third of their speed.
 
 Tried and dropped: the parallel collector (no gain), a young generation of 16 MiB to stay in cache (30 to 47 µs of collecting), Netty's
 pooled allocator and the JVM's default inlining (4% or less each, and more compiling).
+
+## A second pass (951a493)
+
+The figures in this table are from routers side by side on the same servers, at a load average of 60 to 125, where all costs are about doubled.
+
+| Change | Alone |
+|---|---|
+| Six I/O threads for two, so as to use 12 cores | 109 → 196 µs on those threads at 4,000 a second. Dropped. |
+| As few I/O threads as keep up, with connections moving between requests | 126 → 92 at 3,000 a second, the next row included |
+| A pause of up to 8 ms, not 4 | 87 → 82 at 5,000 a second |
+| A render thread that naps before it sleeps | 19.8 → 18.8 |
+| Reads by id on their own loop | Costs 3 µs, and halves the busiest loop's work: 42 → 23 and 22 |
+| Term counts by hash, a small first buffer, and no second costing of the plan | Not measured apart. They were 2.3, 2.5 and 2.4 µs of a profile of 212. |
+
+**A mistake: pacing each thread by its own requests.** On an idle machine, with TLS and three small servers, the whole process took
+201 µs a search at 10,000 a second where it had taken 162, with a p50 of 6 ms for 10. At 20,000 it took 124 for 129. A second thread had halved
+each one's requests in flight, and so its pause. The pause now follows the whole router's.
+After that, a search took 142 to 149 µs at 10,000 a second on the busy machine; the idle one was not measured again. The target of 120 is missed below 20,000 a second.
+No run went past that rate.
+
+### The collector
+
+A search allocates 34 kB, but a pause depends on what is in flight, about 1 MB, and on getting cores. With a goal of 20 ms, G1 on a busy machine shrank the
+young generation to 80 MB and paused 16 to 56 ms every 0.3 s.
+
+| At 4,000 a second | Median pause, ms | CPU |
+|---|--:|--:|
+| G1 with a goal for pauses | 14 to 20 | |
+| **G1 with a fixed young generation, and tenure after two collections** (94accec) | 8 to 13 | The same |
+| Serial, likewise | 10.5 | Not compared with G1; it collects the old generation in one long pause |
+| ZGC | 0.2 to 0.5 | 9 to 10% more, and no huge pages by default |
+| Generational Shenandoah | 0.9 | 12% more than Serial |
+
+ZGC is the next thing to try where the tail matters more than a router's CPU.
 
 ## Threads
 

@@ -28,8 +28,8 @@ import picocli.CommandLine.Option;
 /**
  * Measures one real server's whole CPU per search, as a member of a large cluster would feel it:
  * frames of searches that never recur come off its socket, it is asked for three hits of each and
- * to read its part of the hits that are shown, and writes go on. docs/performance.md has the
- * commands.
+ * to read its part of the hits that are shown, and writes go on.
+ * journal/a-server-outside-the-kernel.md has the commands.
  *
  * <p>Every answer must be complete and have its hits, and every hit that is read must match its
  * search. A sample goes in the same way to all servers, for a whole page, and is checked exactly.
