@@ -37,6 +37,9 @@ With each node held to two or four of the crowded cores and 3,000 a second, p99 
 measured on an idle machine. Beside the pages, what remains is probably the collector's copying of their listings. The floor is no pause at all, by a concurrent
 collector or by rendering a page as its rounds arrive; neither is in use. Beside the wildcards it is probably the servers' costly threads, which share the router's cores here.
 
+With ZGC on the router, later and at a load average of 35, p99 was 10 and 13 ms alone, 21 and 47 beside the pages, and 63 and 80 beside the wildcards.
+So on a quieter machine the wildcards cost 6x, and a concurrent collector alone does not meet the target for the pages.
+
 ## Overload
 
 Three servers of 100,000 listings on one core and a router on eight, on an otherwise idle AMD EPYC; one run, in steps of 8 s. A step at 1.3 times
