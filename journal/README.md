@@ -52,6 +52,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [A router under stress](router-under-stress.md), and [its one budget for memory](one-memory-budget.md)
 - [Plans and answers as bytes](packed-answers.md)
 - [One rule for lateness](lateness.md)
+- [Routing round slow machines](routing-round-slow-machines.md)
 - [Pacing frames](frame-pacing.md)
 - [Asking each server for few hits](few-hits-per-server.md)
 - [Hedging on and off](hedging.md)
@@ -73,6 +74,8 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Climbing to 2,000 servers](climbing-to-2000.md)
 - [The run on 2,000 servers](two-thousand-servers.md)
 - [Twelve and forty-eight machines](forty-eight-machines.md)
+- [A forecast for 2,000 servers](forecast.md)
+- [What the benchmark is made of](bench-corpus.md)
 
 ## Plumbing and tools
 

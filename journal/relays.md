@@ -48,6 +48,23 @@ and 164 they ran first. The one win for relays, at 800 a second, was the first t
   servers, and everything in its range waits for it twice.
 - **They bound connections**, which is why 2,000 servers use them. See [Connections](connections.md).
 
+## A duty of servers, or processes of their own
+
+`bea37a1` added `evenkeel relay`. Six ran on machines of their own, beside 45 servers of 200,000 listings. At 7,000 searches a second, two routers switched between the
+designs every 6 s. Figures are the median second's p99, in ms.
+
+| A relay is hedged at | Servers' duty | Own processes |
+|---|---|---|
+| The usual allowance (40 s each) | 152 | 138 |
+| Twice that (10 s each, before a machine was lost) | 157 | 124 |
+| Four times (likewise) | 136 | 113 |
+
+Asking directly gave about 87 at that rate. So processes cut the tail by a tenth to a fifth, for 13% more cores, which were under a fifth busy. We did not find each design's peak. We kept the duty, because at this size the gain
+about equals its cost, and it needs no machines or addresses to manage. At 2,000 servers, 45 relay machines would be 2% more cores and each duty six times as heavy, so that is where to try them again: see [the forecast](forecast.md).
+
+A relay process used about 45 µs a search for its 8 servers, network and TLS included, and the tunnel 20 more. The merge alone is 10 µs for 45 servers on a quiet core (`MergeBenchmark`).
+Most hedges of a relay were futile, since it was only waiting for a slow server. One that answers pings now gets three times the allowance.
+
 ## Two faults that only busy machines showed
 
 ### Work passed round for ever
