@@ -13,8 +13,8 @@ class HeadroomTest {
   private final Headroom headroom = new Headroom();
 
   @Test
-  void itFallsToItsFloorInTwoSecondsAndIsBackInEight() {
-    tick(2 * TICKS_A_SECOND, LATE);
+  void itFallsToItsFloorIn27TicksAndIsBackInEightSeconds() {
+    tick(27, LATE);
     assertThat(headroom.part()).isEqualTo(Headroom.LEAST);
 
     tick(8 * TICKS_A_SECOND, 100_000);
