@@ -22,6 +22,20 @@ opening it for writing deletes everything after the bad record, and a damaged st
 
 A coordinator's `map.log` had the same fault. There, a sound record after a bad one marks damage, and the file counts as empty.
 
+## Records that mislead RocksDB
+
+`verify` seed 1803 overwrote part of a manifest, and the server spun for ever at its start. RocksDB's reader (`db/log_reader.cc`) trusts a
+record's head before its checksum, in manifests and logs alike and in every recovery mode. On a type that belongs to recycled logs it
+reads the same head again without end. On zeros it skips the rest of the block in silence. Too great a length passes for the file's end.
+
+So `RocksLogFile` tests the checksums first. A bad record in the manifest, or in a log without `SYNCED`, is damage unless it is a last one
+that is cut short. In other logs only the replay can tell, so we give the bad record a type that RocksDB reports. Cutting the log there would
+destroy what may be the last copy, and a time limit cannot stop a native thread.
+
+`DamagedFilesTest` then found a loss that we had not guessed. A manifest cut short forgot the files into which the last opening had moved the
+log, and the store opened without those records. `SYNCED` now also holds the manifest's length at that opening. RocksDB does not read
+`OPTIONS` files when it opens a store, so damage there costs nothing.
+
 ## The scrub
 
 Comparing members needs them at one position. Waiting for a quiet moment never ends under load. A marker entry in the log

@@ -8,7 +8,6 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.zip.CRC32C;
 import org.rocksdb.RocksDBException;
 
 /**
@@ -40,14 +39,15 @@ final class BlobFile {
       require(read(in, HEADER_BYTES).equals(HEADER) && footerAt >= HEADER_BYTES, file, 0);
       for (long at = HEADER_BYTES; at < footerAt; ) {
         ByteBuffer head = read(in, RECORD_HEAD_BYTES);
-        require(checksum(head, 24) == head.getInt(24), file, at);
+        require(RocksChecksum.of(head, 0, 24) == head.getInt(24), file, at);
         long length = head.getLong(0) + head.getLong(8);
         require(length <= footerAt - at - RECORD_HEAD_BYTES, file, at);
-        require(checksum(read(in, (int) length), (int) length) == head.getInt(28), file, at);
+        ByteBuffer body = read(in, (int) length);
+        require(RocksChecksum.of(body, 0, body.limit()) == head.getInt(28), file, at);
         at += RECORD_HEAD_BYTES + length;
       }
       ByteBuffer footer = read(in, FOOTER_BYTES);
-      require(checksum(footer, 28) == footer.getInt(28), file, footerAt);
+      require(RocksChecksum.of(footer, 0, 28) == footer.getInt(28), file, footerAt);
     }
   }
 
@@ -56,13 +56,6 @@ final class BlobFile {
     byte[] bytes = new byte[length];
     var _ = in.readNBytes(bytes, 0, length);
     return ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN);
-  }
-
-  /** RocksDB stores a CRC rotated and offset, so that a CRC of bytes that hold one stays strong. */
-  private static int checksum(ByteBuffer bytes, int length) {
-    var crc = new CRC32C();
-    crc.update(bytes.slice(0, length));
-    return Integer.rotateRight((int) crc.getValue(), 15) + 0xa282ead8;
   }
 
   private static void require(boolean sound, Path file, long at) throws RocksDBException {

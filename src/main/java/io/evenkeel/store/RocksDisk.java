@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,13 +41,12 @@ public final class RocksDisk implements Disk {
   private RocksDisk(RocksFolder folder) throws IOException, RocksDBException {
     this.folder = folder;
     mark = new SyncMark(folder.path());
-    OptionalLong synced = mark.read();
-    settings = new RocksSettings(synced.isPresent());
+    settings = new RocksSettings(mark.read().isPresent());
     try {
-      folder.check(settings, synced);
+      folder.check(settings, mark);
       String path = folder.path().toString();
       db = RocksDB.open(settings.database(), path, settings.tables(), tables.handles());
-    } catch (RocksDBException e) {
+    } catch (IOException | RocksDBException e) {
       settings.close();
       mark.close();
       throw e;
@@ -57,6 +55,12 @@ public final class RocksDisk implements Disk {
     writer = new RocksWriter(db, tables, mark, janitor, this::failed);
     // Opening has synced all that it replayed. An empty write brings the mark up to that.
     writer.add(List::of, true, () -> {});
+    try {
+      folder.noteManifest(db, mark);
+    } catch (IOException | RocksDBException e) {
+      close();
+      throw e;
+    }
   }
 
   /**

@@ -17,13 +17,21 @@ import java.util.OptionalLong;
  * <p>RocksDB replays its log up to the first record that it cannot read, and cannot tell whether
  * that record was ever synced. This file can. It is written after each sync, so it is never ahead
  * of a sound log: a replay that stops at or past it met a torn tail, and one that stops short of it
- * met damage. Thread-safe.
+ * met damage.
+ *
+ * <p>It also holds where the manifest ended when the store was opened. Opening moves the old logs
+ * into files that only the manifest names, and the new log names no log before it, so nothing else
+ * would show that this end was lost. Thread-safe.
  */
 final class SyncMark implements AutoCloseable {
   static final String NAME = "SYNCED";
 
-  /** The number, and then its complement as a check. */
+  /** A number, and then its complement as a check. */
   private static final int BYTES = 2 * Long.BYTES;
+
+  private static final int SEQUENCE_AT = 0;
+  private static final int MANIFEST_AT = BYTES;
+  private static final int MANIFEST_LENGTH_AT = 2 * BYTES;
 
   private final FileChannel file;
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(BYTES);
@@ -47,15 +55,36 @@ final class SyncMark implements AutoCloseable {
   }
 
   /** Empty in a new store, in one from release 0.1.0, and if the file itself is damaged. */
-  synchronized OptionalLong read() throws IOException {
+  OptionalLong read() throws IOException {
+    return readAt(SEQUENCE_AT);
+  }
+
+  /** How many bytes of the manifest with that number are known to be synced. */
+  long manifestLength(long number) throws IOException {
+    return readAt(MANIFEST_AT).equals(OptionalLong.of(number))
+        ? readAt(MANIFEST_LENGTH_AT).orElse(0)
+        : 0;
+  }
+
+  private synchronized OptionalLong readAt(int at) throws IOException {
     boolean sound =
-        file.read(buffer.clear(), 0) == BYTES && buffer.getLong(0) == ~buffer.getLong(8);
+        file.read(buffer.clear(), at) == BYTES && buffer.getLong(0) == ~buffer.getLong(8);
     return sound ? OptionalLong.of(buffer.getLong(0)) : OptionalLong.empty();
   }
 
   /** Notes that every write up to that one is synced. The note outlives a killed process. */
-  synchronized void write(long sequence) throws IOException {
-    file.write(buffer.clear().putLong(sequence).putLong(~sequence).flip(), 0);
+  void write(long sequence) throws IOException {
+    writeAt(SEQUENCE_AT, sequence);
+  }
+
+  /** The length goes first: the manifest with the old number is no longer asked about. */
+  void writeManifest(long number, long length) throws IOException {
+    writeAt(MANIFEST_LENGTH_AT, length);
+    writeAt(MANIFEST_AT, number);
+  }
+
+  private synchronized void writeAt(int at, long number) throws IOException {
+    file.write(buffer.clear().putLong(number).putLong(~number).flip(), at);
     unforced = true;
   }
 
