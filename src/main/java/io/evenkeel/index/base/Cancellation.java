@@ -12,7 +12,7 @@ public final class Cancellation {
   }
 
   /** The fold calls this after each short step of work. */
-  void check() {
+  public void check() {
     if (cancelled) {
       throw new CancellationException();
     }

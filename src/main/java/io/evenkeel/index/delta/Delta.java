@@ -40,6 +40,7 @@ public final class Delta {
   private long[] rows = {};
   private int size;
   private long bytes;
+  private long roomBytes;
 
   /** Puts a listing, which must not be a tombstone, in the next slot. */
   public void add(int group, Listing listing, AnalysedListing values) {
@@ -99,6 +100,7 @@ public final class Delta {
   public Delta nextAsLarge() {
     var next = new Delta();
     terms.forEach((name, field) -> next.rooms.put(name, field.room()));
+    next.roomBytes = bytes;
     return next;
   }
 
@@ -113,6 +115,11 @@ public final class Delta {
 
   long bytes() {
     return bytes;
+  }
+
+  /** About how much of the heap it takes, with the room that it has yet to fill. */
+  public long heapBytes() {
+    return size == 0 ? 0 : Math.max(bytes, roomBytes);
   }
 
   /** Whether some slot has the id, whose hash is given. */

@@ -1,5 +1,7 @@
 package io.evenkeel.index.shelf;
 
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import io.evenkeel.index.base.Cancellation;
 import io.evenkeel.index.base.Fold;
 import io.evenkeel.index.base.Seating;
@@ -26,6 +28,12 @@ final class FoldJob {
   private static final Executor URGENT =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("fold-urgent").daemon().factory());
 
+  /** The folds of all indexes together may need as much of the heap as two of the largest. */
+  private static final Semaphore HEAP_BYTES = new Semaphore((int) (2 * FoldPolicy.MOST_HEAP_BYTES));
+
+  /** What any fold needs for its buffers. */
+  private static final long LEAST_HEAP_BYTES = 16 << 20;
+
   private static final Counter LISTINGS =
       Counter.builder()
           .name("evenkeel_index_folded_listings_total")
@@ -50,12 +58,25 @@ final class FoldJob {
         .execute(
             () -> {
               try {
-                result.complete(Fold.write(this.sources, file, cancellation));
-              } catch (IOException | RuntimeException | InternalError e) {
+                result.complete(write(file));
+              } catch (IOException | InterruptedException | RuntimeException | InternalError e) {
                 result.completeExceptionally(e);
               }
               whenDone.run();
             });
+  }
+
+  private Fold write(Path file) throws IOException, InterruptedException {
+    long needed = sources.stream().mapToLong(FoldPolicy::heapToFold).sum();
+    int bytes = (int) Math.clamp(needed, LEAST_HEAP_BYTES, FoldPolicy.MOST_HEAP_BYTES);
+    while (!HEAP_BYTES.tryAcquire(bytes, 100, TimeUnit.MILLISECONDS)) {
+      cancellation.check();
+    }
+    try {
+      return Fold.write(sources, file, cancellation);
+    } finally {
+      HEAP_BYTES.release(bytes);
+    }
   }
 
   boolean reads(Segment segment) {

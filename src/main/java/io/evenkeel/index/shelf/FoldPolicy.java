@@ -35,7 +35,7 @@ public record FoldPolicy(int deltaListings, double calmRatio) {
   private static final double CALM_RATE = 100;
 
   /** A fold holds one field's distinct terms, or all its numbers, on the heap. */
-  private static final long MOST_HEAP_BYTES = 128 << 20;
+  static final long MOST_HEAP_BYTES = 128 << 20;
 
   private static final int HEAP_BYTES_PER_VALUE = 32;
 
@@ -95,11 +95,11 @@ public record FoldPolicy(int deltaListings, double calmRatio) {
   }
 
   /** Segments share most of their terms, so for several this is far more than it comes to. */
-  private static long heapToFold(LiveSegment live) {
+  static long heapToFold(LiveSegment live) {
     return heapToFold(live.segment());
   }
 
-  private static long heapToFold(Segment segment) {
+  static long heapToFold(Segment segment) {
     long most = 0;
     for (TermField field : segment.termFields().values()) {
       most = Math.max(most, (long) HEAP_BYTES_PER_VALUE * field.size() + field.termBytes());

@@ -1,5 +1,6 @@
 package io.evenkeel.index.shelf;
 
+import java.util.function.BooleanSupplier;
 import io.evenkeel.index.base.Base;
 import io.evenkeel.index.delta.Delta;
 import io.evenkeel.index.segment.LiveSegment;
@@ -53,6 +54,8 @@ public final class Shelf implements AutoCloseable {
 
   private final List<FoldJob> folds = new ArrayList<>();
   private final Postings.Buffer buffer = new Postings.Buffer();
+  private final DeltaRoom.Part room;
+  private long sealedBytes;
   private Delta delta = new Delta();
   private Held open = new Held(LiveSegment.of(delta.view()));
   private long openSinceNanos;
@@ -70,6 +73,11 @@ public final class Shelf implements AutoCloseable {
    * @param wake is run, on any thread, when {@link #maintain} has something to do
    */
   public Shelf(Path path, FoldPolicy policy, Runnable wake, long nowNanos) throws IOException {
+    this(path, policy, wake, nowNanos, DeltaRoom.OF_HEAP);
+  }
+
+  Shelf(Path path, FoldPolicy policy, Runnable wake, long nowNanos, DeltaRoom shared) throws IOException {
+    room = shared.new Part();
     this.policy = policy;
     this.wake = wake;
     folder = new BaseFolder(path);
@@ -145,15 +153,23 @@ public final class Shelf implements AutoCloseable {
       throws IOException {
     delta.add(group, listing, values);
     changesSinceRate++;
-    if (delta.fullness() >= 1) {
-      while (isBehind()) {
-        startFolds();
-        if (!folds.isEmpty()) {
-          finish(folds.getLast());
-        }
-      }
-      seal(nowNanos);
+    room.hold(sealedBytes + delta.heapBytes());
+    if (room.isTooLarge()) {
+      foldUntil(() -> !room.isTooLarge() || sealedBytes == 0);
+    }
+    if (delta.fullness() >= 1 || room.isTooLarge()) {
+      foldUntil(() -> !isBehind());
+      seal(true, nowNanos);
       maintain(nowNanos);
+    }
+  }
+
+  private void foldUntil(BooleanSupplier enough) throws IOException {
+    while (!enough.getAsBoolean()) {
+      startFolds();
+      if (!folds.isEmpty()) {
+        finish(folds.getLast());
+      }
     }
   }
 
@@ -194,21 +210,27 @@ public final class Shelf implements AutoCloseable {
     for (FoldJob fold : done) {
       finish(fold);
     }
-    if ((delta.size() >= policy.deltaListings() || delta.isRoomy())
+    if ((delta.size() >= policy.deltaListings() || delta.isRoomy() || room.isTooLarge())
         && changesPerSecond < POURING_RATE
         && nowNanos - openSinceNanos >= LEAST_DELTA_NANOS
         && sealedDeltas().isEmpty()) {
-      seal(nowNanos);
+      seal(false, nowNanos);
     }
     return startFolds() || !done.isEmpty();
   }
 
-  private void seal(long nowNanos) {
-    pouring = delta.fullness() >= 1;
+  private void seal(boolean full, long nowNanos) {
+    pouring = full;
     sealed.add(open());
     delta = delta.fullness() >= 1 ? delta.nextAsLarge() : new Delta();
     open = new Held(LiveSegment.of(delta.view()));
     openSinceNanos = nowNanos;
+    weighDeltas();
+  }
+
+  private void weighDeltas() {
+    sealedBytes = sealedDeltas().stream().mapToLong(held -> held.segment().bytes()).sum();
+    room.hold(sealedBytes + delta.heapBytes());
   }
 
   private List<Held> sealedDeltas() {
@@ -266,6 +288,7 @@ public final class Shelf implements AutoCloseable {
 
   private void drop(Held live) {
     sealed.remove(live);
+    weighDeltas();
     baseChanges++;
     if (live.segment() instanceof Base base) {
       BaseFolder.discard(base);
@@ -284,5 +307,6 @@ public final class Shelf implements AutoCloseable {
     folds.clear();
     sealed.forEach(live -> live.segment().release());
     sealed.clear();
+    room.hold(0);
   }
 }

@@ -1,0 +1,35 @@
+package io.evenkeel.index.shelf;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The part of the heap that the deltas of all indexes share. While they fit, any shelf may take as
+ * much as it likes. Once they do not, those that hold more than an equal part must fold. Thread-safe.
+ */
+final class DeltaRoom {
+  static final DeltaRoom OF_HEAP = new DeltaRoom(Runtime.getRuntime().maxMemory() * 3 / 8);
+
+  private final long mostBytes;
+  private final AtomicLong heldBytes = new AtomicLong();
+  private final AtomicInteger holders = new AtomicInteger();
+
+  DeltaRoom(long mostBytes) {
+    this.mostBytes = mostBytes;
+  }
+
+  /** What one shelf holds. Confined to that shelf's thread. */
+  final class Part {
+    private long bytes;
+
+    void hold(long now) {
+      heldBytes.addAndGet(now - bytes);
+      holders.addAndGet(Long.signum(now) - Long.signum(bytes));
+      bytes = now;
+    }
+
+    boolean isTooLarge() {
+      return heldBytes.get() > mostBytes && bytes * holders.get() > mostBytes;
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package io.evenkeel.index.shelf;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.index.segment.LiveSegment;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.Owner;
+import io.evenkeel.wire.Hashes;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DeltaRoomTest {
+  private static final long ROOM_BYTES = 400_000;
+  private static final Schema SCHEMA =
+      Schema.parse(
+          Schema.define(
+              "{\"mappings\": {\"properties\": {\"title\": {\"type\": \"text\"}}}}".getBytes(UTF_8)));
+
+  private final DeltaRoom room = new DeltaRoom(ROOM_BYTES);
+  private final List<Shelf> shelves = new ArrayList<>();
+  @TempDir Path folder;
+
+  @AfterEach
+  void close() {
+    shelves.forEach(Shelf::close);
+  }
+
+  @Test
+  void manyShelvesThatAreLoadedAtOnceKeepToOneRoomAndLoseNothing() throws IOException {
+    for (int i = 0; i < 10; i++) {
+      open();
+    }
+    for (int number = 0; number < 1500; number++) {
+      for (Shelf shelf : shelves) {
+        add(shelf, number);
+      }
+      assertThat(deltaBytes()).isLessThan(2 * ROOM_BYTES);
+    }
+    for (Shelf shelf : shelves) {
+      assertThat(shelf.segments().stream().mapToInt(LiveSegment::liveCount).sum()).isEqualTo(1500);
+    }
+  }
+
+  @Test
+  void aSmallShelfIsNotFoldedForTheSakeOfALargeOne() throws IOException {
+    Shelf small = open();
+    Shelf large = open();
+    for (int number = 0; number < 4000; number++) {
+      add(large, number);
+      if (number % 100 == 0) {
+        add(small, number);
+      }
+    }
+    assertThat(large.segments()).hasSizeGreaterThan(1);
+    assertThat(small.segments()).hasSize(1);
+  }
+
+  private Shelf open() throws IOException {
+    Path path = folder.resolve("shelf" + shelves.size());
+    shelves.add(new Shelf(path, FoldPolicy.of(true, 0), () -> {}, 0, room));
+    return shelves.getLast();
+  }
+
+  private static void add(Shelf shelf, int number) throws IOException {
+    String id = "id" + number;
+    byte[] source = ("{\"title\": \"nurse a%d b%<d c%<d\"}".formatted(number)).getBytes(UTF_8);
+    var listing = new Listing(1, Hashes.of(id), id, source, 1, false, number, 1, 1, Owner.of(0));
+    shelf.add(0, listing, SCHEMA.analyse(source, Integer.MAX_VALUE), 0);
+  }
+
+  private long deltaBytes() {
+    return shelves.stream().flatMap(Shelf::deltas).mapToLong(live -> live.segment().bytes()).sum();
+  }
+}
