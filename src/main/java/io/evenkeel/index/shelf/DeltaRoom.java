@@ -5,7 +5,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The part of the heap that the deltas of all indexes share. While they fit, any shelf may take as
- * much as it likes. Once they do not, those that hold more than an equal part must fold. Thread-safe.
+ * much as it likes. Once they do not, those that hold more than an equal part must fold.
+ * Thread-safe.
  */
 final class DeltaRoom {
   static final DeltaRoom OF_HEAP = new DeltaRoom(Runtime.getRuntime().maxMemory() * 3 / 8);

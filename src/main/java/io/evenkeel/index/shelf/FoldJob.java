@@ -1,7 +1,5 @@
 package io.evenkeel.index.shelf;
 
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import io.evenkeel.index.base.Cancellation;
 import io.evenkeel.index.base.Fold;
 import io.evenkeel.index.base.Seating;
@@ -16,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** A fold on a thread of its own. Its sources go on being searched, and losing listings. */

@@ -1,6 +1,5 @@
 package io.evenkeel.index.shelf;
 
-import java.util.function.BooleanSupplier;
 import io.evenkeel.index.base.Base;
 import io.evenkeel.index.delta.Delta;
 import io.evenkeel.index.segment.LiveSegment;
@@ -16,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -76,7 +76,8 @@ public final class Shelf implements AutoCloseable {
     this(path, policy, wake, nowNanos, DeltaRoom.OF_HEAP);
   }
 
-  Shelf(Path path, FoldPolicy policy, Runnable wake, long nowNanos, DeltaRoom shared) throws IOException {
+  Shelf(Path path, FoldPolicy policy, Runnable wake, long nowNanos, DeltaRoom shared)
+      throws IOException {
     room = shared.new Part();
     this.policy = policy;
     this.wake = wake;

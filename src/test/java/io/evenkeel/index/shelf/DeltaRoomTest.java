@@ -21,7 +21,8 @@ class DeltaRoomTest {
   private static final Schema SCHEMA =
       Schema.parse(
           Schema.define(
-              "{\"mappings\": {\"properties\": {\"title\": {\"type\": \"text\"}}}}".getBytes(UTF_8)));
+              "{\"mappings\": {\"properties\": {\"title\": {\"type\": \"text\"}}}}"
+                  .getBytes(UTF_8)));
 
   private final DeltaRoom room = new DeltaRoom(ROOM_BYTES);
   private final List<Shelf> shelves = new ArrayList<>();

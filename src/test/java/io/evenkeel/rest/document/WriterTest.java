@@ -77,7 +77,12 @@ class WriterTest {
   private List<Integer> apply(List<Action> actions) {
     var index = new IndexInfo(1, "jobs", Schema.define(new byte[0]), 1, 0);
     var map = new ClusterMap(1, List.of(), List.of(), List.of(index), List.of());
-    var coordination = new Coordination(null, fake(MapSource.class, (_, _, _) -> map), null, null);
+    MapSource maps =
+        fake(
+            MapSource.class,
+            (_, method, _) ->
+                method.getName().equals("newestHeard") ? (Object) map.version() : map);
+    var coordination = new Coordination(null, maps, null, null);
     DocumentClient documents =
         fake(
             DocumentClient.class,
