@@ -8,8 +8,13 @@ import io.evenkeel.verify.history.Event.Health;
 final class BalanceCheck {
   private static final long LONGEST_SPELL_MICROS = 15_000_000;
 
+  /** A copy that was made while a server was away has nothing on that server when it returns. */
+  private static final long COPY_AFTER_RETURN_MICROS = 3_000_000;
+
   private final Spell spell = new Spell();
   private final Findings findings;
+  private boolean wasHealthy = true;
+  private long copiesDueAt = Long.MIN_VALUE;
 
   BalanceCheck(Findings findings) {
     this.findings = findings;
@@ -17,8 +22,13 @@ final class BalanceCheck {
 
   void check(Health look) {
     long micros = spell.extend(look);
+    if (look.healthy() && !wasHealthy) {
+      copiesDueAt = look.time() + COPY_AFTER_RETURN_MICROS;
+    }
+    wasHealthy = look.healthy();
     if (look.healthy()) {
-      findings.check(Promise.BALANCED, micros < 0, look.time(), look::toString);
+      boolean copiesKept = look.ofCopies() <= Health.PROMISED_RATIO || look.time() < copiesDueAt;
+      findings.check(Promise.BALANCED, micros < 0 && copiesKept, look.time(), look::toString);
       findings.check(Promise.LEVELLED, micros <= LONGEST_SPELL_MICROS, look.time(), look::toString);
     }
   }

@@ -169,6 +169,8 @@ public sealed interface Event {
    * @param ratio as reported
    * @param counted the same word's ratio in the servers' real indexes, or 0 if it was not counted
    * @param from32 the worst ratio of all words with a mean of 32, be they tracked yet or not
+   * @param ofCopies the worst ratio in the indexes that are being copied over and over, which the
+   *     other figures leave out
    */
   record Health(
       long time,
@@ -177,7 +179,8 @@ public sealed interface Event {
       double ratio,
       double counted,
       double from32,
-      long moved)
+      long moved,
+      double ofCopies)
       implements Event {
     public static final double PROMISED_RATIO = 1.3;
 

@@ -52,7 +52,8 @@ class SoundnessTest {
     balance.withArray("/words").addObject().put("word", "first");
     balance.withArray("/words").addObject().put("word", "second");
 
-    assertThat(Soundness.worstLevelable(balance, status).path("word").asText()).isEqualTo("second");
+    assertThat(Soundness.worstLevelable(balance, status, _ -> true).path("word").asText())
+        .isEqualTo("second");
   }
 
   private static ObjectNode status(String state, boolean filling, int wholeGroups) {

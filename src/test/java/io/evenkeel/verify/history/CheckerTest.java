@@ -268,20 +268,38 @@ class CheckerTest {
   @Test
   void balanceIsJudgedWheneverTheClusterIsHealthy() {
     assertThat(
-            broken(new Health(0, true, "a", 1.3, 1.3, 0, 0), new Health(1, false, "a", 2, 0, 0, 0)))
+            broken(
+                new Health(0, true, "a", 1.3, 1.3, 0, 0, 0),
+                new Health(1, false, "a", 2, 0, 0, 0, 0)))
         .isEmpty();
-    assertThat(broken(new Health(0, true, "a", 1.31, 0, 0, 0))).containsExactly(Promise.BALANCED);
-    assertThat(broken(new Health(0, true, "a", 1.1, 0, 1.31, 0))).containsExactly(Promise.BALANCED);
-    assertThat(broken(new Health(0, true, "a", 1.1, 1.31, 0, 0))).containsExactly(Promise.BALANCED);
+    assertThat(broken(new Health(0, true, "a", 1.31, 0, 0, 0, 0)))
+        .containsExactly(Promise.BALANCED);
+    assertThat(broken(new Health(0, true, "a", 1.1, 0, 1.31, 0, 0)))
+        .containsExactly(Promise.BALANCED);
+    assertThat(broken(new Health(0, true, "a", 1.1, 1.31, 0, 0, 0)))
+        .containsExactly(Promise.BALANCED);
+  }
+
+  @Test
+  void onlyACopyHasTimeToBeLevelledAndOnlyJustAfterAReturn() {
+    var away = new Health(0, false, "a", 1.1, 0, 0, 0, 2);
+    var back = new Health(1, true, "a", 1.1, 0, 0, 0, 2);
+
+    assertThat(broken(away, back)).isEmpty();
+    assertThat(broken(back)).containsExactly(Promise.BALANCED);
+    assertThat(broken(away, back, new Health(3_000_001, true, "a", 1.1, 0, 0, 0, 1.31)))
+        .containsExactly(Promise.BALANCED);
+    assertThat(broken(away, new Health(1, true, "a", 1.31, 0, 0, 0, 0)))
+        .containsExactly(Promise.BALANCED);
   }
 
   @Test
   void anExcessThatOutlastsFifteenHealthySecondsIsCaught() {
-    var first = new Health(0, true, "a", 1.4, 0, 0, 0);
-    var late = new Health(15_000_001, true, "b", 1.4, 0, 0, 0);
+    var first = new Health(0, true, "a", 1.4, 0, 0, 0, 0);
+    var late = new Health(15_000_001, true, "b", 1.4, 0, 0, 0, 0);
 
     assertThat(broken(first, late)).containsExactly(Promise.BALANCED, Promise.LEVELLED);
-    assertThat(broken(first, new Health(1, true, "a", 1.2, 0, 0, 0), late))
+    assertThat(broken(first, new Health(1, true, "a", 1.2, 0, 0, 0, 0), late))
         .containsExactly(Promise.BALANCED);
   }
 
