@@ -225,7 +225,7 @@ public final class MoveDriver {
             : group.plan(map, candidates, started.settledGeneration(id), started.headroom(id));
     if (!moves.isEmpty()) {
       moving.add(id);
-      List<Ticket> asked = moves.stream().map(this::ticket).toList();
+      List<Ticket> asked = moves.stream().map(move -> ticket(move, map, id)).toList();
       var _ =
           tools
               .tickets()
@@ -242,17 +242,24 @@ public final class MoveDriver {
     }
   }
 
-  /** A move needs room only on its target, because it changes no mean. */
-  private Ticket ticket(Planned<Known> move) {
+  /**
+   * A move needs room only on its target, because it changes no mean. A filling server is asked
+   * even while writes claim nothing: all its leaders pour listings into it at once, and one that
+   * has just moved cannot move back for some seconds. Only a leaving server's listings must go
+   * regardless.
+   */
+  private Ticket ticket(Planned<Known> move, ClusterMap map, int group) {
     Known listing = move.listing();
+    boolean claims =
+        tools.loads().binds(move.target())
+            || (map.server(move.target()).filling()
+                && !map.group(group).leavingOwners().contains(listing.owner()));
     return tools
         .tickets()
         .issue(
             new Subject(
                 listing.id().indexId(), Hashes.of(listing.id().id()), listing.seqNo(), true),
-            tools.loads().binds(move.target())
-                ? Map.of(move.target(), Claim.gaining(listing.words()))
-                : Map.of());
+            claims ? Map.of(move.target(), Claim.gaining(listing.words())) : Map.of());
   }
 
   private static List<Move> granted(

@@ -71,7 +71,7 @@ class DeltaRoomTest {
 
   private static void add(Shelf shelf, int number) throws IOException {
     String id = "id" + number;
-    byte[] source = ("{\"title\": \"nurse a%d b%<d c%<d\"}".formatted(number)).getBytes(UTF_8);
+    byte[] source = "{\"title\": \"nurse a%d b%<d c%<d\"}".formatted(number).getBytes(UTF_8);
     var listing = new Listing(1, Hashes.of(id), id, source, 1, false, number, 1, 1, Owner.of(0));
     shelf.add(0, listing, SCHEMA.analyse(source, Integer.MAX_VALUE), 0);
   }
