@@ -86,10 +86,13 @@ class RedefinitionIT {
     cluster.local().up();
     send("POST", "/jobs/_refresh", "");
     assertThat(count("title:rn")).isEqualTo(LISTINGS + added);
-    JsonNode scores = send("GET", "/jobs/_search?q=title:rn&size=1", "").at("/hits/max_score");
-    assertThat(scores)
+    // In one search, because the root's return may change the statistics between two.
+    JsonNode hits =
+        send("GET", "/jobs/_search?q=(%2Btitle:rn+%2B_id:0)+(%2Btitle:nurse+%2B_id:1)", "").at("/hits/hits");
+    assertThat(hits).hasSize(2);
+    assertThat(hits.at("/0/_score"))
         .as("the new word weighs as its synonym does")
-        .isEqualTo(send("GET", "/jobs/_search?q=title:nurse&size=1", "").at("/hits/max_score"));
+        .isEqualTo(hits.at("/1/_score"));
   }
 
   /** Adds listings, and returns how many. A write that meets the killed server is sent again. */
