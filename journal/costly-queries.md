@@ -197,3 +197,89 @@ OpenSearch missed listings in over a tenth of the searches with three letters an
 
 Some kinds cost more than in OpenSearch on the large index. Slop and phrase prefixes read the text of every listing that has the words,
 because postings have no positions. `wildcard` and `case_insensitive` ask Lucene about each listing in turn. The others have not been profiled.
+
+## Beside 0.1.0 too
+
+The same method, with release 0.1.0 as a third engine, seeds 978 and 979, and all three on four cores. Each cell is CPU ms for
+**today's / 0.1.0 / OpenSearch**. The small index ran at 17667b52. The large one ran at 91f399b, and the eight rows that were slowest again after the last two changes below.
+
+| Search | 15,000 | 120,000 |
+|---|--:|--:|
+| match_all | 1.5 / 1.3 / 1.3 | 1.4 / 1.5 / 1.6 |
+| match | 1.9 / 2.0 / 2.9 | 3.5 / 2.6 / 5.4 |
+| match, minimum_should_match | 2.0 / 1.7 / 3.7 | 3.7 / 2.5 / 7.0 |
+| multi_match | 1.7 / 2.0 / 4.1 | 1.6 / 1.9 / 8.9 |
+| cross_fields | 1.9 / 2.2 / 3.6 | 2.6 / 2.1 / 6.1 |
+| match_phrase | 2.2 / 4.4 / 4.8 | 4.1 / 10.8 / 16.3 |
+| match_phrase, slop | 4.7 / 7.4 / 5.7 | 20.6 / 21.7 / 17.0 |
+| match_phrase_prefix, 3 letters | 7.3 / 9.1 / 8.4 | 33.6 / 37.2 / 40.0 |
+| match_phrase_prefix, 1 letter | 7.8 / 38.4 / 11.6 | 38.2 / 194.7 / 49.2 |
+| match_bool_prefix | 2.3 / 2.5 / 4.2 | 5.0 / 4.0 / 10.5 |
+| simple_query_string | 2.9 / 5.6 / 5.6 | 4.4 / 11.5 / 17.3 |
+| query_string | 2.1 / 2.5 / 4.2 | 2.2 / 3.0 / 10.1 |
+| prefix | 1.6 / 2.3 / 3.6 | 1.6 / 2.3 / 8.6 |
+| wildcard | 2.6 / 3.6 / 3.7 | 2.3 / 4.7 / 8.1 |
+| fuzzy, two words in two fields | 19.6 / 27.4 / 29.4 | 36.0 / 53.3 / 40.8 |
+| term | 1.5 / 1.8 / 1.8 | 1.4 / 2.5 / 2.5 |
+| terms | 1.6 / 2.5 / 3.0 | 1.2 / 2.1 / 3.9 |
+| ids | 1.7 / 1.9 / 2.5 | 2.0 / 1.8 / 2.7 |
+| exists | 1.3 / 1.1 / 1.6 | 1.5 / 2.0 / 1.5 |
+| range | 1.4 / 1.9 / 1.9 | 1.2 / 2.4 / 2.4 |
+| range, date maths | 1.3 / 1.4 / 2.2 | 1.3 / 1.7 / 1.7 |
+| geo_distance | 1.4 / 1.6 / 3.7 | 1.2 / 1.4 / 4.9 |
+| geo_bounding_box | 1.3 / 1.7 / 2.2 | 2.4 / 2.8 / 3.1 |
+| bool | 1.5 / 1.6 / 3.0 | 2.3 / 2.5 / 4.6 |
+| function_score | 2.3 / 6.6 / 4.3 | 6.1 / 20.7 / 13.4 |
+| sort by date | 1.6 / 2.1 / 3.2 | 1.3 / 1.4 / 5.3 |
+| sort by keyword | 1.9 / 4.2 / 4.0 | 2.0 / 7.9 / 4.2 |
+| sort by distance | 2.6 / 2.0 / 2.5 | 3.6 / 2.5 / 7.4 |
+| search_after | 1.2 / 1.1 / 2.9 | 1.8 / 1.8 / 5.2 |
+| from 990 | 3.3 / 2.7 / 4.7 | 6.5 / 6.6 / 5.5 |
+| size 100 | 4.5 / 4.0 / 10.9 | 7.5 / 7.2 / 13.5 |
+| `_source` filter | 2.6 / 2.6 / 3.0 | 3.3 / 2.5 / 5.6 |
+| highlight | 3.3 / 10.5 / 12.5 | 4.5 / 9.8 / 12.8 |
+| post_filter | 1.5 / 1.6 / 3.1 | 2.6 / 3.0 / 6.5 |
+| terms agg, few values | 0.7 / 1.3 / 1.9 | 0.9 / 1.4 / 3.7 |
+| terms agg, many values | 1.2 / 1.6 / 3.5 | 1.0 / 1.7 / 6.0 |
+| terms agg, on a number | 1.5 / 3.8 / 2.8 | 2.7 / 9.2 / 7.8 |
+| terms agg, no query | 0.9 / 1.0 / 2.8 | 0.7 / 1.1 / 4.0 |
+| terms agg with avg | 1.6 / 1.8 / 3.3 | 2.4 / 4.3 / 8.1 |
+| range agg | 1.0 / 1.3 / 2.6 | 0.8 / 1.0 / 6.1 |
+| date_range agg | 1.4 / 1.6 / 2.6 | 0.6 / 0.9 / 4.2 |
+| filters agg | 1.4 / 1.5 / 3.0 | 0.5 / 0.5 / 7.1 |
+| stats agg | 1.1 / 1.3 / 2.0 | 2.2 / 3.3 / 6.1 |
+| terms agg, missing and exclude | 1.9 / - / 3.9 | 1.7 / - / 9.5 |
+| terms agg, min_doc_count 0 | 1.1 / - / 1.4 | 0.6 / - / 3.0 |
+| global agg | 1.0 / - / 1.9 | 0.5 / - / 3.2 |
+| histogram | 1.4 / - / 2.1 | 3.1 / - / 7.3 |
+| date_histogram | 1.9 / - / 2.9 | 5.1 / - / 7.3 |
+| cardinality | 1.8 / - / 4.5 | 2.0 / - / 10.3 |
+| top_hits | 3.6 / - / 10.6 | 6.6 / - / 19.6 |
+| collapse | 3.8 / - / 4.5 | 4.2 / - / 7.5 |
+| collapse, inner_hits | 5.2 / - / 19.7 | 7.4 / - / 27.9 |
+| min_score | 2.1 / - / 3.5 | 2.5 / - / 6.0 |
+| field_value_factor | 2.5 / - / 4.7 | 6.5 / - / 12.6 |
+| `_name` | 3.8 / - / 3.6 | 4.2 / - / 6.5 |
+| case_insensitive | 2.9 / - / 3.5 | 2.7 / - / 2.8 |
+| sort by two distances | 4.5 / - / 6.7 | 5.3 / - / 18.7 |
+
+Four changes led to this. Each figure is today's time over OpenSearch's on the large index, before and after.
+
+| Change | Search | Before | After |
+|---|---|---|---|
+| When all scores tie, hits come from bitmaps of the first tie-breaks. Every match's tie-break used to be read. | Date maths; `match_all` | 1.9; 1.2 | 0.7; 0.9 |
+| `function_score` has a ceiling, from the field's least and greatest values | Decay; `field_value_factor` | 1.1; 1.1 | 0.5; 0.5 |
+| A keyword sort reads its column in batches, and a guess that held spares the second pass | Sort by keyword | 1.2 | 0.5 |
+| Lucene only lists a pattern's terms, and the kernel joins their bitmaps | `wildcard` | 1.2 | 0.3 |
+
+Letting Lucene's iterator and the candidates skip to each other was tried first for `wildcard`, and left it at 1.15. The time was in Lucene's
+own union of the postings, one listing at a time.
+
+What is still slower:
+
+- **Than OpenSearch**, by 1.2x at most: slop, `from` 990 and `case_insensitive` on the large index, and `match_all`, a distance sort and `_name` on the small. Slop reads the text
+  of every listing that has the words: 80% of it is the scan, and a third is waiting for memory. `case_insensitive` is two thirds building its automaton.
+- **Than 0.1.0**, by 1.2x to 1.5x: a `match` of common words, with or without `minimum_should_match` or a prefix, and a distance sort. These 120,000 listings are made
+  from 2,108 postings, so the peaks of all words are alike and rule out little. 0.1.0 had the words in its cache after the warm-up. Half of the ranking
+  was counting, token by token, words that come over 74 times in a text. Counting with vectors took `minimum_should_match` from 1.6x to 1.5x of 0.1.0, which is within the noise.
+- Median waits are up to twice OpenSearch's in the dearest rows, where one server searches on one thread.

@@ -81,3 +81,14 @@ Three calm servers were then resident at 1,872 to 1,945 MiB, which is under 2 Gi
 On that cluster, still folding after its repairs and offered 7,500 searches a second, the median server's peak was 2,033 MiB and the highest 2,393.
 
 The bases are three quarters of it. Standby bases without pairs would save 90 MiB, but a cover's common phrases would then be checked listing by listing. That was not built.
+
+## Many indexes at once
+
+Each index had its own deltas, folds and sixteen versions of its term statistics, with no bound on the sum. Two servers with the default heap were loaded with several indexes at once.
+
+| Bound | Indexes | Result |
+|---|---|---|
+| None | 6 | Finished, with 400 of 512 MB in use |
+| Deltas share 3/8 of the heap, and folds 256 MB | 12 | One server ran out of heap |
+| The same with a quarter | 12 | The same, after 35 s. A dump showed term statistics, of which one server keeps every index's. |
+| The indexes also share 32 versions of those | 12 | RESULT12 |

@@ -320,3 +320,18 @@ in the accident above.
 | `f6ce1ca` | A zone killed; it rejoins | 860 | 0; 2,390 | 737; 1,778 | 2,607; 4,999 |
 
 At `3bca39b`, `bench` shared its two cores with two routers, which halved the peak.
+
+## A filling server was given too much
+
+`VerifyIT` failed in three full checks after `verify` began to copy a second index: a word stood at 1.4x to 1.6x for up to 6 s after an emptied server
+returned. The guess was that the planners were resting. A log of each plan showed the opposite. The returned server lacked two indexes, its three leaders
+all filled it from the first, on reports a few batches old, and it ended with half as much again as its part. Those listings had just moved, so they could not move back for 6 s.
+
+| Moves to a filling server | Runs of seed 1 with a copy above 1.3x after the return |
+|---|---|
+| Claim no room until writes do | 3 of 3, for 2.2, 2.3 and 5.9 s |
+| Always claim room | 1 of 4, for 1.2 s |
+
+That last run also had a word of the main index at 1.33x for 0.9 s, and so failed. The server had been away for 20 s and got no new listings, which lowers every mean
+among four servers. No move can go to it until it is back, so `VerifyIT` can still fail in this way. Its rule for the main index was left as it was. Placing new listings on
+a member that is briefly away would remove the cause, but needs counts that only that member keeps.

@@ -31,7 +31,10 @@ public final class Publisher {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final Duration SIZE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(30);
-  private static final int VERSIONS_KEPT = 16;
+  private static final int MOST_VERSIONS = 16;
+
+  /** One server keeps the versions of every index, and each holds the index's whole vocabulary. */
+  private static final int VERSIONS_OF_ALL_INDEXES = 32;
 
   /** Lends out the listings of an index that this server serves. */
   public interface ServingIndex {
@@ -199,7 +202,8 @@ public final class Publisher {
   private void keep(Published published) {
     versions.removeIf(version -> version.version() == published.version());
     versions.addLast(published);
-    if (versions.size() > VERSIONS_KEPT) {
+    int indexes = Math.max(1, maps.current().indexes().size());
+    while (versions.size() > Math.clamp(VERSIONS_OF_ALL_INDEXES / indexes, 2, MOST_VERSIONS)) {
       versions.removeFirst();
     }
   }
