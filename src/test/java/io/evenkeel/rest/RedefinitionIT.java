@@ -88,7 +88,8 @@ class RedefinitionIT {
     assertThat(count("title:rn")).isEqualTo(LISTINGS + added);
     // In one search, because the root's return may change the statistics between two.
     JsonNode hits =
-        send("GET", "/jobs/_search?q=(%2Btitle:rn+%2B_id:0)+(%2Btitle:nurse+%2B_id:1)", "").at("/hits/hits");
+        send("GET", "/jobs/_search?q=(%2Btitle:rn+%2B_id:0)+(%2Btitle:nurse+%2B_id:1)", "")
+            .at("/hits/hits");
     assertThat(hits).hasSize(2);
     assertThat(hits.at("/0/_score"))
         .as("the new word weighs as its synonym does")
