@@ -28,7 +28,10 @@ final class RenderThread implements Executor, AutoCloseable {
     thread.start();
   }
 
-  /** Runs the task at once if this thread is the caller. It must not throw. */
+  /**
+   * Runs the task at once if this thread is the caller, or has been closed: a task may give back
+   * something that outlives this server, such as a search's admission. It must not throw.
+   */
   @Override
   public void execute(Runnable task) {
     if (Thread.currentThread().equals(thread)) {
@@ -36,16 +39,22 @@ final class RenderThread implements Executor, AutoCloseable {
       return;
     }
     tasks.add(task);
-    if (asleep.get() && asleep.compareAndSet(true, false)) {
+    if (closed) {
+      runTasks();
+    } else if (asleep.get() && asleep.compareAndSet(true, false)) {
       LockSupport.unpark(thread);
+    }
+  }
+
+  private void runTasks() {
+    for (Runnable task; (task = tasks.poll()) != null; ) {
+      task.run();
     }
   }
 
   private void work() {
     while (!closed || !tasks.isEmpty()) {
-      for (Runnable task; (task = tasks.poll()) != null; ) {
-        task.run();
-      }
+      runTasks();
       LockSupport.parkNanos(NAP_NANOS);
       asleep.set(true);
       if (tasks.isEmpty() && !closed) {
