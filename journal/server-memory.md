@@ -92,6 +92,7 @@ Each index had its own deltas, folds and sixteen versions of its term statistics
 | Deltas share 3/8 of the heap, and folds 256 MB | 12 | One server ran out of heap |
 | The same with a quarter | 12 | The same, after 35 s. A dump showed term statistics, of which one server keeps every index's. |
 | The indexes also share 32 versions of those | 12 | The same |
+| The same, with `-Xmx1g` | 12 | Finished |
 
 The first reading of the dump was wrong: it missed the largest arrays. Read properly, the 467 MB are about 140 of deltas, 120 of exact word counts, 38 of known listings and 38 of
 statistics. The word counts grow with the distinct words of all indexes together, and nothing bounds them. That is not cured.

@@ -27,8 +27,8 @@ final class BalanceCheck {
     }
     wasHealthy = look.healthy();
     if (look.healthy()) {
-      boolean copiesKept = look.ofCopies() <= Health.PROMISED_RATIO || look.time() < copiesDueAt;
-      findings.check(Promise.BALANCED, micros < 0 && copiesKept, look.time(), look::toString);
+      double worst = look.time() < copiesDueAt ? look.worstButCopies() : look.worst();
+      findings.check(Promise.BALANCED, worst <= Health.PROMISED_RATIO, look.time(), look::toString);
       findings.check(Promise.LEVELLED, micros <= LONGEST_SPELL_MICROS, look.time(), look::toString);
     }
   }

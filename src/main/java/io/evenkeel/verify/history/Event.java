@@ -185,6 +185,10 @@ public sealed interface Event {
     public static final double PROMISED_RATIO = 1.3;
 
     double worst() {
+      return Math.max(worstButCopies(), ofCopies);
+    }
+
+    double worstButCopies() {
       return Math.max(Math.max(ratio, from32), counted);
     }
   }
