@@ -74,6 +74,7 @@ guesses. Figures here are as measured at the time; the current ones are in [docs
 - [Climbing to 2,000 servers](climbing-to-2000.md)
 - [The run on 2,000 servers](two-thousand-servers.md)
 - [Twelve and forty-eight machines](forty-eight-machines.md)
+- [Forty-eight machines again](forty-eight-machines-again.md)
 - [A forecast for 2,000 servers](forecast.md)
 - [What the benchmark is made of](bench-corpus.md)
 
