@@ -71,7 +71,7 @@ One everyday search in 200,000 was itself judged costly, and timed out behind th
 On 12 servers (C), 18,000 and 45,000 a second for 10 s were answered at 9,500 and 8,700, beside another cluster's drain. With build A they were 12,000 and 12,000.
 
 With `timeout=50ms`, build C answered almost nothing. A router's rehearsal had ended with 64 searches in flight, whose admissions were never given back, and 64 is the least limit for searches with a timeout.
-With a trial build that gives them back, 12 servers answered 7,040 of 17,000 a second and 7,130 of 43,000. Build A, which had no such rehearsal, answered about 4,000.
+With the fix, `4ebe54f4`, 12 servers answered 7,040 of 17,000 a second and 7,130 of 43,000. Build A, which had no such rehearsal, answered about 4,000.
 
 ## Rebuilds
 
