@@ -182,6 +182,66 @@ file systems that were filled. Four runs of five minutes made 323,000 writes and
 A refresh that times out was tried on three servers at `5aa5320`, with one's indexing thread suspended. A `PUT` and a `_bulk` each gave 201 after 10.1 s,
 with `_shards.successful: 3` and that server in `failures`. Both listings were found afterwards.
 
+## Several indexes, redefinition and checkpoints
+
+`verify` never redefines an index, has no nested field, and does not put back part of a disk. So a second recorder was written by a reader who had
+written none of the product. It was a throwaway script on the official JavaScript client with its default retries, and is not in the repository.
+
+It ran six servers and three routers, one with relays. Three indexes shared the same ids. One was only written, one was redefined without pause, and one was
+copied and switched behind an alias by [both procedures](../docs/indexes.md#replacing-an-index). Each listing's id and revision were a keyword, also in its nested objects,
+and each definition made a term of its own. So a facet without hits showed which version each index had counted, and under which definition.
+Wrong facets planted in a trial run were caught.
+
+Its 28 faults were kills, freezes and cuts, two of them aimed at the switch, and disks that came back empty, old or damaged. Others put an old index, an old checkpoint or a neighbour's index
+beside a current store, or a current index beside an old or absent store. A neighbour was then frozen, so that the standby listings answered too.
+
+| Commit | Listings in each index | Faults | Acknowledged writes | Searches | Alias switches | Redefinitions | Wrong answers | Green looks above 1.3x |
+|---|---|---|---|---|---|---|---|---|
+| `39bf82f` | 6,000 | 21, until the script failed | Not counted | 20,758 | 23 | 42 | 0 | **2** of 289 |
+| `57c20f2` | 6,000 | 45 | 138,804 | 37,776 | 55 | 58 | 0 | **1** of 409 |
+| `4a114014`, writing through the alias | 2,000 | 29, none of disks | 77,248 | 33,623 | 68 | 75 | 0 | 0 of 415 |
+| `dcbb52e4`, with the optimizing compiler | 24,000 | 19, all restarts | 130,527 | 24,216 | 3 | 27 | 0 | 0 of 273 |
+| `43632a2d` | 6,000 | 18 | 74,094 | 23,033 | 20 | 42 | 0 | 0 of 262 |
+| `bdeb338b` | 6,000 | 37 | 141,087 | 49,711 | 49 | 84 | 0 | 0 of 478 |
+
+`verify --listings 12000 --clients 2` gave no wrong answer either, but **exited with 3 every time**. It also judges a returned server that is still filling.
+
+| Commit | Seed | Faults | Healthy looks above 1.3x | Worst | Longest spell |
+|---|---|---|---|---|---|
+| `be0142b` | 8101 | 37 | 108 of 606 | 2.14x | 5.2 s |
+| `57c20f2` | 8102 | 8 | 46 of 148 | 1.81x | 4.2 s |
+| `43632a2d` | 8103 | 37 | 85 of 538 | 2.14x | 6.6 s |
+| `bdeb338b` | 8104 | 37 | 4 of 382, and 18 of a copy, which are excused | 1.37x, and 1.58x in a copy | 0.8 s, and 1.8 s |
+
+In the last run, every spell began within 0.4 s of health's return.
+
+Release 0.1.0 wrote 30,000 listings with edits, deletes and external versions, and was killed under writes during a drain. `bdeb338b` was killed three times while it started on
+that folder. Every listing, version, sequence number, total and facet then agreed, and 1,773 old versions of deleted listings got a 409.
+
+| Finding | Outcome |
+|---|---|
+| **Some writes wait for good.** A bulk edited a word into 600 listings of one server, on a healthy cluster. In 1 of 10 tries, 401 edits got a 429 five times in a row, with the counts frozen at 41, 38, 40, 0, 40 and 40. | Open at `bdeb338b`. Probably the cap is 41, and that is too little above the mean for a move. Not traced. |
+| In another of those ten, the word was excused as unlevelable and reached 3.1x. The other eight held it within the limit, in 17 to 32 s. | Open at `bdeb338b`, and not traced. |
+| A word that a redefinition made stayed at 4.29x, on a green cluster. | The planner kept the listings' old words (`d54f3e2d`). It is now level in a second in some clusters. In two of five it took over 10 s, and 60 s when it was timed. |
+| A word reached a mean of 32 with 44 on one server, 5 s after a restart. | Probably left over its cap while it was untracked. Such a word can no longer be added to (`d54f3e2d`). |
+| At a redefinition's switch, the report showed 2.13x for a word that every listing had. | It summed unfinished recounts. Such a server is now reported as missing. |
+| An `_mget` that the memory budget refused was a 200, with the error in each item. | It is a 413 or 429 (`4a114014`). A router of 256 MB then gave 1,549 right answers and no wrong one beside 316 hang-ups, a freeze and a kill. |
+| Health was green 2.1 s after every server had been killed. | That is within the time taken to notice silence. Searches named all six as missing. |
+| After every node is killed, a reindex's task is a 404, and not `task_lost_exception`. | Tasks are kept in memory. |
+
+The tests that changed since `4e577e9` were read against those that they replaced.
+
+| Change | Verdict |
+|---|---|
+| `RestsTest`, `MovesTest`, `PlannerTest` and `replication.RejoinTest` expect a slower rebuild | As strict: each figure follows from the new floors. |
+| `HeadroomTest` allowed 40 ticks for a fall that takes 27 | Weakened, and restored. |
+| The hedging test lost its upper bound, and allowed 5% when the budget was 2% | Weakened, and restored. |
+| `GateTest` gave way to `LedgerTest`, `PromiseTest` and `ChoiceTest` | Stricter on the bound. Two cases were lost and restored: a server that is away, and one already over its limit. No test finds the stall above. |
+| `ServerIndexTest` deleted the checkpoint beside stray files, and listed only bases | Weakened, and restored. |
+| `FanOutTest` expects 55 to 80 frames of a slow server, not 80 to 125, and passes over the first 40 searches in another case | Both were changed to fit the resting of slow servers. The second is weaker. |
+| `verify` gives a copied index 3 s after a return | Weaker for copies, and the same for its own index. Copies had also left the rule of 15 s, and are under it again. |
+| `LargeReadsTest`, `DocumentsIT`, `RelaysTest`, `RedefinitionIT`, the formats and the simulator | As strict. `SheddingTest` went with its feature. |
+
 ## Runs before 0.1.0 was released
 
 The machines were virtual, with AMD EPYC cores of uneven speed, and traffic between them went through tunnels.

@@ -294,6 +294,16 @@ class CheckerTest {
   }
 
   @Test
+  void aCopyThatStaysAboveTheLimitForFifteenHealthySecondsIsCaughtToo() {
+    var first = new Health(0, true, "a", 1.1, 0, 0, 0, 1.4);
+    var late = new Health(15_000_001, true, "a", 1.1, 0, 0, 0, 1.4);
+
+    assertThat(broken(first, late)).containsExactly(Promise.BALANCED, Promise.LEVELLED);
+    assertThat(broken(first, new Health(1, true, "a", 1.1, 0, 0, 0, 1.2), late))
+        .containsExactly(Promise.BALANCED);
+  }
+
+  @Test
   void anExcessThatOutlastsFifteenHealthySecondsIsCaught() {
     var first = new Health(0, true, "a", 1.4, 0, 0, 0, 0);
     var late = new Health(15_000_001, true, "b", 1.4, 0, 0, 0, 0);
