@@ -217,3 +217,94 @@ probably explains most of the loss. This is too noisy to rule out a smaller one,
 A comparison with the first version at 800,000 listings broke off in its second round, because one of that version's servers had
 exited. Its log was deleted with its data, and the disk had been nearly full. Before that, this build held 1,793 and 889 searches
 a second, and the first version 134.
+
+## The first comparisons with the kernel as the index
+
+These were the published figures before `5bce0ca8`. No answer of Evenkeel's was wrong, stale or partial, and over 2,000 were checked exactly.
+
+### Their method
+
+- There are 2.4M listings of 400 words in three copies, the `job` mix, and 240 writes a second. Of Evenkeel's searches at the peak, 3 to 5% were repeats.
+- An engine's processes share 12 cores of an otherwise idle 32-core AMD EPYC virtual machine, and `bench` has the rest.
+- Evenkeel has 12 servers, a router and three coordinators, with default settings. OpenSearch 3.5 has three nodes and three shards, [tuned](../docs/bench.md#comparing-with-opensearch).
+- Engines take turns, and each run begins with a restart. A rate must hold for 15 s, and is found to within 8%. The seeds were not used for tuning.
+- Evenkeel's data was on disk. The other engine's was in a memory file system, which favours it, above all in a restart.
+- CPU is each process's whole time at the peak, with its writes and background work. Resident sizes include mapped files.
+
+Every run is listed, in order. These commands repeat the two comparisons, with the longer of the two sides' warm-ups for both:
+
+```sh
+steps="--seconds 15 --sample 50 --warm-up 6"
+bin/compare opensearch,evenkeel=8000 --peer ./opensearch-cluster --seed 1004 --quick-load --warm-up 60 -- $steps
+bin/compare evenkeel@47c6f86,evenkeel=8000 --seed 1001 --warm-up 40 -- $steps
+```
+
+### Against OpenSearch
+
+Commit `1ef5f6b`, seed 1004. Evenkeel warmed up for 10 s after its first 30 s, and OpenSearch for 60 s.
+
+| | Evenkeel | OpenSearch |
+|---|---|---|
+| Searches/s, p99 under 100 ms | 8,003, 7,409, 7,399 | 355, 284, 312 |
+| p50 ms at that rate | 47, 41, 39 | 13, 13, 13 |
+| p99 ms at that rate | 90, 77, 70 | 99, 80, 81 |
+| Searches/s flat out, over a few seconds | 5,880, 6,294, 5,363 | 699, 601, 544 |
+| CPU per search, all processes, ms | 1.24, 1.24, 1.22 | 20.7, 23.9, 23.5 |
+| Of that, each server, µs | 91, 91, 90 | |
+| Of that, the router, µs | 139, 145, 134 | |
+| Seconds from a restart to green | 105, 80, 59 | 15, 15, 15 |
+| The largest node, MiB resident | 2,269, 2,536, 2,286 | 10,108, 10,157, 10,218 |
+| All nodes, MiB resident | 27,177, 27,990, 26,060 | 30,094, 30,286, 30,468 |
+
+The ratio of medians is 23.7x, and our worst run is 21x its best. Flat out the ratio is 9.8x, but the searches that `bench` then keeps
+in flight are too few to fill Evenkeel. At Evenkeel's peak 9 to 10 of the 12 cores are busy, so the tail sets the limit before the CPU runs out.
+
+### Against version 0.1.0
+
+Commit `e7c2a4b`, seed 1001. Evenkeel warmed up for 15 s after its first 30 s, and 0.1.0 for 40 s.
+
+| | Evenkeel | 0.1.0 |
+|---|---|---|
+| Searches/s, p99 under 100 ms | 7,613, 8,674, 8,288 | 457, 488, 562 |
+| p50 ms at that rate | 43, 44, 42 | 11, 8, 13 |
+| p99 ms at that rate | 81, 80, 77 | 93, 78, 80 |
+| Searches/s flat out, over a few seconds | 5,596, 5,718, 5,374 | 1,042, 1,192, 762 |
+| Each server's CPU per search, µs | 93, 81, 82 | 1,413, 1,134, 1,187 |
+| The router's, µs | 138, 129, 127 | 1,221, 1,078, 1,094 |
+| Seconds from a restart to green | 79, 77, 62 | 57, 46, 46 |
+| The largest server, MiB resident | 2,584, 2,733, 2,552 | 1,015, 1,054, 1,068 |
+
+The ratio of medians is 17x, and our worst run is 13.5x its best. A restart is slower than in 0.1.0, and a server holds more memory.
+
+### The first 30 seconds
+
+`bench` offers 4,000 searches a second from the moment that the cluster is green.
+
+| After | Correct searches/s | p99 s | Refused with 429, of 120,287 |
+|---|---|---|---|
+| The load, at `e7c2a4b` | 2,970 | 1.4 | 31,194 |
+| A restart, at `e7c2a4b` | 3,064, 3,241, 2,999 | 2.9, 3.0, 3.4 | 28,378, 23,064, 30,310 |
+| A restart, at `1ef5f6b` | 3,266, 3,267, 3,242 | 2.8, 5.1, 3.9 | 22,293, 22,281, 23,025 |
+
+In the last row each second's p99 stays under 150 ms from the tenth second on. In [an earlier run](#searches-from-the-listings-own-text),
+0.1.0 answered 0 to 4 of 300 a second after a restart, and OpenSearch 137 to 148 of 150.
+
+### Bulk load
+
+From a cold start on 12 cores, `e7c2a4b` loaded 10,358 listings a second. In that earlier run, with seed 1000, 0.1.0 loaded 10,261 and
+OpenSearch 7,947. Each ran once, so the ratios are rough. The loaded data takes 38 GB of disk at `1ef5f6b`.
+
+## Loading both engines at once
+
+At `5bce0ca8` the two engines loaded at the same time, on separate cores, to save five minutes. Separate cores did not keep them apart:
+Evenkeel loaded 6,958 listings a second where earlier commits had loaded 9,316 to 10,358 alone, and OpenSearch 6,177 where it had loaded 7,947.
+So those rates are low, and a slower load at that commit is not ruled out.
+
+OpenSearch was still loading during Evenkeel's first 30 s. Of 5,500 searches a second, 820 were answered and the rest refused, and write p99 was 6 s.
+That was not traced. The other commits' [write p99 after a load](write-cost.md#twenty-writes-a-second-and-none) was 648 and 1,377 ms.
+
+The second round's peak, 5,585, was two thirds of the others'. It held with a p99 of 58 ms and four cores idle, so stalls in the
+steps above it are the likely cause. Those steps' output was not kept.
+
+A loop that asked for `_count` timed the first complete answer after each restart. The router's slow log had two partial answers, where `bench`
+saw none in 3.2M. They were probably that loop's, from before every server was up, but the log was not kept to prove it.
