@@ -75,6 +75,10 @@ Each figure is the thread CPU time of one build over another's, [run at once on 
 | The same without fetching ahead | 1.01 | Dropped |
 | Asking for one hit, not three | 0.97 | |
 
+On an idle machine, taking turns on the unseen seed 1007, 4bc705f took 45.9, 42.4 and 45.8 µs, and 284273e1 took 39.5, 39.3 and 41.0: 0.86 for all of it.
+The later build's load had left larger small segments (4,653 and 239 listings, against 1,502 and 60). A server's whole CPU per search at a
+cluster's peak did not fall with it (80 to 106 µs, against 81 to 93), and why not is unknown.
+
 ### A threshold
 
 The kernel took a value that the page is known to reach, and left out whatever sorts after it (1e741a1; `IndexBenchmark --threshold`).
