@@ -1,2 +1,2 @@
-/** Real clusters for the tests that run after packaging. */
+/** What tests share: real clusters for those that run after packaging, and the mark of a bug. */
 package io.evenkeel.testing;
