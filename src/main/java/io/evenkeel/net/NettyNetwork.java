@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class NettyNetwork extends Receivers implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MILLIS = 2000;
   private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 5000;
+  private static final int PROBE_PERIOD_SECONDS = 2;
   private static final int REDIAL_DELAY_MILLIS = 50;
   private static final Duration IDLE_PERIOD = Duration.ofSeconds(30);
 
@@ -145,6 +146,10 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
         channel
             .config()
             .setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
+        // An end that only awaits a reply would never learn that the other has given up.
+        channel.config().setKeepAlive(true);
+        channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, PROBE_PERIOD_SECONDS);
+        channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, PROBE_PERIOD_SECONDS);
         if (tls != null) {
           channel.pipeline().addLast(tls.newHandler(channel.alloc()));
         }

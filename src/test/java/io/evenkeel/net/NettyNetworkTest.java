@@ -3,6 +3,7 @@ package io.evenkeel.net;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.evenkeel.certs.Authority;
 import io.evenkeel.config.NodeConfig;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -115,6 +117,42 @@ class NettyNetworkTest {
       assertThatThrownBy(serve(secure(dir, ours, other)).call(asked, echo, PATIENT)::join)
           .hasMessageContaining("cannot be reached");
     }
+  }
+
+  @Test
+  void theHolderOfAnHttpsKeyIsSentNothingWhateverNameItsCertificateHas(@TempDir Path dir)
+      throws Exception {
+    Authority ours = Authority.create("c");
+    NettyNetwork impostor =
+        secure(dir, ours, ours.issueForHttps(List.of("127.0.0.1", "node.evenkeel.invalid")));
+    serve(impostor);
+    Calls node = serve(secure(dir, ours, ours.issueForNodes()));
+
+    assertThatThrownBy(node.call(impostor.self(), new Echo(new byte[1], false), PATIENT)::join)
+        .hasMessageContaining("cannot be reached");
+  }
+
+  /** Only a probe tells an end that awaits a reply that the other end has given up. */
+  @Test
+  void theKernelProbesBothEndsOfASilentConnection() throws IOException {
+    Address other = freeAddress();
+    start("c", other);
+    start("c", freeAddress()).call(other, new Echo(new byte[1], false), PATIENT).join();
+
+    assertThat(Wait.until(PATIENT, () -> endsWithAProbeDue(other.port()) == 2)).isTrue();
+  }
+
+  /** In the kernel's tables, state 01 is established, and timer 02 counts hundredths to a probe. */
+  private static long endsWithAProbeDue(int port) {
+    String hex = ":%04X".formatted(port);
+    return Stream.of("/proc/net/tcp", "/proc/net/tcp6")
+        .map(Path::of)
+        .filter(Files::exists)
+        .flatMap(table -> assertDoesNotThrow(() -> Files.readAllLines(table)).stream())
+        .map(line -> line.strip().split(" +", -1))
+        .filter(row -> (row[1].endsWith(hex) || row[2].endsWith(hex)) && row[3].equals("01"))
+        .filter(row -> row[5].startsWith("02:") && Long.parseLong(row[5].substring(3), 16) <= 500)
+        .count();
   }
 
   @Test
