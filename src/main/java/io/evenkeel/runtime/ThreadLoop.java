@@ -52,7 +52,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   @Override
   public long nowNanos() {
-    return System.nanoTime();
+    return BootClock.nowNanos();
   }
 
   @Override
