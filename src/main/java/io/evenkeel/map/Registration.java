@@ -83,7 +83,10 @@ public final class Registration {
     }
   }
 
-  /** A late registration of an earlier run can overwrite this one's, so the check never ends. */
+  /**
+   * A late registration of an earlier run can overwrite this one's, so the check never ends. The
+   * name is taken back only from a run that has stopped answering, or the two would fight for it.
+   */
   private void check() {
     ClusterMap map = maps.current();
     if (holdsGroups && !map.laidOut()) {
@@ -92,12 +95,13 @@ public final class Registration {
       }
     } else if (id >= 0 && map.server(id).state() == ServerInfo.State.GONE) {
       complain("It was drained or declared lost, and can be stopped");
+    } else if (id >= 0 && map.server(id).live() && map.server(id).bootId() != self.bootId()) {
+      complain(
+          "It stands idle while another server runs under its name, at "
+              + map.server(id).address());
     } else if ((id < 0 || map.server(id).bootId() != self.bootId())
         && !asking
         && map.version() >= askedAtVersion) {
-      if (id >= 0 && !map.server(id).address().equals(self.address())) {
-        complain("Another server has registered under its name, from " + map.server(id).address());
-      }
       asking = true;
       var _ = coordinators.submit(self).thenAcceptAsync(this::answered, loop);
     }

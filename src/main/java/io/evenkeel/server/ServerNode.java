@@ -102,7 +102,7 @@ public final class ServerNode implements AutoCloseable {
             node.address(),
             node.machine(),
             node.zone(),
-            new SecureRandom().nextLong());
+            Replica.bootId(Seat.of(node), new SecureRandom().nextInt()));
     Registration.start(
             self, server.holdsGroups(), server.maps, server.coordinators, server.loop, server.calls)
         .thenAcceptAsync(server::join)

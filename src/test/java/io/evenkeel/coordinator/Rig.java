@@ -57,7 +57,10 @@ final class Rig {
   }
 
   Follower server(int i, boolean holdsGroups) {
-    Command.RegisterServer self = Layout.exampleServer(i);
+    return server(Layout.exampleServer(i), holdsGroups);
+  }
+
+  Follower server(Command.RegisterServer self, boolean holdsGroups) {
     SimNode node = world.boot(self.address());
     Follower server = follower(node, MapFollower.forServer(cluster, node, node));
     var _ =

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
+import io.evenkeel.map.Layout;
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.PeerMessage.Append;
 import io.evenkeel.runtime.Address;
@@ -81,6 +82,34 @@ class LeasesTest {
 
     rig.until(() -> rig.group().inSyncServers().contains(3));
     assertThat(rig.canAnswer(stranded, 0)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aRunThatWasReplacedBehindAPartitionStillCountsAsGrantingLeases(int replaced) {
+    int loner = rig.leader();
+    List<Integer> far = List.of(rig.follower(0), rig.follower(1));
+    rig.put("a", "one");
+    rig.start(3);
+    for (int other : far) {
+      rig.cutFromCoordinators(other);
+      rig.freezeMap(other);
+      rig.cutBothWays(other, loner);
+    }
+    for (int other : far.subList(0, replaced)) {
+      Command.RegisterServer first = Layout.exampleServer(other);
+      rig.coordinator.apply(
+          new Command.RegisterServer(
+              first.name(),
+              new Address("elsewhere", other),
+              first.machine(),
+              first.zone(),
+              Replica.bootId(7, 1)));
+    }
+    rig.coordinator.apply(new Command.SetMembers(0, rig.group().members(), List.of(loner, 3)));
+
+    rig.until(() -> rig.group().inSyncServers().contains(3));
+    assertThat(far).noneMatch(other -> rig.canAnswer(other, 0));
   }
 
   @Test

@@ -95,9 +95,9 @@ public final class Fence {
             > Timing.promise(Timing.LEASE);
   }
 
-  /** A server that was declared lost may be running behind a partition. An earlier run is not. */
+  /** A run that was declared lost, or replaced elsewhere, may be alive behind a partition. */
   private boolean restarted(Replica replica) {
-    return map.get().server(replica.server()).bootId() != replica.bootId();
+    return replica.gaveWayTo(map.get().server(replica.server()).replica());
   }
 
   /** Notes that the current epoch has committed, so every earlier removal has taken effect. */
