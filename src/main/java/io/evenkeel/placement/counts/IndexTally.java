@@ -1,5 +1,6 @@
 package io.evenkeel.placement.counts;
 
+import io.evenkeel.index.segment.Children;
 import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.Role;
 import io.evenkeel.index.segment.Segment;
@@ -11,6 +12,7 @@ import io.evenkeel.schema.WordKeys;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
@@ -32,11 +34,16 @@ final class IndexTally {
    */
   private record Field(int place, TermField terms, BytesRef prefix, int[] words) {}
 
+  /** The fields of a segment's listings or nested objects, and the objects within those. */
+  private record Level(List<Field> fields, List<Nested> within) {}
+
+  private record Nested(Children objects, Level level) {}
+
   private final WordCounts counts;
   private final List<LiveSegment> segments;
   private final Schema schema;
   private final int space;
-  private final List<List<Field>> fieldsBySegment = new ArrayList<>();
+  private final IdentityHashMap<Segment, Level> levels = new IdentityHashMap<>();
   private final List<Field> fields = new ArrayList<>();
   private final TokenBuffer tokens = new TokenBuffer();
   private final BytesRefBuilder term = new BytesRefBuilder();
@@ -55,7 +62,6 @@ final class IndexTally {
     this.segments = segments;
     this.schema = schema;
     space = schema.wordSpace();
-    segments.forEach(_ -> fieldsBySegment.add(new ArrayList<>()));
   }
 
   /** Runs the action on each live slot that has one of the wanted roles. */
@@ -77,9 +83,14 @@ final class IndexTally {
   /** Adds the listings that have those roles to a group's counts, and returns how many they are. */
   int add(int group, Predicate<Role> served) {
     listings = 0;
-    for (int i = 0; i < segments.size(); i++) {
-      int place = i;
-      forEachSlot(segments.get(i), served, slot -> count(fieldsOf(place), slot));
+    for (LiveSegment live : segments) {
+      forEachSlot(
+          live,
+          served,
+          slot -> {
+            listings++;
+            count(levels.computeIfAbsent(live.segment(), this::levelOf), slot);
+          });
     }
     for (int number = 0; number < seen.length; number++) {
       if (seen[number] != 0 && counts.add(group, number, (int) seen[number])) {
@@ -98,32 +109,36 @@ final class IndexTally {
     return listings;
   }
 
-  private List<Field> fieldsOf(int segment) {
-    List<Field> found = fieldsBySegment.get(segment);
-    if (found.isEmpty()) {
-      segments
-          .get(segment)
-          .segment()
-          .termFields()
-          .forEach(
-              (name, terms) -> {
-                String prefix = schema.wordPrefix(name);
-                if (prefix != null) {
-                  var bytes = new BytesRef(prefix);
-                  found.add(new Field(fields.size(), terms, bytes, new int[terms.size()]));
-                  fields.add(found.getLast());
-                }
-              });
-    }
-    return found;
+  private Level levelOf(Segment segment) {
+    var found = new ArrayList<Field>();
+    segment
+        .termFields()
+        .forEach(
+            (name, terms) -> {
+              String prefix = schema.wordPrefix(name);
+              if (prefix != null) {
+                var bytes = new BytesRef(prefix);
+                found.add(new Field(fields.size(), terms, bytes, new int[terms.size()]));
+                fields.add(found.getLast());
+              }
+            });
+    List<Nested> within =
+        segment.children().values().stream()
+            .flatMap(List::stream)
+            .map(objects -> new Nested(objects, levelOf(objects.segment())))
+            .toList();
+    return new Level(found, within);
   }
 
-  private void count(List<Field> ofSegment, int slot) {
-    listings++;
-    for (Field field : ofSegment) {
+  /** Counts the words of a listing, or of an object within it, as those of the current listing. */
+  private void count(Level level, int slot) {
+    for (Field field : level.fields) {
       if (slot < field.terms.slots()) {
         count(field, field.terms.tokens(slot, tokens));
       }
+    }
+    for (Nested nested : level.within) {
+      nested.objects.forEachOf(slot, object -> count(nested.level, object));
     }
   }
 

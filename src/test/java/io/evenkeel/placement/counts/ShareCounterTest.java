@@ -55,7 +55,10 @@ class ShareCounterTest {
           """
           {"mappings": {"properties": {
             "t": {"type": "text"}, "u": {"type": "text"},
-            "k": {"type": "keyword"}, "b": {"type": "boolean"}}}}"""
+            "k": {"type": "keyword"}, "b": {"type": "boolean"},
+            "n": {"type": "nested", "properties": {
+              "t": {"type": "text"}, "k": {"type": "keyword"},
+              "m": {"type": "nested", "properties": {"t": {"type": "text"}}}}}}}}"""
               .getBytes(UTF_8));
 
   private final SimWorld world = new SimWorld(1);
@@ -254,8 +257,10 @@ class ShareCounterTest {
   private byte[] text() {
     String words =
         random.ints(6, 0, WORDS).mapToObj(n -> "w" + n + " ").collect(Collectors.joining());
-    return "{\"t\":\"%s\",\"u\":\"w%d \",\"k\":\"all\",\"b\":true}"
-        .formatted(words, random.nextInt(WORDS))
+    return """
+        {"t": "%s", "u": "w%d ", "k": "all", "b": true,
+         "n": [{"k": "all", "t": "w%d "}, {"k": "all", "m": [{"t": "w%d "}]}]}"""
+        .formatted(words, random.nextInt(WORDS), random.nextInt(WORDS), random.nextInt(WORDS))
         .getBytes(UTF_8);
   }
 
@@ -282,6 +287,8 @@ class ShareCounterTest {
     assertThat(counter.exact()).isDone();
     assertThat(counter.counts().count(SteeredWords.EVERY_LISTING)).isEqualTo(served.size());
     assertThat(counter.counts().count(Schema.parse(DEFINITION).keyOf("k=all")))
+        .isEqualTo(served.size());
+    assertThat(counter.counts().count(Schema.parse(DEFINITION).keyOf("n.k=all")))
         .isEqualTo(served.size());
     assertThat(counter.counts().name(Schema.parse(DEFINITION).keyOf("k=all")))
         .isEqualTo(served.size() < Means.FLOOR ? null : "k=all");
