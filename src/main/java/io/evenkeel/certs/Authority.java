@@ -1,14 +1,19 @@
 package io.evenkeel.certs;
 
+import io.evenkeel.runtime.DurableFiles;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.SignatureException;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
@@ -25,6 +30,7 @@ import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.PEMParser;
@@ -51,7 +57,7 @@ public final class Authority {
     /** Writes both as PEM, the key as PKCS#8 that only its owner can read. */
     public void write(Path certificateFile, Path keyFile) throws IOException {
       Secrets.write(keyFile, pem(new JcaPKCS8Generator(key, null).generate()));
-      Files.writeString(certificateFile, pem(certificate));
+      DurableFiles.replace(certificateFile, pem(certificate));
     }
 
     @Override
@@ -78,6 +84,20 @@ public final class Authority {
 
   public Identity identity() {
     return self;
+  }
+
+  /** Whether this authority signed the first certificate in a PEM file. */
+  public boolean hasSigned(Path certificateFile) throws IOException, GeneralSecurityException {
+    var converter = new JcaX509CertificateConverter();
+    PublicKey key = converter.getCertificate(self.certificate()).getPublicKey();
+    X509Certificate issued =
+        converter.getCertificate(parse(certificateFile, X509CertificateHolder.class));
+    try {
+      issued.verify(key);
+      return true;
+    } catch (SignatureException | InvalidKeyException anothersSignature) {
+      return false;
+    }
   }
 
   /** A certificate for both ends of a connection between nodes. */

@@ -1,9 +1,8 @@
 package io.evenkeel.certs;
 
+import io.evenkeel.runtime.DurableFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -23,13 +22,6 @@ public final class Secrets {
   /** Creates or replaces a file in one step. At no moment can another user read it. */
   public static void write(Path file, String text) throws IOException {
     var ownerOnly = PosixFilePermissions.fromString("rw-------");
-    Path draft =
-        Files.createTempFile(
-            file.toAbsolutePath().getParent(),
-            "draft",
-            null,
-            PosixFilePermissions.asFileAttribute(ownerOnly));
-    Files.writeString(draft, text);
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.replace(file, text, PosixFilePermissions.asFileAttribute(ownerOnly));
   }
 }

@@ -3,6 +3,7 @@ package io.evenkeel.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,13 +56,13 @@ public final class Credentials {
       users.add(
           new User(role.label(), role, sha256((role.label() + ":" + password).getBytes(UTF_8))));
     }
-    Files.createFile(
-        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.write(
+    byte[] json =
+        Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(new UserFile(FORMAT, users));
+    DurableFiles.write(
         file,
-        Json.MAPPER
-            .writerWithDefaultPrettyPrinter()
-            .writeValueAsBytes(new UserFile(FORMAT, users)));
+        out -> out.write(json),
+        /* replace= */ false,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     return logins;
   }
 

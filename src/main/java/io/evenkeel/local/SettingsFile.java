@@ -6,12 +6,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.client.CommandException;
 import io.evenkeel.client.Json;
+import io.evenkeel.runtime.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 
 /** A record kept as a JSON file that people can read, stamped with its format's version. */
 final class SettingsFile {
@@ -22,15 +21,8 @@ final class SettingsFile {
   static void write(Path file, Record settings) {
     ObjectNode json = Json.object().put("format", FORMAT);
     json.setAll(Json.MAPPER.<ObjectNode>valueToTree(settings));
-    Path draft = file.resolveSibling(file.getFileName() + ".draft");
     try {
-      Files.writeString(
-          draft,
-          json.toPrettyString() + "\n",
-          StandardOpenOption.CREATE,
-          StandardOpenOption.TRUNCATE_EXISTING,
-          StandardOpenOption.SYNC);
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.replace(file, json.toPrettyString() + "\n");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

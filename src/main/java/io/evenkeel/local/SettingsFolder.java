@@ -7,6 +7,7 @@ import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.config.TlsFiles;
 import io.evenkeel.http.Credentials;
 import io.evenkeel.http.HttpSecurity;
+import io.evenkeel.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,11 +41,11 @@ public record SettingsFolder(Path dir) {
   public void createSecure(ClusterConfig cluster, Collection<String> routerHosts)
       throws IOException, GeneralSecurityException {
     createFolder();
-    Files.createDirectories(
+    DurableFiles.createFolder(
         privateFolder(),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     Authority.create(cluster.clusterId()).identity().write(authority(), authorityKey());
-    issueCertificates(routerHosts);
+    issue(Authority.read(authority(), authorityKey()), routerHosts);
     createCredentials();
     SettingsFile.write(clusterFile(), cluster);
   }
@@ -52,9 +53,19 @@ public record SettingsFolder(Path dir) {
   /** Replaces the node and HTTPS certificates. Nodes that have the old ones accept the new. */
   public void issueCertificates(Collection<String> routerHosts)
       throws IOException, GeneralSecurityException {
+    Authority authority = Authority.read(authority(), authorityKey());
+    Path https = tlsFiles("https").certificate();
+    if (Files.exists(https) && Files.size(https) > 0 && !authority.hasSigned(https)) {
+      throw new CommandException(
+          https + " is from another authority; to replace it, first move it and its key away.");
+    }
+    issue(authority, routerHosts);
+  }
+
+  private void issue(Authority authority, Collection<String> routerHosts)
+      throws IOException, GeneralSecurityException {
     var hosts = new LinkedHashSet<>(routerHosts);
     hosts.addAll(List.of("localhost", "127.0.0.1"));
-    Authority authority = Authority.read(authority(), authorityKey());
     TlsFiles https = tlsFiles("https");
     authority.issueForHttps(hosts).write(https.certificate(), https.key());
     TlsFiles node = tlsFiles("node");
@@ -100,7 +111,7 @@ public record SettingsFolder(Path dir) {
     if (exists()) {
       throw new CommandException(dir + " already holds a cluster's settings; choose a new folder.");
     }
-    Files.createDirectories(dir);
+    DurableFiles.createFolder(dir);
   }
 
   private void createCredentials() throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.testing.Syncs;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,6 +70,39 @@ class SettingsFolderTest {
     certificate("https.pem").verify(authority.getPublicKey());
     assertThat(certificate("https.pem").getSubjectAlternativeNames().toString())
         .contains("*.jobs.test");
+  }
+
+  @Test
+  void everyFileAndEveryNameIsOnTheDiskWhenTheSettingsAreWhole(@TempDir Path parent)
+      throws Exception {
+    Path fresh = parent.resolve("new");
+
+    List<Path> synced =
+        Syncs.during(
+            () -> {
+              new SettingsFolder(fresh).createSecure(CLUSTER, List.of());
+              return null;
+            });
+
+    assertThat(synced).contains(parent, fresh.resolve("private")).endsWith(fresh);
+    try (Stream<Path> files = Files.walk(fresh)) {
+      assertThat(files.filter(Files::isRegularFile))
+          .allMatch(file -> synced.stream().anyMatch(s -> s.toString().startsWith(file + ".")));
+    }
+  }
+
+  @Test
+  void anotherAuthoritysCertificateIsNotReplaced(@TempDir Path other) throws Exception {
+    new SettingsFolder(other).createSecure(CLUSTER, List.of("search.test"));
+    String bought = Files.readString(other.resolve("https.pem"));
+    Files.writeString(dir.resolve("https.pem"), bought);
+    String key = Files.readString(dir.resolve("https.key"));
+
+    assertThatThrownBy(() -> settings.issueCertificates(List.of("a.test")))
+        .hasMessageContaining("another authority");
+
+    assertThat(dir.resolve("https.pem")).hasContent(bought);
+    assertThat(dir.resolve("https.key")).hasContent(key);
   }
 
   @Test
