@@ -16,4 +16,11 @@ public sealed interface Condition {
    * @param orEqual {@code external_gte}: the same version will do too
    */
   record External(long version, boolean orEqual) implements Condition {}
+
+  /**
+   * {@code version_type=exported}: the write comes from an export, in which the id had this version
+   * and no external one. The id's version becomes at least that. A listing replaces whatever is
+   * stored, and a delete replaces only an older tombstone.
+   */
+  record Exported(long version) implements Condition {}
 }

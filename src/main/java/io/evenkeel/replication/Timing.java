@@ -95,9 +95,6 @@ public final class Timing {
   /** How long a receipt is kept. */
   public static final long RECEIPT_LIFE = 60 * SECOND;
 
-  /** The least time for which the tombstone of an internally versioned id is kept. */
-  public static final long TOMBSTONE_LIFE = 120 * SECOND;
-
   /** After this long, no search should name a map version that has been replaced. */
   public static final long SETTLING = MapSource.KEPT.toNanos() + SECOND;
 
@@ -129,7 +126,6 @@ public final class Timing {
         WRITE_DEADLINE <= LONGEST_WRITE && INDEX_STALL < LONGEST_WRITE,
         "a write outlasts the eviction of a stuck index");
     require(LONGEST_WRITE + ADMISSION < RECEIPT_LIFE, "no retry outlives its receipt");
-    require(RECEIPT_LIFE + VISIBILITY < TOMBSTONE_LIFE, "a tombstone outlives retries and lag");
   }
 
   private Timing() {}

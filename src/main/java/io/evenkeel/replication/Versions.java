@@ -23,6 +23,10 @@ public final class Versions {
               && canRise(stored);
       case Condition.External(long version, boolean orEqual) ->
           stored == null || version > stored.version() || (orEqual && version == stored.version());
+      case Condition.Exported(long version) ->
+          op.kind() == WriteOp.Kind.DELETE
+              ? stored == null || (stored.deleted() && version > stored.version())
+              : canRise(stored);
     };
   }
 
@@ -30,7 +34,10 @@ public final class Versions {
     if (op.condition() instanceof Condition.External external) {
       return external.version();
     }
-    return stored == null ? 1 : stored.version() + 1;
+    long next = stored == null ? 1 : stored.version() + 1;
+    return op.condition() instanceof Condition.Exported(long version)
+        ? Math.max(version, next)
+        : next;
   }
 
   public static Receipt.Fate fate(WriteOp op, @Nullable Listing stored) {
@@ -75,6 +82,7 @@ public final class Versions {
     }
     return switch (op.condition()) {
       case Condition.None _ -> current + " is the highest possible";
+      case Condition.Exported _ -> current + " takes precedence over the exported one";
       case Condition.External(long version, boolean orEqual) ->
           "%s is higher %s the one provided [%s]"
               .formatted(current, orEqual ? "than" : "or equal to", version);

@@ -48,7 +48,7 @@ public sealed interface Edit {
     }
   }
 
-  /** The end of a tombstone. */
+  /** The end of a tombstone. Only the logs of earlier releases have it. */
   record Forget(long indexId, long hash, String id) implements Edit {
     @Override
     public @Nullable Listing applyTo(@Nullable Listing before) {

@@ -92,6 +92,18 @@ class VersionsTest {
   }
 
   @Test
+  void anExportedVersionIsKeptAndAnExportedDeleteTakesNoListing() {
+    var seventh = new Condition.Exported(7);
+    rig.put("live", "one");
+
+    assertThat(status(rig.write(WriteOp.delete(rig.indexId(), 1, "live", seventh)))).isEqualTo(409);
+    assertThat(rig.delete("gone", seventh).version()).isEqualTo(7);
+    assertThat(status(external("gone", 6, false))).isEqualTo(409);
+    assertThat(written(rig.write(rig.op("live", "two", seventh))).version()).isEqualTo(7);
+    assertThat(written(rig.write(rig.op("live", "two", seventh))).version()).isEqualTo(8);
+  }
+
+  @Test
   void theHighestVersionDoesNotWrapAround() {
     written(external("a", Long.MAX_VALUE, false));
 
@@ -115,15 +127,18 @@ class VersionsTest {
   }
 
   @Test
-  void otherTombstonesOutliveRetriesAndAreThenForgotten() {
+  void aPlainDeleteBarsAnOldExternalVersionHoweverLate() {
     rig.put("a", "one");
+    rig.put("a", "two");
     rig.delete("a", Condition.NONE);
+    rig.delete("overtaken", Condition.NONE);
 
-    rig.run(110);
-    assertThat(rig.stored(0, "a")).isNotNull();
-    rig.run(140);
-    assertThat(rig.contents(0, 0)).isEmpty();
-    assertThat(rig.put("a", "again").version()).isEqualTo(1);
+    rig.run(600);
+
+    for (String id : List.of("a", "overtaken")) {
+      assertThat(external(id, 1, false)).isInstanceOf(WriteResult.Failed.class);
+    }
+    assertThat(rig.put("a", "again").version()).isEqualTo(4);
   }
 
   @Test

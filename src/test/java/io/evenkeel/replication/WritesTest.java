@@ -339,7 +339,7 @@ class WritesTest {
       long last = ClusterMap.lastHash(group, groups);
       for (Long from = ClusterMap.firstHash(group, groups); from != null; ) {
         ScanPage page = wide.await(wide.router.scan(wide.indexId(), from, last, 6));
-        page.listings().forEach(listing -> found.add(listing.id()));
+        page.withoutTombstones().listings().forEach(listing -> found.add(listing.id()));
         from = page.next();
       }
     }

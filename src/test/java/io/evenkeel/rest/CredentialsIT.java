@@ -36,6 +36,7 @@ class CredentialsIT {
       List.of(
           Request.get("/_evenkeel/slow"),
           Request.delete("/jobs"),
+          Request.ndjson("/jobs/_restore", "{\"index\":{}}\n{}\n"),
           Request.put("/jobs/_mapping", "{}"),
           Request.post("/_evenkeel/drain/server-0"),
           Request.post("/_evenkeel/lost/server-0"),

@@ -11,7 +11,6 @@ import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
 import io.evenkeel.replication.member.Proposer;
 import io.evenkeel.replication.member.ReadAhead;
-import io.evenkeel.store.Edit;
 import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Marks;
@@ -21,12 +20,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * A leader's tidying: discarding a deleted index's listings, forgetting old tombstones, moving
- * tombstones off an owner that is leaving, and dropping that owner once its share is empty.
+ * A leader's tidying: discarding a deleted index's listings, moving tombstones off an owner that is
+ * leaving, and dropping that owner once its share is empty.
  */
 public final class Upkeep {
   private static final int TOMBSTONES_AT_ONCE = 1000;
@@ -68,7 +66,7 @@ public final class Upkeep {
     ranNanos = host.now();
     byIndex.keySet().removeIf(indexId -> !applied.has(indexId));
     for (Marks.Counter counter : applied.counters()) {
-      byIndex.computeIfAbsent(counter.indexId(), Tombstones::new).forgetOld(counter.nextSeqNo());
+      byIndex.computeIfAbsent(counter.indexId(), Tombstones::new);
     }
     releaseOwners();
   }
@@ -104,13 +102,9 @@ public final class Upkeep {
             });
   }
 
-  /** How far the work on one index's tombstones has come, by their sequence numbers. */
+  /** How far the moving of one index's tombstones has come, by their sequence numbers. */
   private final class Tombstones {
     final long indexId;
-    private long forgottenBelow;
-    private long oldBelow;
-    private long markedSeqNo;
-    private long markedNanos = host.now();
     private long evacuatedBelow;
     private boolean evacuatingLasting;
 
@@ -118,27 +112,14 @@ public final class Upkeep {
       this.indexId = indexId;
     }
 
-    void forgetOld(long nextSeqNo) {
-      if (host.now() - markedNanos >= Timing.TOMBSTONE_LIFE) {
-        oldBelow = markedSeqNo;
-        markedSeqNo = nextSeqNo;
-        markedNanos = host.now();
-      }
-      if (forgottenBelow < oldBelow) {
-        read(false, forgottenBelow, some -> forget(some.headMap(oldBelow, false)));
-      }
-    }
-
+    /** Reads the next few off the loop, unless a read is under way, and then moves them. */
     void evacuateSome() {
-      read(evacuatingLasting, evacuatedBelow, this::evacuate);
-    }
-
-    /** Reads the next few off the loop, unless a read is under way. */
-    private void read(boolean lasting, long from, Consumer<NavigableMap<Long, String>> then) {
       if (reading) {
         return;
       }
       reading = true;
+      boolean lasting = evacuatingLasting;
+      long from = evacuatedBelow;
       host.offLoop(
           () -> {
             var some = host.store.tombstones(member.id, indexId, lasting, from, TOMBSTONES_AT_ONCE);
@@ -148,20 +129,9 @@ public final class Upkeep {
           some -> {
             reading = false;
             if (!leader.deposed() && host.map.index(indexId) != null) {
-              then.accept(some);
+              evacuate(some);
             }
           });
-    }
-
-    private void forget(NavigableMap<Long, String> old) {
-      forgottenBelow = old.isEmpty() ? oldBelow : old.lastKey() + 1;
-      List<Edit> edits =
-          unchanged(old)
-              .<Edit>map(each -> new Edit.Forget(indexId, each.hash(), each.id()))
-              .toList();
-      if (!edits.isEmpty()) {
-        leader.append(leader.marks(), edits, null);
-      }
     }
 
     /** Those of the stored tombstones that nothing later in the log has replaced. */

@@ -156,9 +156,7 @@ public final class Reads implements ShareGuard {
         return new ScanPage(listings, listing.hash());
       }
       bytes += listing.bytes();
-      if (!listing.deleted()) {
-        listings.add(listing);
-      }
+      listings.add(listing);
     }
     return new ScanPage(listings, null);
   }

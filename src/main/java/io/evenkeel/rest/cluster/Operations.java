@@ -46,7 +46,8 @@ public final class Operations {
 
   private RestResponse drain(RestRequest request) {
     coordination.apply(new Command.Drain(serverId(request.params().require("server"))));
-    return RestResponse.ok(Json.object().put("acknowledged", true));
+    return RestResponse.ok(
+        Json.object().put("acknowledged", true).put("map_version", coordination.map().version()));
   }
 
   private RestResponse declareLost(RestRequest request) {

@@ -18,8 +18,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param body the listing or the update, not yet checked; empty for a delete
  * @param retries how often an update may start again after another write came between
+ * @param lenient the listing is stored even if it does not fit the mapping, and adds no field to it
  */
-record Action(Type type, String index, String id, Condition condition, Bytes body, int retries) {
+record Action(
+    Type type,
+    String index,
+    String id,
+    Condition condition,
+    Bytes body,
+    int retries,
+    boolean lenient) {
+  Action(Type type, String index, String id, Condition condition, Bytes body, int retries) {
+    this(type, index, id, condition, body, retries, false);
+  }
+
+  Action leniently() {
+    return new Action(type, index, id, condition, body, retries, true);
+  }
+
   enum Type {
     INDEX,
     CREATE,
@@ -71,7 +87,8 @@ record Action(Type type, String index, String id, Condition condition, Bytes bod
               ? "create operations only support internal versioning. use index instead"
               : "create operations do not support compare and set. use index instead");
     }
-    if (type == Type.UPDATE && condition instanceof Condition.External) {
+    if (type == Type.UPDATE
+        && (condition instanceof Condition.External || condition instanceof Condition.Exported)) {
       throw Invalid.request("external versioning is not supported by the update API");
     }
     if (type == Type.UPDATE && retries > 0 && condition instanceof Condition.IfSeqNo) {
@@ -84,7 +101,8 @@ record Action(Type type, String index, String id, Condition condition, Bytes bod
   }
 
   private static Condition condition(Params params) {
-    String versionType = versionType(params);
+    boolean exported = "exported".equals(params.get("version_type"));
+    String versionType = exported ? "exported" : versionType(params);
     boolean external = !versionType.equals("internal");
     if (params.has("if_seq_no") || params.has("if_primary_term")) {
       if (external || params.has("version")) {
@@ -97,7 +115,9 @@ record Action(Type type, String index, String id, Condition condition, Bytes bod
       if (version < 0) {
         throw Invalid.request("version type [" + versionType + "] needs a version of 0 or more");
       }
-      return new Condition.External(version, versionType.equals("external_gte"));
+      return exported
+          ? new Condition.Exported(version)
+          : new Condition.External(version, versionType.equals("external_gte"));
     }
     if (params.has("version")) {
       throw Invalid.request(

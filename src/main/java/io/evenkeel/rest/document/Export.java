@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * Pages through every listing in the record store. The cursor holds all the state, so any router
@@ -41,7 +40,7 @@ public final class Export {
     return List.of(
         Route.blocking("export", Role.READ, this::page)
             .on("GET", "/{index}/_export")
-            .params("cursor", "size"));
+            .params("cursor", "size", "deleted"));
   }
 
   private RestResponse page(RestRequest request) {
@@ -50,10 +49,14 @@ public final class Export {
       indexes.catchUp();
     }
     OpenIndex index = indexes.named(params.require("index")).join();
+    boolean deleted = params.choice("deleted", "false", "true").equals("true");
     String prefix = index.id() + "-";
     ExportPager.Page page =
         ExportPager.page(
-            (from, last, limit) -> documents.scan(index.id(), from, last, limit),
+            (from, last, limit) ->
+                documents
+                    .scan(index.id(), from, last, limit)
+                    .thenApply(found -> deleted ? found : found.withoutTombstones()),
             groups,
             params.has("cursor") ? parse(params.require("cursor"), prefix) : Cursor.START,
             Math.max(1, params.count("size", DEFAULT_SIZE, MAX_SIZE)));
@@ -93,7 +96,12 @@ public final class Export {
     if (listing.external()) {
       json.writeStringField("version_type", "external");
     }
-    RawJson.writeField(json, "_source", Objects.requireNonNull(listing.source()));
+    byte[] source = listing.source();
+    if (source == null) {
+      json.writeBooleanField("_deleted", true);
+    } else {
+      RawJson.writeField(json, "_source", source);
+    }
     json.writeEndObject();
   }
 }

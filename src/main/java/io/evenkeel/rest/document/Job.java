@@ -169,7 +169,7 @@ final class Job {
     }
     Schema.Checked result;
     try {
-      result = index.schema().check(source);
+      result = action.lenient() ? asRebuilt(index.schema(), source) : index.schema().check(source);
     } catch (ApiException refusal) {
       refusedByMapping = true;
       throw refusal;
@@ -186,6 +186,14 @@ final class Job {
             result.analysis(),
             condition,
             false);
+  }
+
+  /** As a rebuild takes a stored listing: a value that does not fit is kept, and is not indexed. */
+  private static Schema.Checked asRebuilt(Schema schema, byte[] source) {
+    if (schema.next() != null) {
+      throw ApiException.badRequest("the index is being redefined; restore into it afterwards");
+    }
+    return new Schema.Checked(schema.wordHashes(source, Integer.MAX_VALUE), new byte[0], null);
   }
 
   /** Ends the job, unless it is an update that lost a race and may start again. */

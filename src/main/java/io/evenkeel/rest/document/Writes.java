@@ -62,6 +62,10 @@ public final class Writes {
         route("bulk", this::bulk)
             .on("PUT POST", "/_bulk", "/{index}/_bulk")
             .params(SourceFilter.PARAMETERS)
+            .body(Limits.BULK_BYTES),
+        // Only for the admin, since it passes over the mapping's rules.
+        Route.blocking("restore", Role.ADMIN, this::restore)
+            .on("POST", "/{index}/_restore")
             .body(Limits.BULK_BYTES));
   }
 
@@ -79,6 +83,11 @@ public final class Writes {
 
   private RestResponse bulk(RestRequest request) {
     return write(BulkParser.parse(request), request).bulk(request.elapsedMillis());
+  }
+
+  private RestResponse restore(RestRequest request) {
+    List<Action> actions = BulkParser.parse(request).stream().map(Action::leniently).toList();
+    return write(actions, request).bulk(request.elapsedMillis());
   }
 
   private Receipt write(List<Action> actions, RestRequest request) {

@@ -59,7 +59,7 @@ final class WriteCheck {
     }
   }
 
-  /** Each applied write adds one. The count may start again once a tombstone is forgotten. */
+  /** Each applied write adds one. */
   private static void checkVersions(List<Write> writes, Findings findings) {
     long lowest = 1;
     long highest = 1;
@@ -81,7 +81,6 @@ final class WriteCheck {
       }
       if (write.mayHaveApplied()) {
         highest++;
-        lowest = write.change().deletes() ? 1 : lowest;
       }
     }
   }
