@@ -55,8 +55,10 @@ final class Verdict {
       out.println("\nEvery promise held.");
       return 0;
     }
-    if (violations.stream().allMatch(each -> each.promise() == Promise.BALANCED)) {
-      out.println("\nA word was briefly above 1.3x. Every other promise held.");
+    List<Promise> broken = violations.stream().map(Violation::promise).toList();
+    if (List.of(Promise.BALANCED, Promise.RETURNED).containsAll(broken)) {
+      String when = broken.contains(Promise.BALANCED) ? "" : " at a server's return";
+      out.printf("%nA word was briefly above 1.3x%s. Every other promise held.%n", when);
       return BRIEFLY_UNBALANCED;
     }
     out.println("\nPromises were broken.");

@@ -37,15 +37,10 @@ final class Migrator {
 
   Migrator(Session main) {
     Listings first = main.listings();
-    alias = aliasBeside(first);
+    alias = first.index() + "-" + first.run();
     session = main.in(new Listings(alias, first.run(), Math.min(MOST_ANCHORS, first.anchors())));
     routers = session.routers();
     block = BlockKind.ALIASED.block(first.run());
-  }
-
-  /** The name of each copy starts with this. */
-  static String aliasBeside(Listings first) {
-    return first.index() + "-" + first.run();
   }
 
   void load() {

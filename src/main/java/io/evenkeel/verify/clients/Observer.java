@@ -15,7 +15,6 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -28,9 +27,6 @@ public final class Observer {
   private static final int EXPORT_PAGE = 5_000;
   private static final int LEAST_MEAN = 32;
   private static final int LOOKS_PER_COUNT = 25;
-
-  /** More than the copies have, so that theirs never hide the worst word of another index. */
-  private static final int WORDS_READ = 1_000;
 
   private static final int SURVEYED = 50;
   private static final int COUNTS_AT_ONCE = 16;
@@ -65,9 +61,7 @@ public final class Observer {
     JsonNode before = status(router);
     boolean healthy = soundness.isHealthy(before);
     JsonNode balance = balance(router);
-    Predicate<String> isCopy = index -> index.startsWith(Migrator.aliasBeside(session.listings()));
-    JsonNode worst = Soundness.worstLevelable(balance, before, isCopy.negate());
-    double ofCopies = Soundness.worstLevelable(balance, before, isCopy).path("ratio").asDouble();
+    JsonNode worst = balance.path("worst");
     String word = worst.path("word").asText();
     healthyLooks = healthy ? healthyLooks + 1 : 0;
     boolean counts = healthy && healthyLooks % LOOKS_PER_COUNT == 0 && !word.isEmpty();
@@ -75,11 +69,10 @@ public final class Observer {
     healthy &= soundness.isHealthy(status(router));
     double ratio = worst.path("ratio").asDouble();
     long moved = balance.path("moved").asLong();
-    // That figure names no word, so it is of no use while the worst word is passed over.
-    boolean passedOver = !worst.equals(balance.path("worst"));
-    double from32 = passedOver ? 0 : balance.path("ratio_from_32").asDouble();
+    boolean filling = Soundness.anyFills(before) || !balance.path("filling").isEmpty();
+    boolean partial = !balance.has("missing") || !balance.path("missing").isEmpty();
     long now = session.recorder().now();
-    session.recorder().add(new Health(now, healthy, word, ratio, counted, from32, moved, ofCopies));
+    session.recorder().add(new Health(now, healthy, word, ratio, counted, moved, filling, partial));
     if (healthyLooks % LOOKS_PER_COUNT == 1) {
       survey();
     }
@@ -217,6 +210,6 @@ public final class Observer {
   }
 
   private JsonNode balance(int router) {
-    return routers.send(router, Request.get("/_evenkeel/balance?size=" + WORDS_READ)).body();
+    return routers.send(router, Request.get("/_evenkeel/balance")).body();
   }
 }

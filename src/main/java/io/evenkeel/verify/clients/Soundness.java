@@ -1,11 +1,9 @@
 package io.evenkeel.verify.clients;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /**
  * Decides when the promise of balance is due: all nodes are up and in sync, and no new server is
@@ -44,19 +42,8 @@ final class Soundness {
     return !newcomerFills;
   }
 
-  /**
-   * The worst word of some indexes in a report, but for those that the status says no move can
-   * level.
-   */
-  static JsonNode worstLevelable(JsonNode balance, JsonNode status, Predicate<String> indexes) {
-    List<JsonNode> excused = status.path("unlevelable_words").valueStream().toList();
-    return balance
-        .path("words")
-        .valueStream()
-        .filter(each -> !excused.contains(each.path("word")))
-        .filter(each -> indexes.test(each.path("index").asText()))
-        .findFirst()
-        .orElse(MissingNode.getInstance());
+  static boolean anyFills(JsonNode status) {
+    return status.path("servers").valueStream().anyMatch(each -> each.path("filling").asBoolean());
   }
 
   private static String name(JsonNode server) {

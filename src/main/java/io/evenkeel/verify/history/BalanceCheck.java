@@ -4,17 +4,19 @@ import io.evenkeel.verify.history.Event.Health;
 
 /**
  * Judges each look at a healthy cluster, and how long an excess lasts. Give it the looks in order.
+ *
+ * <p>Every healthy look above the limit is a violation. Those of an excess that a server found on
+ * its return are counted apart, since no listing could go to it while it was away. That ends with
+ * the first whole look that is within the limit, or when the cluster stops saying that it is
+ * filling.
  */
 final class BalanceCheck {
   private static final long LONGEST_SPELL_MICROS = 15_000_000;
 
-  /** A copy that was made while a server was away has nothing on that server when it returns. */
-  private static final long COPY_AFTER_RETURN_MICROS = 3_000_000;
-
   private final Spell spell = new Spell();
   private final Findings findings;
-  private boolean wasHealthy = true;
-  private long copiesDueAt = Long.MIN_VALUE;
+  private boolean wasFilling;
+  private boolean returning;
 
   BalanceCheck(Findings findings) {
     this.findings = findings;
@@ -22,14 +24,15 @@ final class BalanceCheck {
 
   void check(Health look) {
     long micros = spell.extend(look);
-    if (look.healthy() && !wasHealthy) {
-      copiesDueAt = look.time() + COPY_AFTER_RETURN_MICROS;
-    }
-    wasHealthy = look.healthy();
+    // A server can leave its groups and be back between two looks.
+    returning = !look.healthy() || (look.filling() && (returning || !wasFilling));
+    wasFilling = look.filling();
     if (look.healthy()) {
-      double worst = look.time() < copiesDueAt ? look.worstButCopies() : look.worst();
-      findings.check(Promise.BALANCED, worst <= Health.PROMISED_RATIO, look.time(), look::toString);
+      boolean within = look.worst() <= Health.PROMISED_RATIO;
+      Promise promise = returning ? Promise.RETURNED : Promise.BALANCED;
+      findings.check(promise, within, look.time(), look::toString);
       findings.check(Promise.LEVELLED, micros <= LONGEST_SPELL_MICROS, look.time(), look::toString);
+      returning &= !within || look.partial();
     }
   }
 

@@ -168,9 +168,8 @@ public sealed interface Event {
    *     was filling. The colour of health does not matter.
    * @param ratio as reported
    * @param counted the same word's ratio in the servers' real indexes, or 0 if it was not counted
-   * @param from32 the worst ratio of all words with a mean of 32, be they tracked yet or not
-   * @param ofCopies the worst ratio in the indexes that are being copied over and over, which the
-   *     other figures leave out
+   * @param filling whether the cluster said that a server was filling, and so was not green
+   * @param partial whether the report lacked a server's counts
    */
   record Health(
       long time,
@@ -178,18 +177,14 @@ public sealed interface Event {
       String word,
       double ratio,
       double counted,
-      double from32,
       long moved,
-      double ofCopies)
+      boolean filling,
+      boolean partial)
       implements Event {
     public static final double PROMISED_RATIO = 1.3;
 
     double worst() {
-      return Math.max(worstButCopies(), ofCopies);
-    }
-
-    double worstButCopies() {
-      return Math.max(Math.max(ratio, from32), counted);
+      return Math.max(ratio, counted);
     }
   }
 

@@ -22,7 +22,8 @@ public enum Promise {
   CLEAR_ERRORS("A failure is a 429 or 503, or says that its outcome is unknown"),
   RECOVERS("The cluster recovers by itself"),
   LEVELLED("A word above 1.3x is back within 15 s of health"),
-  BALANCED("A healthy cluster's worst word is always within 1.3x");
+  BALANCED("A healthy cluster's worst word is always within 1.3x"),
+  RETURNED("That holds from the instant of a server's return");
 
   private final String words;
 

@@ -22,7 +22,7 @@ final class WriteCheck {
       }
     }
     checkOneWinner(writes, findings);
-    checkVersions(writes, findings);
+    checkVersions(writes, BlockKind.of(life.block) == BlockKind.SOLE, findings);
   }
 
   private static boolean hasReceipt(Write write) {
@@ -59,8 +59,13 @@ final class WriteCheck {
     }
   }
 
-  /** Each applied write adds one. */
-  private static void checkVersions(List<Write> writes, Findings findings) {
+  /**
+   * Each applied write adds one.
+   *
+   * @param dropped whether its sweeps are deletions of the index, after which the count starts
+   *     again
+   */
+  private static void checkVersions(List<Write> writes, boolean dropped, Findings findings) {
     long lowest = 1;
     long highest = 1;
     for (Write write : writes) {
@@ -81,6 +86,7 @@ final class WriteCheck {
       }
       if (write.mayHaveApplied()) {
         highest++;
+        lowest = dropped && write.change().verb() == Change.Verb.SWEEP ? 1 : lowest;
       }
     }
   }

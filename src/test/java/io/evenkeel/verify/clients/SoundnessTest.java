@@ -44,18 +44,6 @@ class SoundnessTest {
     assertThat(soundness.isHealthy(status("up", true, 8))).isFalse();
   }
 
-  @Test
-  void anUnlevelableWordDoesNotHideTheNextWorst() {
-    ObjectNode status = status("up", false, 8);
-    status.putArray("unlevelable_words").add("first");
-    ObjectNode balance = Json.object();
-    balance.withArray("/words").addObject().put("word", "first");
-    balance.withArray("/words").addObject().put("word", "second");
-
-    assertThat(Soundness.worstLevelable(balance, status, _ -> true).path("word").asText())
-        .isEqualTo("second");
-  }
-
   private static ObjectNode status(String state, boolean filling, int wholeGroups) {
     ObjectNode status = Json.object();
     status.putObject("groups").put("total", 8).put("whole", wholeGroups);

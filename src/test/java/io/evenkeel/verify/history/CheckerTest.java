@@ -267,50 +267,47 @@ class CheckerTest {
 
   @Test
   void balanceIsJudgedWheneverTheClusterIsHealthy() {
-    assertThat(
-            broken(
-                new Health(0, true, "a", 1.3, 1.3, 0, 0, 0),
-                new Health(1, false, "a", 2, 0, 0, 0, 0)))
-        .isEmpty();
-    assertThat(broken(new Health(0, true, "a", 1.31, 0, 0, 0, 0)))
-        .containsExactly(Promise.BALANCED);
-    assertThat(broken(new Health(0, true, "a", 1.1, 0, 1.31, 0, 0)))
-        .containsExactly(Promise.BALANCED);
-    assertThat(broken(new Health(0, true, "a", 1.1, 1.31, 0, 0, 0)))
+    assertThat(broken(green(0, 1.3), away(1))).isEmpty();
+    assertThat(broken(green(0, 1.31))).containsExactly(Promise.BALANCED);
+    assertThat(broken(new Health(0, true, "a", 1.1, 1.31, 0, false, false)))
         .containsExactly(Promise.BALANCED);
   }
 
   @Test
-  void onlyACopyHasTimeToBeLevelledAndOnlyJustAfterAReturn() {
-    var away = new Health(0, false, "a", 1.1, 0, 0, 0, 2);
-    var back = new Health(1, true, "a", 1.1, 0, 0, 0, 2);
+  void anExcessThatAServerFindsOnItsReturnIsAViolationOfItsOwn() {
+    var lacksItsCounts = new Health(1, true, "a", 1.1, 0, 0, true, true);
 
-    assertThat(broken(away, back)).isEmpty();
-    assertThat(broken(back)).containsExactly(Promise.BALANCED);
-    assertThat(broken(away, back, new Health(3_000_001, true, "a", 1.1, 0, 0, 0, 1.31)))
-        .containsExactly(Promise.BALANCED);
-    assertThat(broken(away, new Health(1, true, "a", 1.31, 0, 0, 0, 0)))
-        .containsExactly(Promise.BALANCED);
+    assertThat(broken(away(0), filling(1, 2), filling(2, 1.4))).containsExactly(Promise.RETURNED);
+    assertThat(broken(away(0), lacksItsCounts, filling(2, 2))).containsExactly(Promise.RETURNED);
   }
 
   @Test
-  void aCopyThatStaysAboveTheLimitForFifteenHealthySecondsIsCaughtToo() {
-    var first = new Health(0, true, "a", 1.1, 0, 0, 0, 1.4);
-    var late = new Health(15_000_001, true, "a", 1.1, 0, 0, 0, 1.4);
-
-    assertThat(broken(first, late)).containsExactly(Promise.BALANCED, Promise.LEVELLED);
-    assertThat(broken(first, new Health(1, true, "a", 1.1, 0, 0, 0, 1.2), late))
+  void aReturnExplainsNoExcessOnceTheWordsWereLevelOrTheFillingHasEnded() {
+    assertThat(broken(away(0), filling(1, 1.3), filling(2, 1.31)))
         .containsExactly(Promise.BALANCED);
+    assertThat(broken(away(0), green(1, 1.31))).containsExactly(Promise.BALANCED);
   }
 
   @Test
   void anExcessThatOutlastsFifteenHealthySecondsIsCaught() {
-    var first = new Health(0, true, "a", 1.4, 0, 0, 0, 0);
-    var late = new Health(15_000_001, true, "b", 1.4, 0, 0, 0, 0);
+    Health late = green(15_000_001, 1.4);
 
-    assertThat(broken(first, late)).containsExactly(Promise.BALANCED, Promise.LEVELLED);
-    assertThat(broken(first, new Health(1, true, "a", 1.2, 0, 0, 0, 0), late))
-        .containsExactly(Promise.BALANCED);
+    assertThat(broken(green(0, 1.4), late)).containsExactly(Promise.BALANCED, Promise.LEVELLED);
+    assertThat(broken(green(0, 1.4), green(1, 1.2), late)).containsExactly(Promise.BALANCED);
+    assertThat(broken(away(0), filling(1, 1.4), filling(15_000_002, 1.4)))
+        .containsExactly(Promise.RETURNED, Promise.LEVELLED);
+  }
+
+  private static Health green(long time, double ratio) {
+    return new Health(time, true, "a", ratio, 0, 0, false, false);
+  }
+
+  private static Health filling(long time, double ratio) {
+    return new Health(time, true, "a", ratio, 0, 0, true, false);
+  }
+
+  private static Health away(long time) {
+    return new Health(time, false, "a", 2, 0, 0, false, true);
   }
 
   @Test
