@@ -93,6 +93,22 @@ public record Params(Map<String, String> values) {
     return parts;
   }
 
+  /**
+   * Comma-separated names or patterns, and none only if the parameter is absent. A blank one is a
+   * 400, since no names mean all, and so would an exclusion of nothing.
+   */
+  public List<String> names(String name) {
+    String value = values.get(name);
+    if (value == null) {
+      return List.of();
+    }
+    List<String> names = Arrays.stream(value.split(",", -1)).map(String::strip).toList();
+    if (names.contains("") || names.contains("-")) {
+      throw ApiException.badRequest("[" + name + "] has a blank name: [" + value + "]");
+    }
+    return names;
+  }
+
   /** A time such as {@code 30s}. */
   public Duration duration(String name, Duration otherwise) {
     String value = values.get(name);

@@ -114,7 +114,7 @@ public record Cat(Coordination coordination, Searcher searcher) {
     select(params)
         .forEach(
             index ->
-                Aliases.matching(index, params.list("name"))
+                Aliases.matching(index, params.names("name"))
                     .forEachEntry(
                         (alias, options) ->
                             table.add(

@@ -84,7 +84,7 @@ public final class ClusterHealth {
   }
 
   private boolean hasIndex(ClusterMap map, Params params) {
-    return params.list("index").stream()
+    return params.names("index").stream()
         .allMatch(
             name ->
                 name.contains("*")

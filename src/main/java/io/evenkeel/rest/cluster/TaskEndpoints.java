@@ -115,10 +115,12 @@ public final class TaskEndpoints {
   }
 
   private static List<Entry> selected(List<Entry> all, Params params) {
+    List<String> actions = params.names("actions");
+    List<String> nodes = params.names("nodes");
     return all.stream()
         .filter(Entry::running)
-        .filter(task -> matches(params.list("actions"), task.state().label().action()))
-        .filter(task -> matches(params.list("nodes"), task.state().label().router()))
+        .filter(task -> matches(actions, task.state().label().action()))
+        .filter(task -> matches(nodes, task.state().label().router()))
         .toList();
   }
 

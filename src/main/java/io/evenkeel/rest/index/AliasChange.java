@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
  * One action of {@code POST _aliases}. Aliases are part of an index's definition, so a router that
  * is behind is caught up as for a mapping.
  *
- * @param aliases names to add, or patterns to remove; none to remove the indexes themselves
+ * @param removesIndexes whether it deletes the indexes themselves, and so has no aliases
+ * @param aliases names to add, or patterns to remove
  * @param options what an added alias is shown with; null to remove
  * @param mustExist whether removing what is not there fails; if null, only when nothing else is
  *     done
  */
 record AliasChange(
+    boolean removesIndexes,
     List<String> indexes,
     List<String> aliases,
     @Nullable ObjectNode options,
@@ -31,7 +33,7 @@ record AliasChange(
   static AliasChange parse(String verb, JsonNode action) {
     if (verb.equals("remove_index")) {
       Invalid.refuseUnknownFields("[remove_index]", action, Set.of("index", "indices"));
-      return new AliasChange(names(action, "index", "indices"), List.of(), null, null);
+      return new AliasChange(true, names(action, "index", "indices"), List.of(), null, null);
     } else if (!verb.equals("add") && !verb.equals("remove")) {
       throw ApiException.badRequest("the alias action [" + verb + "] is not supported");
     }
@@ -40,7 +42,7 @@ record AliasChange(
         "[" + verb + "]",
         action,
         Set.of("index", "indices", "alias", "aliases", adds ? "is_write_index" : "must_exist"));
-    return new AliasChange(
+    return new AliasChange(false,
         names(action, "index", "indices"),
         names(action, "alias", "aliases"),
         adds ? options(action) : null,
@@ -57,7 +59,7 @@ record AliasChange(
       given.forEachEntry(
           (name, body) -> {
             Invalid.refuseUnknownFields("alias [" + name + "]", body, Set.of("is_write_index"));
-            new AliasChange(List.of(), List.of(name), options(body), null).applyTo(aliases);
+            new AliasChange(false, List.of(), List.of(name), options(body), null).applyTo(aliases);
           });
     }
     return aliases;
@@ -80,10 +82,6 @@ record AliasChange(
     return true;
   }
 
-  boolean removesIndexes() {
-    return aliases.isEmpty();
-  }
-
   ApiException notFound() {
     return new ApiException(404, "aliases_not_found_exception", "aliases " + aliases + " missing");
   }
@@ -102,7 +100,7 @@ record AliasChange(
             .flatMap(value -> value.isArray() ? value.valueStream() : Stream.of(value))
             .toList();
     if (names.isEmpty()
-        || names.stream().anyMatch(name -> !name.isTextual() || name.asText().isEmpty())) {
+        || names.stream().anyMatch(name -> !name.isTextual() || name.asText().isBlank())) {
       throw ApiException.badRequest("[%s] or [%s] can't be empty".formatted(one, many));
     }
     return names.stream().map(JsonNode::asText).toList();

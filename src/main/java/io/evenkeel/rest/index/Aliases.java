@@ -94,7 +94,7 @@ public record Aliases(Indexes indexes, Coordination coordination) {
     Params params = request.params();
     ObjectNode action = request.json();
     if (!action.has("index")) {
-      params.list("index").forEach(action.withArrayProperty("indices")::add);
+      params.names("index").forEach(action.withArrayProperty("indices")::add);
     } else if (action.get("index").isTextual()) {
       Stream.of(action.remove("index").asText().split(",", -1))
           .forEach(action.withArrayProperty("indices")::add);
@@ -107,7 +107,7 @@ public record Aliases(Indexes indexes, Coordination coordination) {
 
   private RestResponse delete(RestRequest request) {
     Params params = request.params();
-    return apply(List.of(new AliasChange(params.list("index"), params.list("name"), null, true)));
+    return apply(List.of(new AliasChange(false, params.names("index"), params.names("name"), null, true)));
   }
 
   private RestResponse apply(List<AliasChange> actions) {
@@ -138,7 +138,7 @@ public record Aliases(Indexes indexes, Coordination coordination) {
   }
 
   private RestResponse get(Params params, boolean exists) {
-    List<String> patterns = params.list("name");
+    List<String> patterns = params.names("name");
     ObjectNode found = Json.object();
     ObjectNode byIndex = Json.object();
     for (OpenIndex index : Inspection.select(indexes, params)) {

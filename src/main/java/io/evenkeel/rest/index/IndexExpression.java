@@ -32,7 +32,7 @@ public record IndexExpression(
 
   /** From the {@code index} placeholder, if there is one, and {@link #PARAMETERS}. */
   public static IndexExpression of(Params params) {
-    List<String> parts = params.list("index");
+    List<String> parts = params.names("index");
     return new IndexExpression(
         parts.isEmpty() || parts.equals(List.of("_all")) ? ALL : parts,
         params.flag("ignore_unavailable", false),
@@ -77,21 +77,23 @@ public record IndexExpression(
     for (String part : parts) {
       boolean excludes = part.startsWith("-");
       boolean wildcard = part.indexOf('*') >= 0;
-      List<OpenIndex> matched =
-          expands || !wildcard
-              ? matching(new Glob(excludes ? part.substring(1) : part), catalog)
-              : List.of();
-      if (excludes) {
+      String name = excludes ? part.substring(1) : part;
+      if (name.isBlank()) {
+        throw ApiException.badRequest("[index] has a blank name: " + parts);
+      }
+      List<OpenIndex> matched = expands || !wildcard ? matching(new Glob(name), catalog) : List.of();
+      boolean barredAlias = matched.isEmpty() && !catalog.resolve(name).isEmpty();
+      if (excludes && !barredAlias) {
         matched.forEach(selected::remove);
-      } else if ((wildcard ? allowNone : ignoreUnavailable) || !matched.isEmpty()) {
+      } else if (!excludes && ((wildcard ? allowNone : ignoreUnavailable) || !matched.isEmpty())) {
         selected.addAll(matched);
       } else {
-        throw catalog.resolve(part).isEmpty()
-            ? ApiException.noSuchIndex(part)
-            : ApiException.badRequest(
+        throw barredAlias
+            ? ApiException.badRequest(
                 "The provided expression ["
-                    + part
-                    + "] matches an alias, specify the corresponding concrete indices instead.");
+                    + name
+                    + "] matches an alias, specify the corresponding concrete indices instead.")
+            : ApiException.noSuchIndex(part);
       }
     }
     if (selected.isEmpty() && !allowNone) {

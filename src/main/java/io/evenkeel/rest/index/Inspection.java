@@ -82,6 +82,6 @@ public final class Inspection {
     return Json.object()
         .set(
             "settings",
-            Settings.of(index, params.list("name"), params.flag("flat_settings", false)));
+            Settings.of(index, params.names("name"), params.flag("flat_settings", false)));
   }
 }

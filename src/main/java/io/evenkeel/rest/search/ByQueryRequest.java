@@ -66,6 +66,9 @@ record ByQueryRequest(
           "wait_for_active_shards",
           "wait_for_completion");
 
+  private static final List<String> CLAUSES =
+      List.of("query", "must", "filter", "should", "must_not");
+
   private static final int DEFAULT_PAGE = 1_000;
 
   static ByQueryRequest parse(Kind kind, RestRequest request) {
@@ -112,6 +115,7 @@ record ByQueryRequest(
       @Nullable Destination destination,
       ObjectNode body,
       Map<String, String> values) {
+    refuseNullQueries(body);
     var params = new Params(values);
     Writes.checkIdleParameters(params);
     params.duration("scroll", Duration.ZERO); // Nothing is held between pages.
@@ -135,6 +139,16 @@ record ByQueryRequest(
         maxDocs,
         perSecond(params.get("requests_per_second", "-1")),
         params.flag("refresh", false));
+  }
+
+  /** The parser takes a null for a clause that was left out, which matches more listings. */
+  private static void refuseNullQueries(JsonNode json) {
+    for (String clause : CLAUSES) {
+      if (json.path(clause).isNull()) {
+        throw Invalid.request("[" + clause + "] is null");
+      }
+    }
+    json.forEach(ByQueryRequest::refuseNullQueries);
   }
 
   String description() {

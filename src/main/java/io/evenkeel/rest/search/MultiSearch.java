@@ -157,6 +157,7 @@ final class MultiSearch {
   private static Params params(ObjectNode header, Params defaults) {
     Invalid.refuseUnknownFields("the msearch header", header, HEADER_FIELDS);
     var values = new HashMap<>(defaults.values());
+    header.properties().removeIf(field -> field.getValue().isArray() && field.getValue().isEmpty());
     header.forEachEntry(
         (name, value) ->
             values.put(
