@@ -86,11 +86,48 @@ public record Health(
     if (filling.isEmpty()) {
       return this;
     }
-    var all = new ArrayList<>(problems);
-    all.add(
+    return with(
+        Status.YELLOW,
         "Filling: %s. Words may be uneven until listings have moved there."
             .formatted(names(map, filling)));
-    Status capped = status == Status.GREEN ? Status.YELLOW : status;
+  }
+
+  /** This health as a router finds it, which these servers did not answer. */
+  public Health withSilent(ClusterMap map, List<ServerInfo> silent) {
+    if (silent.isEmpty()) {
+      return this;
+    }
+    var ids = new TreeSet<>(silent.stream().map(ServerInfo::id).toList());
+    boolean writable =
+        map.groups().stream()
+            .map(group -> map.serving(group).stream().filter(id -> !ids.contains(id)).toList())
+            .allMatch(answering -> map.machinesOf(answering) >= 2);
+    return with(
+        writable ? Status.YELLOW : Status.RED,
+        "No answer to this router just now from %s.".formatted(names(map, ids)));
+  }
+
+  /**
+   * This health, but no better than yellow while groups have fewer members than they were laid out
+   * with. They shrink when too few machines are left.
+   */
+  public Health withShrunkGroups(ClusterMap map, int initialServers, int groupSize) {
+    long machines =
+        map.servers().stream().limit(initialServers).map(ServerInfo::machine).distinct().count();
+    long wanted = Math.min(groupSize, machines);
+    int small = groups(map, g -> g.members().size() > 1 && g.members().size() < wanted).size();
+    return small == 0
+        ? this
+        : with(
+            Status.YELLOW,
+            "%s down to fewer than %d copies, so stopping a server may refuse writes. Start a server on another machine."
+                .formatted(count(small), wanted));
+  }
+
+  private Health with(Status best, String problem) {
+    var all = new ArrayList<>(problems);
+    all.add(problem);
+    Status capped = status.atLeast(best) ? best : status;
     return new Health(capped, all, groups, wholeGroups, unwritableGroups, unreadableGroups);
   }
 

@@ -4,25 +4,29 @@ import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls.Standing;
+import io.evenkeel.map.CoordinatorClient;
 import io.evenkeel.map.Health;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Outcome;
-import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.SharedCall;
 import io.evenkeel.tree.MapBarrier;
+import io.evenkeel.tree.RollCall;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** The router's map, and changes to it that this router has seen by the time they return. */
 public final class Coordination {
@@ -45,27 +49,38 @@ public final class Coordination {
   private static final int CHECKS_TO_DOUBT = 3;
   private static final long RETEST_MILLIS = 200;
   private static final Duration MAP_WAIT = Duration.ofSeconds(10);
-  private static final Duration CATCH_UP_WAIT = Duration.ofSeconds(1);
+
+  /** The cluster's health as the router has just found it, and the map that it goes with. */
+  public record Checkup(ClusterMap map, Health health) {}
 
   private record Poll(long begunNanos, List<Standing> standings) {}
 
   private final ClusterConfig cluster;
   private final MapSource maps;
   private final Tree tree;
-  private final RemoteCoordinators coordinators;
-  private final SharedCall<Boolean> catchingUp = new SharedCall<>(this::askForLatest);
-  private volatile boolean serverIsSilent;
+  private final CoordinatorClient coordinators;
+  private final Supplier<CompletableFuture<List<Standing>>> standings;
+  private final SharedCall<RollCall> rollCalls;
+  private final CatchUp catchUp;
   private volatile boolean warmingUp;
   private final AtomicInteger failedChecks = new AtomicInteger();
   private final AtomicReference<Poll> lastPoll =
       new AtomicReference<>(new Poll(System.nanoTime(), List.of()));
 
+  /** {@code standings} asks each coordinator how it is. */
   public Coordination(
-      ClusterConfig cluster, MapSource maps, RemoteCoordinators coordinators, Tree tree) {
+      ClusterConfig cluster,
+      MapSource maps,
+      CoordinatorClient coordinators,
+      Supplier<CompletableFuture<List<Standing>>> standings,
+      Tree tree) {
     this.tree = tree;
     this.cluster = cluster;
     this.maps = maps;
     this.coordinators = coordinators;
+    this.standings = standings;
+    rollCalls = new SharedCall<>(() -> RollCall.take(tree, maps));
+    catchUp = new CatchUp(maps, coordinators, this::isCoordinated, rollCalls::get);
   }
 
   public ClusterConfig cluster() {
@@ -73,14 +88,50 @@ public final class Coordination {
   }
 
   /**
-   * The map's health. It is green only while every coordinator votes: otherwise one more failure
-   * can stop evictions, and searches with them.
+   * Blocks while it asks the servers, and the coordinators too if all seems well. The map trails a
+   * failure, and whoever sees green may be about to stop the next node.
    */
-  public Health health(ClusterMap map) {
-    Health known = Health.of(map, cluster.initialServers()).withFilling(map);
+  public Checkup checkup() {
+    CompletableFuture<RollCall> asked = rollCalls.get();
+    if (health(maps.current(), List.of()).status() == Health.Status.GREEN) {
+      askCoordinators().join();
+    }
+    RollCall roll = asked.join();
+    boolean current = catchUp.reaches(roll.mapVersion()).join();
+    ClusterMap map = maps.current();
+    // Word from a server counts only for the run that the servers' own map names.
+    return new Checkup(map, health(map, (current ? roll : new RollCall(Set.of(), 0)).absent(map)));
+  }
+
+  /** Blocks until a checkup meets the condition or the time is up, and returns the last one. */
+  public Checkup awaitHealth(Predicate<Checkup> condition, Duration timeout) {
+    long startNanos = System.nanoTime();
+    while (true) {
+      await(
+          map -> condition.test(new Checkup(map, health(map, List.of()))),
+          timeout.minusNanos(System.nanoTime() - startNanos));
+      Checkup checkup = checkup();
+      if (condition.test(checkup)
+          || !timeout.minusNanos(System.nanoTime() - startNanos).isPositive()) {
+        return checkup;
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETEST_MILLIS));
+    }
+  }
+
+  /**
+   * The map's health, less the servers that are silent. It is green only while every coordinator
+   * votes: otherwise one more failure can stop evictions, and searches with them.
+   */
+  private Health health(ClusterMap map, List<ServerInfo> silent) {
+    Health known =
+        Health.of(map, cluster.initialServers())
+            .withFilling(map)
+            .withSilent(map, silent)
+            .withShrunkGroups(map, cluster.initialServers(), cluster.groupSize());
     boolean coordinated = isCoordinated();
     var problems = new ArrayList<String>(coordinated ? List.of() : List.of(UNCOORDINATED));
-    boolean stuck = !coordinated && serverIsSilent;
+    boolean stuck = !coordinated && !silent.isEmpty();
     if (stuck) {
       problems.addFirst(STUCK);
     }
@@ -115,17 +166,10 @@ public final class Coordination {
         .formatted(idle.name(), idle.detail());
   }
 
-  /**
-   * Blocks while it asks the coordinators afresh, since one may have stopped since the last check.
-   */
-  public void recheckCoordinators() {
-    askCoordinators().join();
-  }
-
   private CompletableFuture<List<Standing>> askCoordinators() {
     long begunNanos = System.nanoTime();
-    return coordinators
-        .standings()
+    return standings
+        .get()
         .thenApply(
             answers -> {
               lastPoll.updateAndGet(
@@ -135,16 +179,8 @@ public final class Coordination {
             });
   }
 
-  /**
-   * Asks the coordinators how they are, for {@link #isCoordinated}. Without them the map no longer
-   * says which servers run, so then it asks those too. To be called regularly.
-   */
+  /** Asks the coordinators how they are, for {@link #isCoordinated}. To be called regularly. */
   public void checkCoordinators() {
-    if (failedChecks.get() == 0) {
-      serverIsSilent = false;
-    } else {
-      MapBarrier.await(tree, maps.current()).thenAccept(all -> serverIsSilent = !all);
-    }
     askCoordinators()
         .thenAccept(
             answers ->
@@ -170,11 +206,11 @@ public final class Coordination {
   }
 
   /**
-   * The coordinators' newest map, or the one here if they are slow to answer. Another router may
-   * just have changed the map, so this is asked before saying that something does not exist.
+   * A map with every change that was acknowledged before this call, through any router. Fails with
+   * a 503 if nobody can confirm that.
    */
   public CompletableFuture<ClusterMap> latest() {
-    return catchUp().thenApply(_ -> maps.current());
+    return catchUp.latest();
   }
 
   /**
@@ -182,36 +218,15 @@ public final class Coordination {
    * with a 503 if that takes long.
    */
   public CompletableFuture<?> catchUpWithServers() {
-    long heard = maps.newestHeard();
-    return heard <= maps.current().version()
-        ? CompletableFuture.completedFuture(null)
-        : maps.atLeast(heard)
-            .orTimeout(CATCH_UP_WAIT.toMillis(), TimeUnit.MILLISECONDS)
-            .exceptionally(
-                _ -> {
-                  throw ApiException.blocked(
-                      "the servers have a newer map than this router, and it has yet to arrive");
-                });
-  }
-
-  /** Completes with whether this router has been shown to know of every change made so far. */
-  public CompletableFuture<Boolean> catchUp() {
-    return catchingUp.get();
-  }
-
-  private CompletableFuture<Boolean> askForLatest() {
-    if (!isCoordinated()) {
-      return CompletableFuture.completedFuture(false);
-    }
-    return coordinators
-        .submit(new Command.PinWords(List.of(), List.of()))
-        .thenCompose(
-            outcome ->
-                outcome instanceof Outcome.Applied(long version)
-                    ? maps.atLeast(version).thenApply(_ -> true)
-                    : CompletableFuture.completedFuture(false))
-        .completeOnTimeout(false, CATCH_UP_WAIT.toMillis(), TimeUnit.MILLISECONDS)
-        .exceptionally(_ -> false);
+    return catchUp
+        .reaches(maps.newestHeard())
+        .thenAccept(
+            reached -> {
+              if (!reached) {
+                throw ApiException.blocked(
+                    "the servers have a newer map than this router, and it has yet to arrive");
+              }
+            });
   }
 
   /** Blocks until the command is applied or rejected. Throws a 500 if neither is known. */

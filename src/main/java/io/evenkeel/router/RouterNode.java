@@ -157,7 +157,7 @@ public final class RouterNode implements AutoCloseable {
     var searchService =
         new SearchService(loops.search, loops.costlySearch, calls, maps, tree, documents);
 
-    var coordination = new Coordination(cluster, maps, coordinators, tree);
+    var coordination = new Coordination(cluster, maps, coordinators, coordinators::standings, tree);
     var indexes = new Indexes(coordination, InstantSource.system());
     var searcher = new Searcher(indexes, searchService, coordination, InstantSource.system(), null);
     var refresher = new Refresher(documents, searchService, coordination);

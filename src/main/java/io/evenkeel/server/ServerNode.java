@@ -32,6 +32,7 @@ import io.evenkeel.store.RecordStore;
 import io.evenkeel.store.StoreException;
 import io.evenkeel.tasks.TaskBoard;
 import io.evenkeel.tree.MapBarrier;
+import io.evenkeel.tree.RollCall;
 import io.evenkeel.tree.Tree;
 import io.evenkeel.vitals.Logbook;
 import io.evenkeel.vitals.Resources;
@@ -135,6 +136,7 @@ public final class ServerNode implements AutoCloseable {
     }
     var tree = new Tree(node.address(), maps, calls);
     MapBarrier.serve(tree, maps);
+    RollCall.serve(tree, maps, node.address());
     TaskBoard board = TaskBoard.serve(calls, loop, tree);
     var headroom = new Headroom();
     var index =

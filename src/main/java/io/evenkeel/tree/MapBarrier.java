@@ -25,12 +25,16 @@ public final class MapBarrier {
         Boolean::logicalAnd);
   }
 
-  /** Whether every server that the map takes to be running confirmed in time that it has it. */
+  /**
+   * Whether every server that the map takes to be running confirmed in time that it has it, and
+   * every group has such a member. One that has none may be running behind a partition.
+   */
   public static CompletableFuture<Boolean> await(Tree tree, ClusterMap map) {
     return tree.gather(new Reach(map.version()), TIMEOUT)
         .thenApply(
             gathered ->
-                gathered.missing().stream()
-                    .noneMatch(id -> id < map.servers().size() && map.server(id).live()));
+                map.groups().stream().noneMatch(group -> map.serving(group).isEmpty())
+                    && gathered.missing().stream()
+                        .noneMatch(id -> id < map.servers().size() && map.server(id).live()));
   }
 }

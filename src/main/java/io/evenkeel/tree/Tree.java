@@ -88,6 +88,12 @@ public final class Tree {
     return gather(question, root == null ? List.of() : List.of(root), timeout);
   }
 
+  /** Puts the question to that server alone, in the same way. */
+  <A> CompletableFuture<Gathered<A>> askOne(
+      ServerInfo server, Question<A> question, Duration timeout) {
+    return gather(question, List.of(server), timeout);
+  }
+
   @SuppressWarnings("unchecked") // The question's declaration names its answer type.
   private <A> CompletableFuture<Gathered<A>> gather(
       Question<A> question, List<ServerInfo> servers, Duration timeout) {

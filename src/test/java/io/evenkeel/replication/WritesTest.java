@@ -292,6 +292,20 @@ class WritesTest {
   }
 
   @Test
+  void aDeleteThroughAnAliasThatMayHaveMovedIsRefused() {
+    rig.put("a", "one");
+    rig.coordinator.apply(new Command.UpdateIndex(rig.indexId(), 1, "{ }"));
+    rig.run(0.1);
+
+    WriteOp delete = WriteOp.delete(rig.indexId(), 1, "a", Condition.NONE);
+    assertThat(rig.write(delete.needingNewestMapping()))
+        .isInstanceOfSatisfying(
+            WriteResult.Failed.class, failed -> assertThat(failed.isIndexChange()).isTrue());
+    assertThat(rig.get("a")).isEqualTo("one");
+    written(rig.write(delete));
+  }
+
+  @Test
   void aListingOfANewIndexIsNotReportedAbsentToAReaderOfTheOld() {
     long old = rig.indexId();
     rig.coordinator.apply(new Command.DeleteIndex(old));

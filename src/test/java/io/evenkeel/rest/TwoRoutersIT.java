@@ -95,8 +95,25 @@ class TwoRoutersIT {
   }
 
   @Test
+  @Order(2)
+  void healthIsNotGreenOnceAServerHasDied() {
+    String green = "/_cluster/health?wait_for_status=green&timeout=";
+    cluster.send("GET", green + "50s", "").orThrow();
+    cluster.local().node("server-1").kill();
+    String health = cluster.send("GET", green + "0s", "").text();
+    String table = cluster.send("GET", "/_cat/health", "").text();
+
+    cluster.local().start("server-1");
+    for (int router = 0; router < 2; router++) {
+      cluster.send("GET", green + "50s", "").orThrow();
+    }
+    assertThat(health).contains("server-1").doesNotContain("green");
+    assertThat(table).doesNotContain("green");
+  }
+
+  @Test
   @Order(3)
-  void aMappingRefusesAListingOnlyIfItIsKnownToBeCurrent() {
+  void aMappingOrANameIsRefusedOnlyIfTheMapIsKnownToBeCurrent() {
     cluster.deleteIndex();
     cluster.send("PUT", "/jobs/_doc/1", "{\"n\":1}").orThrow();
     String misfit = "{\"n\":\"many\"}";
@@ -107,8 +124,21 @@ class TwoRoutersIT {
         .filter(node -> node.name().startsWith("coordinator"))
         .forEach(node -> node.kill());
 
-    assertThat(cluster.send("PUT", "/jobs/_doc/2", misfit).status()).isEqualTo(503);
     assertThat(cluster.send("PUT", "/jobs/_doc/2", "{\"n\":2}").status()).isEqualTo(201);
+    // The servers vouch for the map while all of them answer.
+    assertThat(cluster.send("PUT", "/jobs/_doc/2", misfit).status()).isEqualTo(400);
+    assertThat(cluster.send("GET", "/fairs/_search", "").status()).isEqualTo(404);
+    cluster.send("GET", "/jobs/_search?scroll=1m&sort=n", "").orThrow();
+    cluster.send("GET", "/jobs/_export", "").orThrow();
+
+    cluster.local().node("server-1").kill();
+    assertThat(cluster.send("PUT", "/jobs/_doc/2", misfit).status()).isEqualTo(503);
+    for (String read : List.of("/fairs/_doc/1", "/fairs*/_search", "/fairs", "/_alias/fairs")) {
+      assertThat(cluster.send("GET", read, "").status()).as(read).isEqualTo(503);
+    }
+    assertThat(cluster.send("DELETE", "/fairs/_doc/1", "").status()).isEqualTo(503);
+    assertThat(cluster.send("DELETE", "/fairs", "").status()).isEqualTo(503);
+
     cluster.local().startAll();
     for (int router = 0; router < 2; router++) {
       cluster.send("GET", "/_cluster/health?wait_for_status=green&timeout=50s", "").orThrow();

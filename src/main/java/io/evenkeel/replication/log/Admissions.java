@@ -143,11 +143,12 @@ public final class Admissions {
     IndexInfo index = host.map.index(part.indexId());
     return index != null
         && part.ops().stream()
-            .filter(op -> op.source() != null && op.mappingVersion() < index.mappingVersion())
+            .filter(op -> op.mappingVersion() < index.mappingVersion())
             .anyMatch(
                 op ->
                     op.needsNewestMapping()
-                        || op.mappingVersion() < host.index.oldestWritableMapping(index));
+                        || (op.source() != null
+                            && op.mappingVersion() < host.index.oldestWritableMapping(index)));
   }
 
   private void reply(Address to, RequestId attempt, List<Verdict> verdicts) {

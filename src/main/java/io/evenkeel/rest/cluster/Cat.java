@@ -49,8 +49,9 @@ public record Cat(Coordination coordination, Searcher searcher) {
   }
 
   private Table health() {
-    ClusterMap map = coordination.map();
-    Health health = coordination.health(map);
+    Coordination.Checkup checkup = coordination.checkup();
+    ClusterMap map = checkup.map();
+    Health health = checkup.health();
     Copies copies = Copies.of(map);
     Instant now = searcher.clock().instant();
     long servers = ServerRow.liveCount(map);
@@ -136,12 +137,13 @@ public record Cat(Coordination coordination, Searcher searcher) {
 
   private Table indices(Params params) {
     var table = new Table("health", "status", "index", "uuid", "pri", "rep", "docs.count");
-    ClusterMap map = coordination.map();
+    Coordination.Checkup checkup = coordination.checkup();
+    ClusterMap map = checkup.map();
     select(params)
         .forEach(
             index ->
                 table.add(
-                    coordination.health(map).status(),
+                    checkup.health().status(),
                     "open",
                     index.name(),
                     index.uuid(),

@@ -11,6 +11,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Health;
 import io.evenkeel.placement.BalanceClient;
 import io.evenkeel.rest.Coordination;
+import io.evenkeel.rest.Coordination.Checkup;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.runtime.ApiException;
 import java.time.Duration;
@@ -55,32 +56,30 @@ public final class ClusterHealth {
   private RestResponse health(RestRequest request) {
     Params params = request.params();
     params.choice("level", "cluster");
-    Predicate<ClusterMap> awaited = awaited(params);
+    Predicate<Checkup> awaited = awaited(params);
     Duration timeout = params.duration("timeout", DEFAULT_TIMEOUT);
-    // Whoever waits for green is about to stop the next node, which may be a coordinator.
-    if (params.get("wait_for_status", "").equals("green")) {
-      coordination.recheckCoordinators();
-    }
-    ClusterMap map = coordination.await(awaited, timeout.minusMillis(request.elapsedMillis()));
-    boolean met = awaited.test(map);
-    ObjectNode body = describe(map, !met);
-    if (!hasIndex(map, params)) {
+    Checkup checkup =
+        coordination.awaitHealth(awaited, timeout.minusMillis(request.elapsedMillis()));
+    boolean met = awaited.test(checkup);
+    ObjectNode body = describe(checkup.map(), checkup.health(), !met);
+    if (!hasIndex(checkup.map(), params)) {
       body.put("status", Health.Status.RED.toString());
     }
     return RestResponse.json(met ? 200 : 408, body);
   }
 
-  private Predicate<ClusterMap> awaited(Params params) {
+  private Predicate<Checkup> awaited(Params params) {
     var status =
         Health.Status.valueOf(
             params.choice("wait_for_status", "red", "yellow", "green").toUpperCase(Locale.ROOT));
     boolean noneRelocating = params.flag("wait_for_no_relocating_shards", false);
     boolean noneInitializing = params.flag("wait_for_no_initializing_shards", false);
-    return nodesCondition(params.get("wait_for_nodes", ">=0"))
-        .and(map -> hasIndex(map, params))
-        .and(map -> coordination.health(map).status().atLeast(status))
-        .and(map -> !noneRelocating || Copies.of(map).relocating() == 0)
-        .and(map -> !noneInitializing || Copies.of(map).initializing() == 0);
+    Predicate<ClusterMap> ofMap =
+        nodesCondition(params.get("wait_for_nodes", ">=0"))
+            .and(map -> hasIndex(map, params))
+            .and(map -> !noneRelocating || Copies.of(map).relocating() == 0)
+            .and(map -> !noneInitializing || Copies.of(map).initializing() == 0);
+    return checkup -> checkup.health().status().atLeast(status) && ofMap.test(checkup.map());
   }
 
   private boolean hasIndex(ClusterMap map, Params params) {
@@ -108,8 +107,7 @@ public final class ClusterHealth {
     };
   }
 
-  private ObjectNode describe(ClusterMap map, boolean timedOut) {
-    Health health = coordination.health(map);
+  private ObjectNode describe(ClusterMap map, Health health, boolean timedOut) {
     Copies copies = Copies.of(map);
 
     ObjectNode body =

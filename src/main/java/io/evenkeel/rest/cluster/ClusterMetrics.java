@@ -17,8 +17,9 @@ public record ClusterMetrics(Coordination coordination, VitalsClient vitals) {
   /** Blocks while it asks the servers, which {@code servers=false} leaves out. */
   MetricSnapshots scrape(Params params) {
     var registry = new PrometheusRegistry();
-    ClusterMap map = coordination.map();
-    Health health = coordination.health(map);
+    Coordination.Checkup checkup = coordination.checkup();
+    ClusterMap map = checkup.map();
+    Health health = checkup.health();
     Gauge status = gauge(registry, "health", "1 for the cluster's present health", "status");
     for (Health.Status each : Health.Status.values()) {
       status.labelValues(each.toString()).set(each == health.status() ? 1 : 0);

@@ -49,8 +49,9 @@ public record Status(
     var asked = vitals.overview();
     Map<String, Integer> listings = balance.listings().join();
     Overview overview = asked.join();
-    ClusterMap map = coordination.map();
-    Health health = coordination.health(map);
+    Coordination.Checkup checkup = coordination.checkup();
+    ClusterMap map = checkup.map();
+    Health health = checkup.health();
     List<String> indexes = map.indexes().stream().map(IndexInfo::name).sorted().toList();
     ObjectNode status =
         Json.object()

@@ -33,7 +33,7 @@ final class Job {
   private boolean upserts;
   private boolean refusedByMapping;
   private int retriesLeft;
-  private String indexName;
+  private @Nullable OpenIndex index;
   private WriteOp.Kind kind;
   private Condition condition;
   private byte @Nullable [] source;
@@ -45,7 +45,6 @@ final class Job {
     this.action = action;
     this.shownByDefault = shownByDefault;
     retriesLeft = action.retries();
-    indexName = action.index();
     condition = action.condition();
     kind =
         switch (action.type()) {
@@ -112,8 +111,13 @@ final class Job {
   }
 
   /** Notes the index that the action's name or alias stands for. */
-  void aimAt(OpenIndex index) {
-    indexName = index.name();
+  void aimAt(OpenIndex meant) {
+    index = meant;
+  }
+
+  /** The index that it was last aimed at. */
+  OpenIndex index() {
+    return Objects.requireNonNull(index);
   }
 
   /** Turns an update into a write that holds only if the listing is still as it was read. */
@@ -148,7 +152,7 @@ final class Job {
     if (after == null) {
       outcome =
           new Outcome.Done(
-              indexName,
+              index().name(),
               200,
               "noop",
               listing.version(),
@@ -204,7 +208,7 @@ final class Job {
         && failed.status() == 409) {
       retriesLeft--;
     } else {
-      outcome = Outcome.of(indexName, result, show(source));
+      outcome = Outcome.of(index().name(), result, show(source));
     }
   }
 
@@ -215,7 +219,7 @@ final class Job {
     outcome = new Outcome.Failed(inDoubt ? uncoordinated() : error);
   }
 
-  static ApiException uncoordinated() {
+  private static ApiException uncoordinated() {
     return new ApiException(
         503,
         "cluster_manager_not_discovered_exception",
@@ -231,8 +235,7 @@ final class Job {
 
   /** Whether it has ended in a way that a later mapping, or a later index, might not bear out. */
   boolean mayBeRefusedWrongly() {
-    return outcome instanceof Outcome.Failed(ApiException error)
-        && (refusedByMapping || error.type().equals(ApiException.NO_SUCH_INDEX));
+    return refusedByMapping;
   }
 
   void reopen() {

@@ -5,14 +5,16 @@ import io.evenkeel.http.Errors;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.WriteResult;
+import io.evenkeel.rest.index.Catalog;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,13 @@ final class Writer {
   private final List<Job> slice = new ArrayList<>();
   private final Setbacks setbacks = new Setbacks();
 
+  /**
+   * Whether this router's map is known to have every change that was acknowledged before the
+   * request came. Until it is, leaders must refuse a write if they know of a later change to its
+   * index. Afterwards any such change overlaps the request, which need not give way to it.
+   */
+  private boolean confirmed;
+
   /** Takes the one index to write to, or null to find or create each action's by name. */
   Writer(Indexes indexes, DocumentClient documents, @Nullable OpenIndex only) {
     this.only = only;
@@ -56,7 +65,7 @@ final class Writer {
       if (sliceBytes >= SLICE_BYTES
           || slice.size() == SLICE_ACTIONS
           || outcomes.size() + slice.size() == actions.size()) {
-        byIndex(slice).forEach(this::applyToIndex);
+        applySlice();
         slice.forEach(job -> outcomes.add(job.outcome()));
         setbacks.remember(slice);
         slice.clear();
@@ -66,57 +75,88 @@ final class Writer {
     return outcomes;
   }
 
-  /** Writes to an index and to its aliases go together, or they would lose their order. */
-  private Map<String, List<Job>> byIndex(List<Job> jobs) {
-    List<Job> open = stillOpen(jobs);
-    List<String> names = open.stream().map(job -> job.action().index()).distinct().toList();
-    if (names.size() == 1) {
-      return Map.of(names.getFirst(), open);
-    } else if (!names.isEmpty()) {
-      indexes.catchUp();
+  /** Whenever a pass meets a change to its index, all the open jobs are aimed and grouped anew. */
+  private void applySlice() {
+    for (List<Job> open = stillOpen(slice); !open.isEmpty(); open = stillOpen(slice)) {
+      var _ = byIndex(open).stream().allMatch(this::applyToIndex);
     }
-    Map<String, String> concrete =
-        names.stream().collect(Collectors.toMap(name -> name, indexes::concrete));
-    return open.stream()
-        .collect(
-            Collectors.groupingBy(
-                job -> concrete.get(job.action().index()),
-                LinkedHashMap::new,
-                Collectors.toList()));
+  }
+
+  /** Writes to an index and to its aliases go together, or they would lose their order. */
+  private Collection<List<Job>> byIndex(List<Job> jobs) {
+    if (only != null) {
+      jobs.forEach(job -> job.aimAt(only));
+      return List.of(jobs);
+    }
+    group(jobs, job -> job.action().index()).forEach(this::findOrCreate);
+    Catalog catalog = indexes.catalog();
+    var aimed = new ArrayList<Job>();
+    for (Job job : stillOpen(jobs)) {
+      OpenIndex index = catalog.toWrite(job.action().index());
+      if (index != null) {
+        job.aimAt(index);
+        aimed.add(job);
+      }
+    }
+    return group(aimed, job -> job.index().id());
+  }
+
+  private static Collection<List<Job>> group(List<Job> jobs, Function<Job, Object> key) {
+    return jobs.stream()
+        .collect(Collectors.groupingBy(key, LinkedHashMap::new, Collectors.toList()))
+        .values();
+  }
+
+  /** Takes jobs that all give one name. */
+  private void findOrCreate(List<Job> jobs) {
+    try {
+      indexes.toWrite(jobs.getFirst().action().index(), jobs.stream().anyMatch(Job::createsIndex));
+    } catch (RuntimeException e) {
+      fail(jobs, e);
+    }
+  }
+
+  /** Returns false if it has met a change to the index. */
+  private boolean applyToIndex(List<Job> jobs) {
+    try {
+      for (List<Job> round : rounds(jobs)) {
+        for (List<Job> open = stillOpen(round); !open.isEmpty(); open = stillOpen(open)) {
+          OpenIndex index = stillMeant(open);
+          if (index == null || !attempt(index, open)) {
+            return false;
+          }
+        }
+      }
+    } catch (RuntimeException e) {
+      fail(jobs, e);
+    }
+    return true;
+  }
+
+  private void fail(List<Job> jobs, RuntimeException cause) {
+    setbacks.holdBack(slice);
+    ApiException error = Errors.explain(cause);
+    stillOpen(jobs).forEach(job -> job.fail(error));
   }
 
   /**
-   * This router's map may lack a change to the index that was acknowledged before the request came.
-   * The first pass stops on any sign of that, with the map caught up. A change after that overlaps
-   * the request, so the second pass need not give way to it.
+   * The index that the jobs are aimed at, or null if the name that one of them gave has come to
+   * mean another. Leaders tell a stale meaning by its mapping version, so every version that a
+   * write carries must come from here.
    */
-  private void applyToIndex(String name, List<Job> jobs) {
-    try {
-      if (!pass(name, jobs, true)) {
-        pass(name, stillOpen(jobs), false);
-      }
-    } catch (RuntimeException e) {
-      setbacks.holdBack(slice);
-      ApiException error = Errors.explain(e);
-      stillOpen(jobs).forEach(job -> job.fail(error));
+  private @Nullable OpenIndex stillMeant(List<Job> jobs) {
+    if (only != null) {
+      return indexes.reopen(only);
     }
-  }
-
-  /** Returns false if the first pass has met a change to the index. */
-  private boolean pass(String name, List<Job> jobs, boolean first) {
-    OpenIndex index =
-        only == null ? indexes.toWrite(name, jobs.stream().anyMatch(Job::createsIndex)) : only;
-    jobs.forEach(job -> job.aimAt(index));
-    for (List<Job> round : rounds(jobs)) {
-      for (List<Job> open = round; !open.isEmpty(); open = stillOpen(open)) {
-        OpenIndex newest =
-            first && only == null ? indexes.catalog().toWrite(name) : indexes.reopen(index);
-        if (newest == null || newest.id() != index.id() || !attempt(newest, open, first)) {
-          return false;
-        }
+    Catalog catalog = indexes.catalog();
+    OpenIndex index = null;
+    for (Job job : jobs) {
+      index = catalog.toWrite(job.action().index());
+      if (index == null || index.id() != job.index().id()) {
+        return null;
       }
     }
-    return true;
+    return index;
   }
 
   /**
@@ -142,33 +182,39 @@ final class Writer {
     return rounds;
   }
 
-  private boolean attempt(OpenIndex index, List<Job> jobs, boolean first) {
-    setbacks.holdBack(
-        slice); // Before an update is judged by a listing that lacks the failed write.
-    if (!readForUpdates(
-        index, jobs.stream().filter(job -> job.isUpdate() && job.isOpen()).toList(), first)) {
+  /** Returns false if it has met a change to the index. */
+  private boolean attempt(OpenIndex index, List<Job> jobs) {
+    // Before an update is judged by a listing that lacks the failed write.
+    setbacks.holdBack(slice);
+    if (!readForUpdates(index, stillOpen(jobs).stream().filter(Job::isUpdate).toList())) {
       return false;
     }
     check(index, jobs);
-    jobs.forEach(job -> job.step(() -> mapNewFields(index, job)));
-    if (first && !confirmRefusals(index, jobs)) {
+    boolean meant = jobs.stream().allMatch(this::mapNewFields);
+    if (!confirmRefusals(index, jobs) || !meant) {
       return false;
     }
     setbacks.holdBack(slice);
-    List<Job> ready = stillOpen(jobs);
-    if (ready.isEmpty()) {
+    return send(index, stillOpen(jobs));
+  }
+
+  private boolean send(OpenIndex index, List<Job> jobs) {
+    if (jobs.isEmpty()) {
       return true;
     }
     List<WriteResult> results =
-        documents.write(ready.stream().map(job -> job.op(first)).toList()).join();
+        documents.write(jobs.stream().map(job -> job.op(!confirmed)).toList()).join();
     boolean unchanged = true;
-    for (int i = 0; i < ready.size(); i++) {
-      if (first && results.get(i) instanceof WriteResult.Failed failed && failed.isIndexChange()) {
+    for (int i = 0; i < jobs.size(); i++) {
+      if (results.get(i) instanceof WriteResult.Failed failed
+          && failed.isIndexChange()
+          && !indexes.isCurrent(index)) {
         unchanged = false;
       } else {
-        ready.get(i).finish(results.get(i));
+        jobs.get(i).finish(results.get(i));
       }
     }
+    confirmed |= !unchanged; // Such a refusal comes only once the leader's map is here.
     return unchanged;
   }
 
@@ -185,27 +231,28 @@ final class Writer {
     return action.body().length() + (action.type() == Action.Type.UPDATE ? UPDATE_BYTES : 0);
   }
 
-  /** No server sees a listing that the mapping refused, so the coordinators are asked. */
+  /** No server sees a listing that the mapping refused, so the map must be confirmed. */
   private boolean confirmRefusals(OpenIndex index, List<Job> jobs) {
     List<Job> refused = jobs.stream().filter(Job::mayBeRefusedWrongly).toList();
-    if (refused.isEmpty()) {
+    if (refused.isEmpty() || confirmed) {
       return true;
     }
-    boolean caughtUp = indexes.catchUp();
-    if (!indexes.isCurrent(index)) {
-      refused.forEach(Job::reopen);
-      return false;
-    } else if (!caughtUp) {
-      refused.forEach(job -> job.fail(Job.uncoordinated()));
+    try {
+      indexes.catchUp();
+    } catch (RuntimeException e) {
+      refused.forEach(job -> job.fail(e));
+      return true;
     }
-    return true;
+    confirmed = true;
+    if (indexes.isCurrent(index)) {
+      return true;
+    }
+    refused.forEach(Job::reopen);
+    return false;
   }
 
-  /**
-   * Returns false if the first pass has met a change to the index. An update may end without a
-   * write to show it.
-   */
-  private boolean readForUpdates(OpenIndex index, List<Job> updates, boolean first) {
+  /** Returns false if it has met a change to the index, which no write may follow to show. */
+  private boolean readForUpdates(OpenIndex index, List<Job> updates) {
     if (updates.isEmpty()) {
       return true;
     }
@@ -213,7 +260,7 @@ final class Writer {
     // Joined inside each step, so that a refused read fails only the updates of a bulk.
     var stored = documents.read(index.id(), ids, Reads.TIMEOUT);
     stored.exceptionally(_ -> List.of()).join();
-    if (first && !indexes.isCurrentOnServers(index)) {
+    if (!confirmed && !indexes.isCurrentOnServers(index)) {
       return false;
     }
     for (int i = 0; i < updates.size(); i++) {
@@ -224,17 +271,27 @@ final class Writer {
     return true;
   }
 
-  /** The first listing to bring a field decides its type, so this goes in the actions' order. */
-  private void mapNewFields(OpenIndex checkedAgainst, Job job) {
-    if (job.newFields() == null) {
-      return;
+  /**
+   * The first listing to bring a field decides its type, so this goes in the actions' order.
+   * Returns false if the job's name has come to mean another index.
+   */
+  private boolean mapNewFields(Job job) {
+    try {
+      while (job.isOpen() && job.newFields() != null) {
+        OpenIndex index = stillMeant(List.of(job));
+        if (index == null) {
+          return false;
+        }
+        job.check(index);
+        JsonNode fields = job.newFields();
+        if (fields != null) {
+          indexes.proposeMappings(index, fields);
+        }
+      }
+    } catch (RuntimeException e) {
+      job.fail(e);
     }
-    OpenIndex index = indexes.reopen(checkedAgainst);
-    job.check(index);
-    for (JsonNode fields = job.newFields(); fields != null; fields = job.newFields()) {
-      index = indexes.proposeMappings(index, fields);
-      job.check(index);
-    }
+    return true;
   }
 
   private static List<Job> stillOpen(List<Job> jobs) {

@@ -8,7 +8,6 @@ import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
-import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Health;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Invalid;
@@ -19,6 +18,7 @@ import io.evenkeel.runtime.ApiException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** The endpoints that create, change, refresh and delete indexes. */
 public final class Admin {
@@ -68,9 +68,8 @@ public final class Admin {
     Duration timeout = params.duration("timeout", DEFAULT_TIMEOUT);
     Health.Status wanted = wantedHealth(params);
     indexes.create(name, request.body());
-    ClusterMap map =
-        coordination.await(next -> coordination.health(next).status().atLeast(wanted), timeout);
-    boolean ready = coordination.health(map).status().atLeast(wanted);
+    Predicate<Coordination.Checkup> enough = checkup -> checkup.health().status().atLeast(wanted);
+    boolean ready = enough.test(coordination.awaitHealth(enough, timeout));
     return RestResponse.ok(acknowledged().put("shards_acknowledged", ready).put("index", name));
   }
 

@@ -42,7 +42,8 @@ record AliasChange(
         "[" + verb + "]",
         action,
         Set.of("index", "indices", "alias", "aliases", adds ? "is_write_index" : "must_exist"));
-    return new AliasChange(false,
+    return new AliasChange(
+        false,
         names(action, "index", "indices"),
         names(action, "alias", "aliases"),
         adds ? options(action) : null,

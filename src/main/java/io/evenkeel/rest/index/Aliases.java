@@ -107,7 +107,8 @@ public record Aliases(Indexes indexes, Coordination coordination) {
 
   private RestResponse delete(RestRequest request) {
     Params params = request.params();
-    return apply(List.of(new AliasChange(false, params.names("index"), params.names("name"), null, true)));
+    return apply(
+        List.of(new AliasChange(false, params.names("index"), params.names("name"), null, true)));
   }
 
   private RestResponse apply(List<AliasChange> actions) {

@@ -59,6 +59,9 @@ public final class Analyze {
       throw Invalid.request("text is missing, or is not a string or an array of strings");
     }
     String index = request.params().get("index");
+    if (index != null) {
+      indexes.catchUp();
+    }
     Schema schema = index == null ? Indexes.NO_SCHEMA : indexes.named(index).join().schema();
     try {
       return RestResponse.ok(Json.object().set("tokens", tokens(analyzer(body, schema), texts)));

@@ -81,7 +81,8 @@ public record IndexExpression(
       if (name.isBlank()) {
         throw ApiException.badRequest("[index] has a blank name: " + parts);
       }
-      List<OpenIndex> matched = expands || !wildcard ? matching(new Glob(name), catalog) : List.of();
+      List<OpenIndex> matched =
+          expands || !wildcard ? matching(new Glob(name), catalog) : List.of();
       boolean barredAlias = matched.isEmpty() && !catalog.resolve(name).isEmpty();
       if (excludes && !barredAlias) {
         matched.forEach(selected::remove);

@@ -60,7 +60,7 @@ public final class Indexes {
     return selected.isEmpty() ? latest().thenApply(expression::select) : completedFuture(selected);
   }
 
-  /** The same, after asking the coordinators for changes that this router may lack. Blocks. */
+  /** The same, in a map that is confirmed to be current. Blocks. */
   public List<OpenIndex> selectLatest(IndexExpression expression) {
     return expression.select(latest().join());
   }
@@ -116,9 +116,9 @@ public final class Indexes {
         index != null ? index : latest().join().index(id), () -> ApiException.noSuchIndex(name));
   }
 
-  /** Blocks until this router knows of every change made so far, and says whether it does. */
-  public boolean catchUp() {
-    return coordination.catchUp().join();
+  /** Blocks until this router knows of every change made so far, or else throws a 503. */
+  public void catchUp() {
+    coordination.latest().join();
   }
 
   /** The name of the index that this router would send writes to that name to, or else the same. */
@@ -148,7 +148,7 @@ public final class Indexes {
     if (index != null) {
       return index;
     }
-    coordination.latest().join(); // It may be an alias that was just added.
+    catchUp(); // It may be an alias that was just added.
     while (create && catalog().resolve(name).isEmpty()) {
       var change = new CatalogChange(catalog());
       if (change.before().resolve(name).isEmpty()) {
@@ -156,7 +156,7 @@ public final class Indexes {
         submit(change);
       }
     }
-    Catalog latest = heardOf(coordination.map());
+    Catalog latest = catalog();
     return orThrow(latest.toWrite(name), () -> latest.unwritable(name));
   }
 
@@ -190,13 +190,9 @@ public final class Indexes {
     return rejected;
   }
 
-  /**
-   * Proposes more mappings once, and returns the index as it then is. If another change came first,
-   * it lacks them, and the caller decides again. Blocks.
-   */
-  public OpenIndex proposeMappings(OpenIndex index, JsonNode mappings) {
+  /** Proposes more mappings once. If another change came first, they are not made. Blocks. */
+  public void proposeMappings(OpenIndex index, JsonNode mappings) {
     propose(index, index.withMappings(mappings));
-    return reopen(index);
   }
 
   /** Changes the definition, however many other changes come between. Blocks. */
@@ -221,14 +217,7 @@ public final class Indexes {
   }
 
   private CompletableFuture<Catalog> latest() {
-    return coordination.latest().thenApply(this::heardOf);
-  }
-
-  private Catalog heardOf(ClusterMap map) {
-    if (map.version() == 0) {
-      throw ApiException.blocked("this router has not heard from the cluster yet");
-    }
-    return catalogOf(map);
+    return coordination.latest().thenApply(this::catalogOf);
   }
 
   private static OpenIndex orThrow(@Nullable OpenIndex index, Supplier<ApiException> why) {

@@ -90,8 +90,13 @@ public final class ByQuery implements Operation {
                         searcher, index, nowMillis, request.search(), request.queryParameters()))
             .toList();
     Destination destination = request.destination();
-    String written = destination == null ? "" : indexes.concrete(destination.index());
-    if (OpenIndex.names(selected).contains(written)) {
+    if (destination != null) {
+      refuseIfSource(indexes.concrete(destination.index()));
+    }
+  }
+
+  private void refuseIfSource(String written) {
+    if (sources.stream().anyMatch(source -> source.index().name().equals(written))) {
       throw Invalid.request(
           "reindex cannot write into an index its reading from [" + written + "]");
     }
@@ -240,6 +245,7 @@ public final class ByQuery implements Operation {
     }
     if (target == null) {
       target = indexes.toWrite(destination.index(), true);
+      refuseIfSource(target.name()); // Its alias may have moved since the request came.
     }
     return rewrites.copy(found, destination, target);
   }

@@ -1,24 +1,13 @@
 package io.evenkeel.rest.document;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.IndexInfo;
-import io.evenkeel.map.MapSource;
 import io.evenkeel.replication.Condition;
-import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.Bytes;
-import io.evenkeel.rest.Coordination;
-import io.evenkeel.rest.index.Indexes;
-import io.evenkeel.schema.Schema;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -75,24 +64,9 @@ class WriterTest {
   }
 
   private List<Integer> apply(List<Action> actions) {
-    var index = new IndexInfo(1, "jobs", Schema.define(new byte[0]), 1, 0);
-    var map = new ClusterMap(1, List.of(), List.of(), List.of(index), List.of());
-    MapSource maps =
-        fake(
-            MapSource.class,
-            (_, method, _) ->
-                method.getName().equals("newestHeard") ? (Object) map.version() : map);
-    var coordination = new Coordination(null, maps, null, null);
-    DocumentClient documents =
-        fake(
-            DocumentClient.class,
-            (_, method, arguments) ->
-                completedFuture(
-                    method.getName().equals("write")
-                        ? ((List<?>) arguments[0]).stream().map(op -> write((WriteOp) op)).toList()
-                        : Collections.nCopies(((List<?>) arguments[1]).size(), stored)));
-    return new Writer(new Indexes(coordination, InstantSource.system()), documents, null)
-        .apply(actions, null).stream().map(Outcome::status).toList();
+    var servers = new PlayedCluster(this::write, _ -> stored);
+    servers.createIndex("jobs", "{}");
+    return servers.apply(actions).stream().map(Outcome::status).toList();
   }
 
   private WriteResult write(WriteOp op) {
@@ -100,10 +74,6 @@ class WriterTest {
     return op.id().equals("X") && Collections.frequency(sent, "X") == 1
         ? new WriteResult.Failed(firstStatus, "some_exception", "some reason")
         : new WriteResult.Written(WriteResult.Effect.UPDATED, 1, 1, 1, 3);
-  }
-
-  private static <T> T fake(Class<T> type, InvocationHandler answers) {
-    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, answers));
   }
 
   private static Action action(Action.Type type, String id, String body) {

@@ -1,0 +1,39 @@
+package io.evenkeel.map;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.Health.Status;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class HealthTest {
+  @Test
+  void silentServersMakeItYellowAndThenRed() {
+    ClusterMap map = layOut(3, List.of(0, 1, 2));
+    Health health = Health.of(map, 3);
+
+    assertThat(health.withSilent(map, List.of()).status()).isEqualTo(Status.GREEN);
+    assertThat(health.withSilent(map, map.servers().subList(0, 1)).status())
+        .isEqualTo(Status.YELLOW);
+    assertThat(health.withSilent(map, map.servers().subList(0, 2)).status()).isEqualTo(Status.RED);
+  }
+
+  @Test
+  void aGroupOfTwoIsYellowOnlyWhereThereWereMachinesForThree() {
+    ClusterMap shrunk = layOut(3, List.of(0, 1));
+    Health health = Health.of(shrunk, 3).withShrunkGroups(shrunk, 3, 3);
+    assertThat(health.status()).isEqualTo(Status.YELLOW);
+    assertThat(health.problems()).singleElement().asString().contains("fewer than 3 copies");
+
+    ClusterMap small = layOut(2, List.of(0, 1));
+    assertThat(Health.of(small, 2).withShrunkGroups(small, 2, 3).status()).isEqualTo(Status.GREEN);
+  }
+
+  private static ClusterMap layOut(int servers, List<Integer> members) {
+    var state = new MapState(3);
+    IntStream.range(0, servers).forEach(id -> state.apply(List.of(Layout.exampleServer(id))));
+    state.apply(List.of(new Command.LayOut(List.of(members))));
+    return state.map();
+  }
+}

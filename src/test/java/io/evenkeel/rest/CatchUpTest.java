@@ -1,0 +1,50 @@
+package io.evenkeel.rest;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.Layout;
+import io.evenkeel.map.LocalCoordinator;
+import io.evenkeel.map.Outcome;
+import io.evenkeel.tree.RollCall;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A router of three servers, which no coordinator answers. */
+class CatchUpTest {
+  private final LocalCoordinator maps = new LocalCoordinator(Layout.example(3, 1, 3, 1), () -> 0);
+  private final long version = maps.current().version();
+
+  @Test
+  void allTheServersConfirmTheMap() {
+    assertThat(latest(new RollCall(Set.of(0, 1, 2), version)).join()).isSameAs(maps.current());
+  }
+
+  @Test
+  void mostOfThemDoNot() {
+    assertThatThrownBy(latest(new RollCall(Set.of(0, 1), version))::join)
+        .hasMessageContaining("may lack a change");
+  }
+
+  @Test
+  void aNewerMapThatTheyNameMustArrive() {
+    assertThatThrownBy(latest(new RollCall(Set.of(0, 1, 2), version + 1))::join)
+        .hasMessageContaining("may lack a change");
+
+    maps.apply(new Command.CreateIndex("jobs", "{}", 0, 1));
+    assertThat(latest(new RollCall(Set.of(0, 1, 2), version + 1)).join().indexes()).hasSize(1);
+  }
+
+  private CompletableFuture<ClusterMap> latest(RollCall roll) {
+    return new CatchUp(
+            maps,
+            _ -> completedFuture(new Outcome.Unknown()),
+            () -> true,
+            () -> completedFuture(roll))
+        .latest();
+  }
+}

@@ -1,0 +1,137 @@
+package io.evenkeel.rest.document;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.http.Json;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.Layout;
+import io.evenkeel.map.LocalCoordinator;
+import io.evenkeel.map.MapHistory;
+import io.evenkeel.replication.ClientMessage.Obstacle;
+import io.evenkeel.replication.DocumentClient;
+import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.WriteErrors;
+import io.evenkeel.replication.WriteOp;
+import io.evenkeel.replication.WriteResult;
+import io.evenkeel.rest.Coordination;
+import io.evenkeel.rest.index.Indexes;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.schema.Schema;
+import java.lang.reflect.Proxy;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * A router's writer before the real map rules and made-up servers. The router's map trails until a
+ * coordinator's or a leader's answer brings the newest.
+ */
+final class PlayedCluster {
+  private final LocalCoordinator coordinator =
+      new LocalCoordinator(Layout.example(3, 1, 3, 1), () -> 0);
+  private final RouterMaps maps = new RouterMaps();
+  private final Function<WriteOp, WriteResult> writes;
+  private final Function<String, ReadResult> reads;
+
+  private final class RouterMaps extends MapHistory {
+    RouterMaps() {
+      super(() -> 0);
+    }
+
+    void fetch() {
+      if (coordinator.current().version() > current().version()) {
+        advance(coordinator.current());
+      }
+    }
+
+    @Override
+    public void heard(Address from, long version) {}
+  }
+
+  /** The functions answer the writes that a leader would admit, and the reads by id. */
+  PlayedCluster(Function<WriteOp, WriteResult> writes, Function<String, ReadResult> reads) {
+    this.writes = writes;
+    this.reads = reads;
+  }
+
+  /** The router hears of it at once. */
+  void createIndex(String name, String aliases) {
+    String definition = Schema.parse(Schema.define(new byte[0])).withAliases(json(aliases));
+    coordinator.apply(
+        new Command.ChangeIndexes(
+            name.hashCode(),
+            IndexInfo.mappingVersions(map().indexes()),
+            new Command.ChangeIndexes.NewIndex(name, definition, 0),
+            Map.of(),
+            List.of()));
+    maps.fetch();
+  }
+
+  /** The router does not hear of it. */
+  void setAliases(String name, String aliases) {
+    IndexInfo index = index(name);
+    String definition = Schema.parse(index.definition()).withAliases(json(aliases));
+    coordinator.apply(new Command.UpdateIndex(index.id(), index.mappingVersion(), definition));
+  }
+
+  /** The router does not hear of it. */
+  void deleteIndex(String name) {
+    coordinator.apply(new Command.DeleteIndex(index(name).id()));
+  }
+
+  ClusterMap map() {
+    return coordinator.current();
+  }
+
+  IndexInfo index(String name) {
+    return map().indexes().stream()
+        .filter(each -> each.name().equals(name))
+        .findAny()
+        .orElseThrow();
+  }
+
+  List<Outcome> apply(List<Action> actions) {
+    var coordination =
+        new Coordination(
+            null,
+            maps,
+            command -> coordinator.submit(command).whenComplete((_, _) -> maps.fetch()),
+            null,
+            null);
+    return new Writer(new Indexes(coordination, InstantSource.system()), documents(), null)
+        .apply(actions, null);
+  }
+
+  private DocumentClient documents() {
+    return (DocumentClient)
+        Proxy.newProxyInstance(
+            DocumentClient.class.getClassLoader(),
+            new Class<?>[] {DocumentClient.class},
+            (_, method, arguments) -> completedFuture(answer(method.getName(), arguments)));
+  }
+
+  private List<?> answer(String method, Object[] arguments) {
+    return method.equals("write")
+        ? ((List<?>) arguments[0]).stream().map(op -> admit((WriteOp) op)).toList()
+        : ((List<?>) arguments[1]).stream().map(id -> reads.apply((String) id)).toList();
+  }
+
+  private WriteResult admit(WriteOp op) {
+    IndexInfo index = map().index(op.indexId());
+    if (index != null
+        && !(op.needsNewestMapping() && op.mappingVersion() < index.mappingVersion())) {
+      return writes.apply(op);
+    }
+    maps.fetch();
+    return WriteErrors.refused(0, index == null ? Obstacle.NO_INDEX : Obstacle.OLD_MAPPING);
+  }
+
+  private static ObjectNode json(String text) {
+    return Json.parseObject(text.getBytes(UTF_8));
+  }
+}
