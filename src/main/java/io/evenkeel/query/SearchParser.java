@@ -21,6 +21,7 @@ import io.evenkeel.query.render.Highlighter;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.schema.value.Units;
@@ -44,8 +45,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param index the name of the index
  * @param nowMillis the time that {@code now} stands for
- * @param beforeAutomaton runs before each pattern or fuzzy term is built, which is the only step
- *     that can take long for a short body. What it throws ends the parsing
+ * @param beforeAutomaton runs before each pattern or fuzzy term is built, and when analysis is
+ *     slow. Nothing else can take long for a short body. What it throws ends the parsing
  */
 public record SearchParser(
     String index,
@@ -98,6 +99,10 @@ public record SearchParser(
 
   /** Reads the body of {@code _search}, which may be empty. URL parameters override it. */
   public SearchRequest search(byte[] body, Map<String, String> parameters) {
+    return Budget.run(Budget.For.QUERY, beforeAutomaton, () -> readSearch(body, parameters));
+  }
+
+  private SearchRequest readSearch(byte[] body, Map<String, String> parameters) {
     ObjectNode json = read(body, parameters);
     parameters.forEach(
         (name, value) -> {
@@ -116,6 +121,10 @@ public record SearchParser(
 
   /** Reads the body of {@code _count}, as a search for no hits. */
   public SearchRequest count(byte[] body, Map<String, String> parameters) {
+    return Budget.run(Budget.For.QUERY, beforeAutomaton, () -> readCount(body, parameters));
+  }
+
+  private SearchRequest readCount(byte[] body, Map<String, String> parameters) {
     ObjectNode json = read(body, parameters);
     Options options = ParseContext.options(json, "count");
     options.get("query");

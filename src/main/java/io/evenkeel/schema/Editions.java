@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.schema.analysis.Analyzers;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ public final class Editions {
             mappings, Objects.requireNonNullElse(options.get("mappings"), StrictJson.newObject()));
     MappingOverlay.replace(next.withObjectProperty("mappings"), mappings);
     options.finish();
+    Analyzers.check(Schema.analysisOf(next));
     if (!request.isEmpty() && indexing(next).equals(indexing(definition))) {
       definition.setAll(next);
       var end = new Redefinition.End(Redefinition.Outcome.APPLIED, nowMillis, 0, "");
@@ -60,10 +62,8 @@ public final class Editions {
   }
 
   private static String with(ObjectNode definition, Redefinition redefinition) {
-    String text =
-        definition.set("redefinition", StrictJson.MAPPER.valueToTree(redefinition)).toString();
-    var _ = Schema.parse(text);
-    return text;
+    return Schema.checked(
+        definition.set("redefinition", StrictJson.MAPPER.valueToTree(redefinition)).toString());
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.evenkeel.schema;
 
+import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.schema.value.DateFormat;
 import io.evenkeel.schema.value.NumberKind;
 import java.util.Locale;
@@ -33,7 +34,8 @@ public sealed interface FieldType {
     }
 
     @Override
-    public String term(String value) {
+    public String term(String given) {
+      String value = Surrogates.mended(given);
       if (normalizer == null) {
         return value;
       }

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.schema.value.GeoPoint;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -33,17 +35,25 @@ final class ListingReader {
     }
   }
 
+  private static final int VALUE_STEPS = 32;
+
   private final Schema schema;
   private final int version;
   private final boolean strict;
   private final Holder listing;
   private final UnknownFields unknown;
+  private final Budget budget = Budget.current();
+
+  /** The fields that took the listing past its budget. The rest of their values are left out. */
+  private final Set<String> tooCostly = new HashSet<>();
+
+  private boolean spent;
   private Holder holder;
   private int children;
 
   /**
-   * Unless it is {@code strict}, it passes over a value that does not fit. If it is, it throws a
-   * 400.
+   * Unless it is {@code strict}, it passes over a value that does not fit, and over what is past
+   * the current {@link Budget}. If it is, it throws a 400.
    */
   ListingReader(Schema schema, int version, boolean strict, ValueSink sink, UnknownFields unknown) {
     this.strict = strict;
@@ -109,31 +119,45 @@ final class ListingReader {
       return;
     }
     readValue(field, value);
-    for (String target : field.copyTo()) {
-      readValue(requireNonNull(schema.field(target)), value);
+    for (int i = 0; i < field.copyTo().size() && !spent; i++) {
+      readValue(requireNonNull(schema.field(field.copyTo().get(i))), value);
     }
   }
 
   private void readValue(Mapped.Leaf field, JsonNode given) {
-    if (field.since() > version) {
+    if (field.since() > version || spent) {
       return;
     }
     JsonNode value = given.isNull() ? field.nullValue() : given;
     try {
-      List<ValueSink> sinks = holder.of(field.path()).sinks();
-      for (int i = 0; value != null && i < sinks.size(); i++) {
-        sinks.get(i).read(field, value);
+      budget.step(VALUE_STEPS);
+      if (value != null && !tooCostly.contains(field.path())) {
+        int chars = field.path().length() + (value.isTextual() ? value.textValue().length() : 0);
+        for (ValueSink sink : holder.of(field.path()).sinks()) {
+          budget.step(chars);
+          sink.read(field, value);
+        }
       }
     } catch (IllegalArgumentException e) {
       if (strict && !field.ignoreMalformed()) {
-        throw error(
-            "failed to parse field [%s] of type [%s]: %s"
-                .formatted(field.path(), field.type().name(), e.getMessage()));
+        throw unfit(field, e.getMessage());
       }
+    } catch (Budget.Exceeded e) {
+      if (strict) {
+        throw unfit(field, e.reason());
+      }
+      tooCostly.add(field.path());
+      spent = !budget.renew();
     }
     for (Mapped.Leaf subField : field.subFields()) {
       readValue(subField, given);
     }
+  }
+
+  private static ApiException unfit(Mapped.Leaf field, @Nullable String why) {
+    return error(
+        "failed to parse field [%s] of type [%s]: %s"
+            .formatted(field.path(), field.type().name(), why));
   }
 
   private static ApiException error(String reason) {

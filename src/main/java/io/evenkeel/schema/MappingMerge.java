@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.schema.json.Surrogates;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -105,6 +106,10 @@ final class MappingMerge {
     if (name.isBlank()) {
       throw new ApiException(
           400, MappingParser.ERROR, "a field name cannot be empty, in [" + path + "]");
+    }
+    if (Surrogates.hasHalf(name)) {
+      throw new ApiException(
+          400, MappingParser.ERROR, "the field name [" + path + "] has half of a surrogate pair");
     }
     if (RESERVED.contains(path) || path.startsWith("_ek")) {
       throw new ApiException(

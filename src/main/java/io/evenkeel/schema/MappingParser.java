@@ -106,7 +106,9 @@ final class MappingParser {
             nullValue,
             subFields(path, options.object("fields")),
             options.texts("copy_to"));
-    if (nullValue != null) {
+    // Every node parses the mappings, under no budget, so a normalizer must not run here.
+    boolean analysed = type instanceof FieldType.Keyword keyword && keyword.normalizer() != null;
+    if (nullValue != null && !(analysed && nullValue.isValueNode())) {
       ValueSink.DISCARD.read(leaf, nullValue);
     }
     return leaf;

@@ -5,18 +5,22 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.analysis.Analyzers;
+import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An index's parsed definition. */
@@ -24,8 +28,16 @@ public final class Schema {
   /** The version of the definition's layout. */
   private static final int FORMAT = 1;
 
-  private static final LoadingCache<String, Schema> CACHE =
-      Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build(Schema::new);
+  /**
+   * Keeps a schema for as long as something else, such as a recent map, holds the very string that
+   * it was asked for by. No schema may hold such a string itself.
+   */
+  private static final Cache<String, Schema> HELD =
+      Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+
+  /** Finds one of those by an equal string. */
+  private static final LoadingCache<String, Schema> BY_TEXT =
+      Caffeine.newBuilder().weakValues().executor(Runnable::run).build(Schema::new);
 
   /**
    * A listing that passed its check.
@@ -41,7 +53,6 @@ public final class Schema {
     }
   }
 
-  private final String text;
   private final ObjectNode definition;
   private final Analyzers analyzers;
   private final Map<String, Mapped> byPath;
@@ -54,7 +65,6 @@ public final class Schema {
   private final @Nullable Redefinition redefinition;
 
   private Schema(String text) {
-    this.text = text;
     definition = StrictJson.object(text.getBytes(UTF_8), MappingParser.ERROR);
     if (definition.path("format").asInt() != FORMAT) {
       throw new IllegalStateException(
@@ -63,8 +73,10 @@ public final class Schema {
               + "], but this release reads "
               + FORMAT);
     }
-    JsonNode analysis = definition.path("settings").get("analysis");
-    analyzers = new Analyzers(analysis == null ? StrictJson.newObject() : analysis);
+    analyzers = Analyzers.of(analysisOf(definition));
+    if (definition.path("settings").has("analysis")) {
+      definition.withObjectProperty("settings").set("analysis", analyzers.settings());
+    }
     var sorted =
         new MappingParser(analyzers, definition.path("added")).parse(definition.get("mappings"));
     MappingMerge.checkCount(sorted.size() - 1);
@@ -85,6 +97,11 @@ public final class Schema {
             : null;
   }
 
+  static JsonNode analysisOf(JsonNode definition) {
+    return Objects.requireNonNullElse(
+        definition.path("settings").get("analysis"), StrictJson.newObject());
+  }
+
   /** Checks the body of a request to create an index, which may be empty, and defines it. */
   public static String define(byte[] body) {
     var request =
@@ -99,12 +116,20 @@ public final class Schema {
             mappings, Objects.requireNonNullElse(request.get("mappings"), StrictJson.newObject()));
     request.object("aliases").finish();
     request.finish();
-    return parse(definition.toString()).text;
+    Analyzers.check(analysisOf(definition));
+    return checked(definition.toString());
   }
 
-  /** The schema of a definition. Recent ones are cached. */
+  /** The schema of a definition. Those in use are cached. */
+  @SuppressWarnings("StringOperationCanBeSimplified") // The copy is a key that HELD does not have.
   public static Schema parse(String definition) {
-    return CACHE.get(definition);
+    return HELD.get(definition, text -> BY_TEXT.get(new String(text)));
+  }
+
+  static String checked(String given) {
+    String definition = Surrogates.mended(given);
+    var _ = parse(definition);
+    return definition;
   }
 
   /**
@@ -113,7 +138,7 @@ public final class Schema {
    * @param mappingVersion the version that the new definition will have
    */
   public String withMappings(JsonNode mappings, int mappingVersion) {
-    return parse(merged(mappings, mappingVersion)).text;
+    return checked(merged(mappings, mappingVersion));
   }
 
   /** The definition with other values for settings that change no listing. A null removes one. */
@@ -123,7 +148,7 @@ public final class Schema {
     if (next != null) {
       IndexSettings.update(changed.withObject("/next/settings"), settings);
     }
-    return parse(changed.toString()).text;
+    return checked(changed.toString());
   }
 
   /** The definition with these aliases, which this package does not read, in place of its own. */
@@ -233,15 +258,22 @@ public final class Schema {
 
   /** Checks a listing, and throws a 400 that names the cause if it cannot be indexed. */
   public Checked check(byte[] source) {
-    var values = new ValueCollector();
-    var unknown =
-        new DynamicFields(definition.path("mappings").path("date_detection").asBoolean(true));
+    record Read(AnalysedListing values, @Nullable JsonNode newFields) {}
     JsonNode json = parseSource(source);
-    new ListingReader(this, Integer.MAX_VALUE, true, values, unknown).read(root, json);
-    JsonNode newFields = unknown.inferred();
+    boolean detectDates = definition.path("mappings").path("date_detection").asBoolean(true);
+    Read first =
+        Budget.run(
+            Budget.For.LISTING,
+            () -> {
+              var values = new ValueCollector();
+              var unknown = new DynamicFields(detectDates);
+              new ListingReader(this, Integer.MAX_VALUE, true, values, unknown).read(root, json);
+              return new Read(values.finish(), unknown.inferred());
+            });
+    JsonNode newFields = first.newFields;
     if (newFields == null) {
       checkFitsNext(json);
-      return new Checked(source, values.finish(), wordSpace(), null);
+      return new Checked(source, first.values, wordSpace(), null);
     }
     // Checked under its new fields too, so that a bad listing never changes the mapping.
     Schema grown = new Schema(merged(newFields, 0));
@@ -255,8 +287,7 @@ public final class Schema {
       return;
     }
     try {
-      new ListingReader(next, Integer.MAX_VALUE, true, new ValueCollector(), ListingReader.IGNORE)
-          .read(next.root, listing);
+      next.read(listing, Integer.MAX_VALUE, true, ValueCollector::new);
     } catch (ApiException e) {
       throw new ApiException(
           e.status(),
@@ -267,18 +298,15 @@ public final class Schema {
 
   /**
    * What the search index holds of a listing that was checked at {@code mappingVersion}. It leaves
-   * out a value that only an earlier release took.
+   * out a value that only an earlier release took, or what of it is past the {@link Budget}.
    */
   public AnalysedListing analyse(byte[] source, int mappingVersion) {
-    return read(source, mappingVersion, new ValueCollector()).finish();
+    return read(parseSource(source), mappingVersion, false, ValueCollector::new).finish();
   }
 
   /** The same, but it throws a 400 that names any value which does not fit. */
   public AnalysedListing analyseStrictly(byte[] source, int mappingVersion) {
-    var values = new ValueCollector();
-    new ListingReader(this, mappingVersion, true, values, ListingReader.IGNORE)
-        .read(root, parseSource(source));
-    return values.finish();
+    return read(parseSource(source), mappingVersion, true, ValueCollector::new).finish();
   }
 
   /**
@@ -293,17 +321,17 @@ public final class Schema {
 
   /** What holds a listing's nested objects. Its own values are left unread. */
   public NestedObject nestedObjects(byte[] source, int mappingVersion) {
-    var listing = new ValueCollector();
-    read(
-        source,
-        mappingVersion,
-        new ValueSink() {
-          @Override
-          public ValueSink child(String path, JsonNode object) {
-            return listing.child(path, object);
-          }
-        });
-    return listing.finishWithSources();
+    class Children implements ValueSink {
+      final ValueCollector listing = new ValueCollector();
+
+      @Override
+      public ValueSink child(String path, JsonNode object) {
+        return listing.child(path, object);
+      }
+    }
+    return read(parseSource(source), mappingVersion, false, Children::new)
+        .listing
+        .finishWithSources();
   }
 
   /** The hashes of the distinct placement words of a checked listing. */
@@ -323,25 +351,31 @@ public final class Schema {
 
   /** The strings that a listing gives to each text and keyword field, copies included. */
   public Map<String, List<String>> strings(byte[] source) {
-    Map<String, List<String>> strings = new HashMap<>();
-    ValueSink sink =
-        new ValueSink() {
-          @Override
-          public void read(Mapped.Leaf field, JsonNode value) {
-            if (!(field.type() instanceof FieldType.Keyword type)
-                || value.asText().length() <= type.ignoreAbove()) {
-              strings.computeIfAbsent(field.path(), _ -> new ArrayList<>()).add(value.asText());
-            }
-          }
-        };
-    read(source, Integer.MAX_VALUE, sink);
-    return strings;
+    class Strings implements ValueSink {
+      final Map<String, List<String>> byField = new HashMap<>();
+
+      @Override
+      public void read(Mapped.Leaf field, JsonNode value) {
+        if (!(field.type() instanceof FieldType.Keyword type)
+            || value.asText().length() <= type.ignoreAbove()) {
+          byField
+              .computeIfAbsent(field.path(), _ -> new ArrayList<>())
+              .add(Surrogates.mended(value.asText()));
+        }
+      }
+    }
+    return read(parseSource(source), Integer.MAX_VALUE, false, Strings::new).byField;
   }
 
-  <S extends ValueSink> S read(byte[] source, int mappingVersion, S sink) {
-    new ListingReader(this, mappingVersion, false, sink, ListingReader.IGNORE)
-        .read(root, parseSource(source));
-    return sink;
+  /** Reads a listing into a new sink, within a budget of its own. */
+  <S extends ValueSink> S read(JsonNode listing, int version, boolean strict, Supplier<S> sinks) {
+    return Budget.run(
+        strict ? Budget.For.LISTING : Budget.For.STORED_LISTING,
+        () -> {
+          S sink = sinks.get();
+          new ListingReader(this, version, strict, sink, ListingReader.IGNORE).read(root, listing);
+          return sink;
+        });
   }
 
   private static JsonNode parseSource(byte[] source) {

@@ -42,7 +42,9 @@ final class TokenCollector {
     places = new long[expected];
   }
 
-  void add(BytesRef term, int increment) {
+  /** Returns whether the term is new. */
+  boolean add(BytesRef term, int increment) {
+    int before = terms;
     int index = indexOf(term);
     if (kind == FieldTokens.Kind.TEXT) {
       if (increment + skipped != 1) {
@@ -53,6 +55,7 @@ final class TokenCollector {
       skipped = 0;
       size++;
     }
+    return terms > before;
   }
 
   void endValue(int trailingPositions) {

@@ -3,6 +3,7 @@ package io.evenkeel.schema;
 import com.carrotsearch.hppc.LongArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
+import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.schema.value.GeoPoint;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -16,6 +17,12 @@ import org.apache.lucene.util.BytesRef;
 final class ValueCollector implements ValueSink {
   private record Numbers(boolean points, LongArrayList values) {}
 
+  // What the budget is charged, beside a distinct term's own bytes.
+  private static final int TOKEN_BYTES = 8;
+  private static final int TERM_BYTES = 32;
+  private static final int FIELD_BYTES = 96;
+
+  private final Budget budget = Budget.current();
   private final Map<String, TokenCollector> tokens = new LinkedHashMap<>();
   private final Map<String, Numbers> numbers = new LinkedHashMap<>();
   private final Map<String, List<ValueCollector>> children = new LinkedHashMap<>();
@@ -55,18 +62,30 @@ final class ValueCollector implements ValueSink {
   @Override
   public void text(String field, Analyzer analyzer, String text) {
     TokenCollector into = collector(field, FieldTokens.Kind.TEXT, text);
-    into.endValue(Tokens.forEachPositioned(analyzer, text, into::add));
+    into.endValue(
+        Tokens.forEachPositioned(analyzer, text, (term, increment) -> add(into, term, increment)));
   }
 
   @Override
   public void term(String field, FieldType.Exact type, String term) {
     var kind =
         type instanceof FieldType.Keyword ? FieldTokens.Kind.KEYWORD : FieldTokens.Kind.OTHER_EXACT;
-    collector(field, kind, term).add(new BytesRef(term), 1);
+    add(collector(field, kind, term), new BytesRef(term), 1);
+  }
+
+  private void add(TokenCollector into, BytesRef term, int increment) {
+    boolean isNew = into.add(term, increment);
+    budget.make(TOKEN_BYTES + (isNew ? TERM_BYTES + term.length : 0));
   }
 
   private TokenCollector collector(String field, FieldTokens.Kind kind, String firstValue) {
-    return tokens.computeIfAbsent(field, _ -> new TokenCollector(field, kind, firstValue));
+    return tokens.computeIfAbsent(
+        field,
+        _ -> {
+          // It starts with room for its first value, whatever terms that turns out to have.
+          budget.make(FIELD_BYTES + Math.min(firstValue.length(), 1 << 16));
+          return new TokenCollector(field, kind, firstValue);
+        });
   }
 
   @Override
@@ -82,6 +101,7 @@ final class ValueCollector implements ValueSink {
   }
 
   private void add(String field, boolean points, long value) {
+    budget.make(TOKEN_BYTES + (numbers.containsKey(field) ? 0 : FIELD_BYTES));
     numbers
         .computeIfAbsent(field, _ -> new Numbers(points, new LongArrayList(1)))
         .values

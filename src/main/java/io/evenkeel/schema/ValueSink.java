@@ -1,6 +1,7 @@
 package io.evenkeel.schema;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.schema.value.GeoPoint;
 import io.evenkeel.schema.value.NumberKind;
 import java.math.BigDecimal;
@@ -35,7 +36,7 @@ interface ValueSink {
     switch (field.type()) {
       case FieldType.Text type -> {
         if (field.searchable()) {
-          text(path, type.analyzer(), value.asText());
+          text(path, type.analyzer(), Surrogates.mended(value.asText()));
         }
       }
       case FieldType.Keyword type when value.asText().length() > type.ignoreAbove() -> {}

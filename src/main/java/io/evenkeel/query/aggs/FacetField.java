@@ -5,6 +5,7 @@ import io.evenkeel.query.parse.ParseContext;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.schema.value.DateFormat;
 import io.evenkeel.schema.value.DateMath;
 import io.evenkeel.schema.value.NumberKind;
@@ -87,6 +88,6 @@ record FacetField(String name, FieldType type, @Nullable DateMath dates, @Nullab
     }
     return type instanceof FieldType.Bool bool
         ? bool.term(value.equals("1") ? "true" : value.equals("0") ? "false" : value)
-        : value;
+        : Surrogates.mended(value);
   }
 }

@@ -9,6 +9,7 @@ import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.schema.value.DateMath;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -82,7 +83,8 @@ final class TermsAggregation implements Aggregation {
     } else if (given.isArray() && given.size() <= MAX_LISTED_KEYS) {
       return new AggPlan.Keys(options.texts(option).stream().map(field::key).toList(), null);
     } else if (given.isTextual() && field.type() instanceof FieldType.Keyword) {
-      return new AggPlan.Keys(List.of(), context.automata().count(given.textValue()));
+      return new AggPlan.Keys(
+          List.of(), context.automata().count(Surrogates.mended(given.textValue())));
     }
     throw options.error(
         "does not support that [%s]: it takes up to %d values, or for a keyword a regular expression"

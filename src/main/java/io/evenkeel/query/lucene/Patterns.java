@@ -18,6 +18,9 @@ public final class Patterns {
   /** The most characters that a regular expression may have, with its repeats written out. */
   private static final int MAX_SIZE = 2000;
 
+  /** Lucene's parser goes a dozen calls deeper at each. */
+  private static final int MAX_BRACKETS = 100;
+
   private Patterns() {}
 
   /** As in OpenSearch, only ASCII letters match in either case. */
@@ -46,6 +49,10 @@ public final class Patterns {
 
   /** What accepts the keywords that fit one of Lucene's regular expressions. */
   public static ByteRunAutomaton regularExpression(String pattern) {
+    if (pattern.chars().filter(c -> c == '(').count() > MAX_BRACKETS) {
+      throw new IllegalArgumentException(
+          "a regular expression is limited to " + MAX_BRACKETS + " brackets");
+    }
     RegExp parsed = pattern.length() > MAX_SIZE ? null : new RegExp(pattern);
     if (parsed == null || size(parsed) > MAX_SIZE) {
       throw new IllegalArgumentException(

@@ -8,6 +8,7 @@ import io.evenkeel.query.plan.Nodes;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.json.Surrogates;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -54,6 +55,10 @@ final class Match {
 
   private final ParseContext context;
   private final Kind kind;
+
+  /** The query as it was given, and as it is analysed. */
+  private final String value;
+
   private final String text;
   private final @Nullable Analyzer analyzer;
   private final Operator operator;
@@ -70,7 +75,8 @@ final class Match {
   Match(ParseContext context, Kind kind, Options options, boolean lenientByDefault) {
     this.context = context;
     this.kind = kind;
-    text = text(options);
+    value = text(options);
+    text = Surrogates.mended(value);
     String analyzerName = options.optionalText("analyzer");
     analyzer =
         analyzerName == null ? null : context.schema().analyzers().searchAnalyzer(analyzerName);
@@ -115,13 +121,13 @@ final class Match {
     context.countClause();
     try {
       if (kind != Kind.WORDS && kind != Kind.PHRASE) {
-        return Nodes.constant(new ValueQueries(context).startingWith(field, text), boost);
+        return Nodes.constant(new ValueQueries(context).startingWith(field, value), boost);
       }
       return fuzziness.isOff()
-          ? new ValueQueries(context).equalTo(field, text, boost)
+          ? new ValueQueries(context).equalTo(field, value, boost)
           : context
               .weights()
-              .fuzzy(field.path(), ValueQueries.pattern(field, text), fuzziness, boost);
+              .fuzzy(field.path(), ValueQueries.pattern(field, value), fuzziness, boost);
     } catch (IllegalArgumentException e) {
       if (lenient) {
         return Node.NONE;

@@ -7,6 +7,7 @@ import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.schema.json.Surrogates;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -151,7 +152,9 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
 
   private static boolean hasTerms(Mapped.Leaf field, String text) {
     return !(field.type() instanceof FieldType.Text type)
-        || new QueryBuilder(type.searchAnalyzer()).createBooleanQuery(field.path(), text) != null;
+        || new QueryBuilder(type.searchAnalyzer())
+                .createBooleanQuery(field.path(), Surrogates.mended(text))
+            != null;
   }
 
   private Query range(String field, ObjectNode bounds) {
@@ -171,7 +174,10 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
             (leaf, boost) -> {
               String value =
                   leaf.type() instanceof FieldType.Text words
-                      ? words.searchAnalyzer().normalize(leaf.path(), text).utf8ToString()
+                      ? words
+                          .searchAnalyzer()
+                          .normalize(leaf.path(), Surrogates.mended(text))
+                          .utf8ToString()
                       : text;
               if (!lenient
                   || leaf.type() instanceof FieldType.Text

@@ -7,6 +7,7 @@ import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.analysis.JobsAnalyzer;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.schema.json.Surrogates;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -154,7 +155,7 @@ final class SimpleQueryString extends SimpleQueryParser {
 
   /** Looks for the text as one term, normalized for each field but neither split nor stemmed. */
   private @Nullable Query unanalyzed(Match.Kind kind, ObjectNode options) {
-    String text = options.path("query").asText();
+    String text = Surrogates.mended(options.path("query").asText());
     Match analyzed = match(kind, options);
     return overFields(
         (field, fieldBoost) -> {

@@ -13,6 +13,7 @@ import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.schema.value.DateFormat;
 import io.evenkeel.schema.value.DateMath;
 import io.evenkeel.schema.value.GeoPoint;
@@ -185,7 +186,7 @@ public final class SortParser {
     return new SortField(
         key,
         value -> value.text() == null ? NullNode.getInstance() : TextNode.valueOf(value.text()),
-        json -> json.isNull() ? key.missing() : SortValue.of(json.asText()));
+        json -> json.isNull() ? key.missing() : SortValue.of(Surrogates.mended(json.asText())));
   }
 
   /** Booleans are held as keywords, but OpenSearch shows their sort values as numbers. */

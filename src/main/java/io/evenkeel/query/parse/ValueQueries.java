@@ -10,6 +10,7 @@ import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.json.Glob;
 import io.evenkeel.schema.json.Options;
+import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.schema.value.DateMath;
 import io.evenkeel.schema.value.NumberKind;
 import java.math.RoundingMode;
@@ -57,7 +58,7 @@ final class ValueQueries {
 
   Node equalTo(Mapped.Leaf field, String value, float boost) {
     return field.type() instanceof FieldType.Text
-        ? context.weights().term(field.path(), value, boost)
+        ? context.weights().term(field.path(), termOf(field, value), boost)
         : scored(anyOf(field, List.of(value)), boost);
   }
 
@@ -82,7 +83,13 @@ final class ValueQueries {
   }
 
   Node ids(Options options) {
-    return Nodes.termSet(LuceneLayout.ID, limited(options, "values"));
+    return ids(limited(options, "values"));
+  }
+
+  /** No id has half of a surrogate pair, and none may be taken for one that has. */
+  private static Node ids(List<String> values) {
+    return Nodes.termSet(
+        LuceneLayout.ID, values.stream().filter(id -> !Surrogates.hasHalf(id)).toList());
   }
 
   private static List<String> limited(Options options, String key) {
@@ -96,6 +103,8 @@ final class ValueQueries {
   private Node anyOf(Mapped.Leaf field, List<String> values) {
     if (field.path().equals(MetadataFields.INDEX)) {
       return context.inIndex(values);
+    } else if (field.path().equals(LuceneLayout.ID)) {
+      return ids(values);
     }
     return switch (field.type()) {
       case FieldType.Text _, FieldType.Exact _ ->
@@ -216,7 +225,11 @@ final class ValueQueries {
   static String termOf(Mapped.Leaf field, String value) {
     if (field.path().equals(MetadataFields.INDEX)) {
       throw new IllegalArgumentException("cannot be used on [" + MetadataFields.INDEX + "]");
+    } else if (field.path().equals(LuceneLayout.ID) && Surrogates.hasHalf(value)) {
+      throw new IllegalArgumentException("an id cannot have half of a surrogate pair");
     }
-    return field.type() instanceof FieldType.Exact type ? type.term(value) : value;
+    return field.type() instanceof FieldType.Exact type
+        ? type.term(value)
+        : Surrogates.mended(value);
   }
 }

@@ -8,9 +8,11 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.schema.analysis.TextReader;
 import io.evenkeel.schema.json.Glob;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -105,15 +107,31 @@ public final class Highlighter {
     for (Map.Entry<String, Target> entry : targets.entrySet()) {
       List<String> values = strings.getOrDefault(entry.getKey(), List.of());
       Target target = entry.getValue();
-      List<String> fragments =
-          target
-              .fragments()
-              .cut(values, Marks.in(values, TextReader.of(target.analyzer()), target.sought()));
+      List<String> fragments = target.fragments().cut(values, marks(target, values));
 
       if (!fragments.isEmpty()) {
         result.put(entry.getKey(), fragments);
       }
     }
     return result;
+  }
+
+  /**
+   * Values that are past the budget have none. They were stored unread, or by an earlier release.
+   */
+  private static List<Marks.Mark> marks(Target target, List<String> values) {
+    try {
+      return Budget.run(
+          Budget.For.LISTING,
+          () -> {
+            try {
+              return Marks.in(values, TextReader.of(target.analyzer()), target.sought());
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          });
+    } catch (Budget.Exceeded _) {
+      return List.of();
+    }
   }
 }

@@ -11,6 +11,7 @@ import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Limits;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Futures;
+import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.store.Listing;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -71,7 +72,10 @@ final class MultiGet {
     }
     Map<String, Integer> positions =
         positionsByIndex.computeIfAbsent(index, _ -> new LinkedHashMap<>());
-    int position = positions.computeIfAbsent(id.asText(), _ -> positions.size());
+    // Half of a surrogate pair would be sent as another character. No id has one, and none is
+    // empty.
+    String sent = Surrogates.hasHalf(id.asText()) ? "" : id.asText();
+    int position = positions.computeIfAbsent(sent, _ -> positions.size());
     wanted.add(new Wanted(index, id.asText(), position, filter));
   }
 

@@ -14,12 +14,15 @@ import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.analysis.Analyzers;
+import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.schema.json.Surrogates;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
@@ -37,6 +40,9 @@ public final class Analyze {
   private static final int MAX_BODY_BYTES = 256 * 1024;
   private static final int MAX_TOKENS = 10_000;
   private static final int POSITIONS_BETWEEN_TEXTS = 100;
+
+  /** A request may take as much memory as a definition, however short it is. */
+  private static final Semaphore TURNS = new Semaphore(2, true);
 
   private final Indexes indexes;
 
@@ -63,10 +69,13 @@ public final class Analyze {
       indexes.catchUp();
     }
     Schema schema = index == null ? Indexes.NO_SCHEMA : indexes.named(index).join().schema();
+    TURNS.acquireUninterruptibly();
     try {
-      return RestResponse.ok(Json.object().set("tokens", tokens(analyzer(body, schema), texts)));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      Analyzer analyzer = analyzer(body, schema);
+      ArrayNode tokens = Budget.run(Budget.For.QUERY, () -> tokens(analyzer, texts));
+      return RestResponse.ok(Json.object().set("tokens", tokens));
+    } finally {
+      TURNS.release();
     }
   }
 
@@ -114,7 +123,7 @@ public final class Analyze {
       ArrayNode names = chain.putArray(kind);
       each(body.path(kind)).forEach(part -> names.add(nameOf(part, kind, analysis)));
     }
-    return new Analyzers(analysis).analyzer(INLINE);
+    return Analyzers.only(analysis, INLINE);
   }
 
   private static String nameOf(JsonNode part, String kind, ObjectNode analysis) {
@@ -131,24 +140,27 @@ public final class Analyze {
     return oneOrMany.isMissingNode() ? Stream.empty() : StrictJson.oneOrMany(oneOrMany).stream();
   }
 
-  private static ArrayNode tokens(Analyzer analyzer, List<JsonNode> texts) throws IOException {
+  private static ArrayNode tokens(Analyzer analyzer, List<JsonNode> texts) {
     ArrayNode tokens = Json.MAPPER.createArrayNode();
     int position = -1;
     int offset = 0;
     for (JsonNode text : texts) {
-      try (TokenStream stream = analyzer.tokenStream("", text.asText())) {
+      try (TokenStream stream = analyzer.tokenStream("", Surrogates.mended(text.asText()))) {
         var step = stream.addAttribute(PositionIncrementAttribute.class);
         stream.reset();
         while (stream.incrementToken()) {
           if (tokens.size() == MAX_TOKENS) {
             throw ApiException.badRequest("_analyze produces at most " + MAX_TOKENS + " tokens");
           }
+          Budget.current().make(stream.addAttribute(CharTermAttribute.class).length());
           position += step.getPositionIncrement();
           tokens.add(token(stream, offset, position));
         }
         stream.end();
         position += step.getPositionIncrement() + POSITIONS_BETWEEN_TEXTS;
         offset += stream.addAttribute(OffsetAttribute.class).endOffset() + 1;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
       }
     }
     return tokens;

@@ -1,6 +1,8 @@
 package io.evenkeel.schema.analysis;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
@@ -13,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.LowerCaseFilter;
 import org.apache.lucene.analysis.Tokenizer;
@@ -40,13 +43,51 @@ public final class Analyzers {
       new Chain(
           List.of(), KeywordTokenizer::new, List.of(new Chain.Step(LowerCaseFilter::new, true)));
 
+  /** Each token passes through every filter, by a call within a call. */
+  private static final int MOST_FILTERS = 50;
+
+  /** By the settings' text. Every version of a definition has the same, and they can be large. */
+  private static final Cache<String, Analyzers> IN_USE =
+      Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
+
   private final JsonNode settings;
+  private final int mostFilters;
   private final Map<String, Analyzer> analyzers = new ConcurrentHashMap<>(BUILT_IN);
   private final Map<String, Analyzer> normalizers = new HashMap<>(Map.of("lowercase", LOWERCASE));
 
-  /** Builds everything in the {@code analysis} settings, so that a mistake shows at once. */
-  public Analyzers(JsonNode settings) {
+  private Analyzers(JsonNode settings, int mostFilters) {
     this.settings = settings;
+    this.mostFilters = mostFilters;
+  }
+
+  /** Those of a stored definition's {@code analysis} settings, which must not be changed later. */
+  public static Analyzers of(JsonNode settings) {
+    return IN_USE.get(
+        settings.toString(),
+        _ ->
+            Budget.run(
+                Budget.For.STORED_DEFINITION,
+                () -> new Analyzers(settings, Integer.MAX_VALUE).buildAll()));
+  }
+
+  /** Throws a 400 if new settings have a mistake, or are past a limit. */
+  public static void check(JsonNode settings) {
+    var _ =
+        Budget.run(Budget.For.DEFINITION, () -> new Analyzers(settings, MOST_FILTERS).buildAll());
+  }
+
+  /** Builds one analyzer of new settings, and only the parts that it names. */
+  public static Analyzer only(JsonNode settings, String name) {
+    return Budget.run(
+        Budget.For.DEFINITION, () -> new Analyzers(settings, MOST_FILTERS).analyzer(name));
+  }
+
+  /** What they were built from. It must not be changed. */
+  public JsonNode settings() {
+    return settings;
+  }
+
+  private Analyzers buildAll() {
     var all = new Options(settings, "analysis", ERROR);
     all.object("char_filter").remaining().forEach(this::charFilter);
     all.object("tokenizer").remaining().forEach(this::tokenizer);
@@ -58,6 +99,7 @@ public final class Analyzers {
       normalizers.put(name, build("normalizer", name, this::defineNormalizer));
     }
     all.finish();
+    return this;
   }
 
   public Analyzer analyzer(String name) {
@@ -95,6 +137,7 @@ public final class Analyzers {
             json == null ? StrictJson.newObject().put("type", name) : json,
             kind + " " + name,
             ERROR);
+    Budget.current().make(json == null ? 0 : Character.BYTES * (long) json.toString().length());
     try {
       T part = factory.apply(options);
       options.finish();
@@ -117,11 +160,19 @@ public final class Analyzers {
 
   private Analyzer defineNormalizer(Options options) {
     options.allowOnly("type", "custom");
-    return chain(options, KeywordTokenizer::new, true);
+    return chain(options, new Tokenizers.Source(KeywordTokenizer::new), true);
   }
 
-  private Analyzer chain(Options options, Supplier<Tokenizer> tokenizer, boolean normalizer) {
-    var charFilters = options.texts("char_filter").stream().map(this::charFilter).toList();
+  private Analyzer chain(Options options, Tokenizers.Source source, boolean normalizer) {
+    if (options.list("char_filter").size() + options.list("filter").size() > mostFilters) {
+      throw options.error("is limited to " + mostFilters + " filters");
+    }
+    var charFilters =
+        Stream.concat(
+                options.texts("char_filter").stream().map(this::charFilter),
+                source.meters().stream())
+            .toList();
+    Supplier<Tokenizer> tokenizer = source.create();
     List<Chain.Step> steps = new ArrayList<>();
     for (String name : options.texts("filter")) {
       Chain.Step step = step(name, new Chain(charFilters, tokenizer, steps));
@@ -137,7 +188,7 @@ public final class Analyzers {
     return build("char_filter", name, Tokenizers::charFilter);
   }
 
-  private Supplier<Tokenizer> tokenizer(String name) {
+  private Tokenizers.Source tokenizer(String name) {
     return build("tokenizer", name, Tokenizers::tokenizer);
   }
 

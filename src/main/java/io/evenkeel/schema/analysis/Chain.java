@@ -7,6 +7,7 @@ import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
+import org.apache.lucene.analysis.ngram.NGramTokenizer;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.apache.lucene.analysis.util.CharTokenizer;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +59,10 @@ final class Chain extends Analyzer {
   @Override
   protected TokenStreamComponents createComponents(String field) {
     Tokenizer source = tokenizer.get();
-    TokenStream stream = source;
+    TokenStream stream =
+        source instanceof NGramTokenizer
+            ? MeteredTokens.multiplied(source)
+            : MeteredTokens.read(source);
     for (Step step : steps) {
       stream = step.wrap().apply(stream);
     }

@@ -7,7 +7,6 @@ import java.io.StringReader;
 import java.text.ParseException;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.LowerCaseFilter;
@@ -32,9 +31,12 @@ import org.apache.lucene.analysis.synonym.SynonymFilter;
 import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
 import org.apache.lucene.analysis.synonym.SynonymMap;
 import org.apache.lucene.analysis.util.ElisionFilter;
+import org.apache.lucene.util.CharsRef;
 
 /** Token filters by type. */
 final class TokenFilters {
+  private static final int SYNONYM_PAIR_BYTES = 8;
+
   private TokenFilters() {}
 
   /** Builds a filter. {@code before} is the chain ahead of it, which synonym rules pass through. */
@@ -47,7 +49,9 @@ final class TokenFilters {
       case "german_normalization" -> new Step(GermanNormalizationFilter::new, true);
       case "asciifolding" -> {
         boolean keep = options.flag("preserve_original", false);
-        yield new Step(in -> new ASCIIFoldingFilter(in, keep), !keep);
+        yield keep
+            ? new Step(in -> MeteredTokens.multiplied(new ASCIIFoldingFilter(in, true)), false)
+            : new Step(ASCIIFoldingFilter::new, true);
       }
       case "elision" -> {
         boolean ignoreCase = options.flag("articles_case", false);
@@ -57,12 +61,7 @@ final class TokenFilters {
                 : FrenchAnalyzer.DEFAULT_ARTICLES;
         yield new Step(in -> new ElisionFilter(in, articles), true);
       }
-      case "pattern_replace" -> {
-        Pattern pattern = Pattern.compile(options.text("pattern"));
-        String replacement = Tokenizers.replacement(options, pattern);
-        boolean all = options.flag("all", true);
-        yield new Step(in -> new PatternReplaceFilter(in, pattern, replacement, all), true);
-      }
+      case "pattern_replace" -> new Step(replacing(options), true);
       // Lucene's n-gram filters carry a short token's position over to the next one.
       default ->
           new Step(
@@ -70,6 +69,18 @@ final class TokenFilters {
               false,
               type.matches("synonym.*|flatten_graph|.*ngram"));
     };
+  }
+
+  private static UnaryOperator<TokenStream> replacing(Options options) {
+    var metered = new MeteredPattern(options.text("pattern"));
+    String replacement = Tokenizers.replacement(options, metered.pattern());
+    boolean all = options.flag("all", true);
+    MeteredTokens.Charge charge =
+        (budget, term) -> metered.chargeReplacing(budget, term, replacement, all);
+    return in ->
+        MeteredTokens.read(
+            new PatternReplaceFilter(
+                new MeteredTokens(in, charge), metered.pattern(), replacement, all));
   }
 
   private static UnaryOperator<TokenStream> wordFilter(
@@ -109,15 +120,26 @@ final class TokenFilters {
     int max = options.integer("max_gram", 2, min, Tokenizers.MAX_GRAM);
     boolean keep = options.flag("preserve_original", false);
     return in ->
-        edge
-            ? new EdgeNGramTokenFilter(in, min, max, keep)
-            : new NGramTokenFilter(in, min, max, keep);
+        MeteredTokens.multiplied(
+            edge
+                ? new EdgeNGramTokenFilter(in, min, max, keep)
+                : new NGramTokenFilter(in, min, max, keep));
   }
 
   @SuppressWarnings("deprecation") // OpenSearch's "synonym" is Lucene's older, graphless filter.
   private static UnaryOperator<TokenStream> synonyms(
       Options options, Analyzer before, boolean graph) {
-    var parser = new SolrSynonymParser(true, options.flag("expand", true), before);
+    Budget building = Budget.current();
+    var parser =
+        new SolrSynonymParser(true, options.flag("expand", true), before) {
+          // A rule makes a pair of every two of its words.
+          @Override
+          public void add(CharsRef input, CharsRef output, boolean keepsInput) {
+            building.step((long) input.length + output.length);
+            building.make(SYNONYM_PAIR_BYTES);
+            super.add(input, output, keepsInput);
+          }
+        };
     options.allowOnly("lenient", "false");
     try {
       parser.parse(new StringReader(String.join("\n", options.texts("synonyms"))));
@@ -125,8 +147,15 @@ final class TokenFilters {
       if (map.fst == null) {
         return in -> in;
       }
-      return in ->
-          graph ? new SynonymGraphFilter(in, map, false) : new SynonymFilter(in, map, false);
+      // From each token, it may look as far ahead as the longest rule.
+      MeteredTokens.Charge charge = (budget, _) -> budget.step(map.maxHorizontalContext);
+      return in -> {
+        var metered = new MeteredTokens(in, charge);
+        return MeteredTokens.multiplied(
+            graph
+                ? new SynonymGraphFilter(metered, map, false)
+                : new SynonymFilter(metered, map, false));
+      };
     } catch (ParseException | IOException e) {
       Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
       throw options.error("has a bad rule: " + e.getMessage() + ": " + cause.getMessage());

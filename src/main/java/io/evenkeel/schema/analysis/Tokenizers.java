@@ -2,6 +2,9 @@ package io.evenkeel.schema.analysis;
 
 import io.evenkeel.schema.json.Options;
 import java.io.Reader;
+import java.util.Arrays;
+import java.util.IntSummaryStatistics;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
@@ -30,20 +33,34 @@ final class Tokenizers {
 
   private Tokenizers() {}
 
-  static Supplier<Tokenizer> tokenizer(Options options) {
+  /**
+   * A tokenizer.
+   *
+   * @param meters what its text must pass through first
+   */
+  record Source(Supplier<Tokenizer> create, List<UnaryOperator<Reader>> meters) {
+    Source(Supplier<Tokenizer> create) {
+      this(create, List.of());
+    }
+  }
+
+  static Source tokenizer(Options options) {
     String type = options.text("type");
     return switch (type) {
-      case "standard" -> StandardTokenizer::new;
-      case "whitespace" -> WhitespaceTokenizer::new;
-      case "keyword" -> KeywordTokenizer::new;
-      case "letter" -> LetterTokenizer::new;
-      case "uax_url_email" -> UAX29URLEmailTokenizer::new;
+      case "standard" -> new Source(StandardTokenizer::new);
+      case "whitespace" -> new Source(WhitespaceTokenizer::new);
+      case "keyword" -> new Source(KeywordTokenizer::new);
+      case "letter" -> new Source(LetterTokenizer::new);
+      case "uax_url_email" -> new Source(UAX29URLEmailTokenizer::new);
       case "pattern" -> {
-        Pattern pattern = Pattern.compile(options.text("pattern", "\\W+"));
+        var metered = new MeteredPattern(options.text("pattern", "\\W+"));
+        Pattern pattern = metered.pattern();
         int group = options.integer("group", -1, -1, pattern.matcher("").groupCount());
-        yield () -> new PatternTokenizer(pattern, group);
+        yield new Source(
+            () -> new PatternTokenizer(pattern, group),
+            List.of(in -> MeteredText.shown(in, metered::chargeFinding)));
       }
-      case "edge_ngram", "ngram" -> grams(options, type.equals("edge_ngram"));
+      case "edge_ngram", "ngram" -> new Source(grams(options, type.equals("edge_ngram")));
       default -> throw options.unsupported("type", type);
     };
   }
@@ -57,14 +74,28 @@ final class Tokenizers {
       }
       case "mapping" -> {
         var builder = new NormalizeCharMap.Builder();
-        rules(options, "mappings", (from, to) -> builder.add(unescape(from), unescape(to)));
+        var lengths = new IntSummaryStatistics();
+        rules(
+            options,
+            "mappings",
+            (from, to) -> {
+              lengths.accept(from.length());
+              builder.add(unescape(from), unescape(to));
+            });
         NormalizeCharMap map = builder.build();
-        yield in -> new MappingCharFilter(map, in);
+        int steps = Math.max(0, lengths.getMax()) / 8; // It may look that far ahead everywhere.
+        yield in -> MeteredText.filtered(in, steps, text -> new MappingCharFilter(map, text));
       }
       case "pattern_replace" -> {
-        Pattern pattern = Pattern.compile(options.text("pattern"));
-        String replacement = replacement(options, pattern);
-        yield in -> new PatternReplaceCharFilter(pattern, replacement, in);
+        var metered = new MeteredPattern(options.text("pattern"));
+        String replacement = replacement(options, metered.pattern());
+        yield in ->
+            new PatternReplaceCharFilter(
+                metered.pattern(),
+                replacement,
+                MeteredText.shown(
+                    in,
+                    (budget, text) -> metered.chargeReplacing(budget, text, replacement, true)));
       }
       default -> throw options.unsupported("type", type);
     };
@@ -74,7 +105,7 @@ final class Tokenizers {
   static String replacement(Options options, Pattern pattern) {
     String replacement = options.text("replacement", "");
     try {
-      Matcher empty = Pattern.compile("|" + pattern.pattern()).matcher("");
+      Matcher empty = MeteredPattern.compile("|" + pattern.pattern()).matcher("");
       if (empty.find()) {
         empty.appendReplacement(new StringBuilder(), replacement);
       }
@@ -111,6 +142,7 @@ final class Tokenizers {
     int max = options.integer("max_gram", 2, min, MAX_GRAM);
     IntPredicate inWord =
         options.texts("token_chars").stream()
+            .distinct()
             .map(name -> characters(name, options))
             .reduce(IntPredicate::or)
             .orElse(_ -> true);
@@ -142,8 +174,8 @@ final class Tokenizers {
         yield c -> category.matcher(Character.toString(c)).matches();
       }
       case "custom" -> {
-        String custom = options.text("custom_token_chars");
-        yield c -> custom.indexOf(c) >= 0;
+        int[] custom = options.text("custom_token_chars").codePoints().sorted().toArray();
+        yield c -> Arrays.binarySearch(custom, c) >= 0;
       }
       default -> throw options.unsupported("token_chars", name);
     };

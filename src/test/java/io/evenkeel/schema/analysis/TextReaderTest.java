@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class TextReaderTest {
   private static final Analyzers ANALYZERS =
-      new Analyzers(
+      Analyzers.of(
           StrictJson.object(
               """
               {"filter": {"same": {"type": "synonym", "synonyms": ["rn, the nurses"]}},

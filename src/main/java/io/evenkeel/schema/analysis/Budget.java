@@ -1,0 +1,170 @@
+package io.evenkeel.schema.analysis;
+
+import io.evenkeel.runtime.ApiException;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+
+/**
+ * What analysis may take for one listing, query or definition: <em>steps</em> of work, bytes of
+ * what it makes, and stack. Steps and bytes are counted, never timed, so every node stops at the
+ * same point. Confined to the thread that does the work.
+ *
+ * <p>How much a stack holds depends on what has been compiled. So work that overflows its own
+ * thread's is done again on a deeper one, and what is stored gets far more than was allowed when it
+ * was checked.
+ */
+public final class Budget {
+  /** What is analysed. */
+  public enum For {
+    LISTING("listing", 100_000_000, 32, 16),
+    STORED_LISTING("listing", 100_000_000, 32, 512),
+    QUERY("query", 20_000_000, 1, 16),
+    DEFINITION("definition", 100_000_000, 32, 16),
+    /** It has been built before, and its index cannot be opened without it. */
+    STORED_DEFINITION("definition", Long.MAX_VALUE, Integer.MAX_VALUE, 512);
+
+    private final long steps;
+    private final long bytes;
+    private final long stackBytes;
+    private final String pastSteps;
+    private final String pastBytes;
+    private final String pastStack;
+
+    For(String what, long steps, long mebibytes, long stackMebibytes) {
+      this.steps = steps;
+      bytes = mebibytes << 20;
+      stackBytes = stackMebibytes << 20;
+      String limited = "the analysis of a " + what + " is limited to ";
+      pastSteps = limited + String.format(Locale.ROOT, "%,d steps", steps);
+      pastBytes = limited + mebibytes + " MiB of terms and added text";
+      pastStack =
+          limited + stackMebibytes + " MiB of stack; let a pattern repeat a [class], not a (group)";
+    }
+
+    private boolean isStored() {
+      return this == STORED_LISTING || this == STORED_DEFINITION;
+    }
+  }
+
+  /** A 400 that names the limit which analysis has reached. */
+  public static final class Exceeded extends ApiException {
+    private static final long serialVersionUID = 1;
+
+    Exceeded(String reason) {
+      super(400, "illegal_argument_exception", reason);
+    }
+  }
+
+  /** A few milliseconds of work. */
+  private static final long SLOW_STEPS = 1_000_000;
+
+  private static final int RENEWALS = 8;
+  private static final ScopedValue<Budget> CURRENT = ScopedValue.newInstance();
+
+  /** Any number of requests may want a deep stack at once. Few threads read what is stored. */
+  private static final Semaphore DEEP_REQUESTS = new Semaphore(4);
+
+  private final For purpose;
+  private final Runnable whenSlow;
+  private long stepsLeft;
+  private long bytesLeft;
+  private long heededBelowSteps;
+  private int renewals;
+
+  private Budget(For purpose, Runnable whenSlow) {
+    this.purpose = purpose;
+    this.whenSlow = whenSlow;
+    stepsLeft = purpose.steps;
+    bytesLeft = purpose.bytes;
+    heededBelowSteps = purpose.steps - SLOW_STEPS;
+  }
+
+  /** Does the work within a budget of its own. It may be begun twice, so it must change nothing. */
+  public static <T> T run(For purpose, Supplier<T> work) {
+    return run(purpose, Budget::giveWay, work);
+  }
+
+  /**
+   * The same. {@code whenSlow} runs once the work has taken a while, and may end it by throwing.
+   */
+  public static <T> T run(For purpose, Runnable whenSlow, Supplier<T> work) {
+    try {
+      return ScopedValue.where(CURRENT, new Budget(purpose, whenSlow)).call(work::get);
+    } catch (StackOverflowError _) {
+      int permits = purpose.isStored() ? 0 : 1;
+      DEEP_REQUESTS.acquireUninterruptibly(permits);
+      try {
+        return runDeep(new Budget(purpose, whenSlow), work);
+      } finally {
+        DEEP_REQUESTS.release(permits);
+      }
+    }
+  }
+
+  private static <T> T runDeep(Budget budget, Supplier<T> work) {
+    var threads =
+        Thread.ofPlatform().name("deep-analysis").daemon().stackSize(budget.purpose.stackBytes);
+    try {
+      return CompletableFuture.supplyAsync(
+              () -> ScopedValue.where(CURRENT, budget).call(work::get), threads::start)
+          .join();
+    } catch (CompletionException e) {
+      throw switch (e.getCause()) {
+        case StackOverflowError _ -> new Exceeded(budget.purpose.pastStack);
+        case RuntimeException cause -> cause;
+        case null, default -> e;
+      };
+    }
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck") // A virtual thread's yield does hand over its carrier.
+  private static void giveWay() {
+    if (Thread.currentThread().isVirtual()) {
+      Thread.yield();
+    }
+  }
+
+  /** That of the work which this thread is in. Outside any, it is a new one for a listing. */
+  public static Budget current() {
+    return CURRENT.isBound() ? CURRENT.get() : new Budget(For.LISTING, Budget::giveWay);
+  }
+
+  boolean isForStored() {
+    return purpose.isStored();
+  }
+
+  /** Counts work, of which reading one character is one step. */
+  public void step(long steps) {
+    stepsLeft -= steps;
+    if (stepsLeft < heededBelowSteps) {
+      heededBelowSteps = 0;
+      if (stepsLeft < 0) {
+        throw new Exceeded(purpose.pastSteps);
+      }
+      whenSlow.run();
+    }
+  }
+
+  /** Counts memory. */
+  public void make(long bytes) {
+    needRoomFor(bytes);
+    bytesLeft -= bytes;
+  }
+
+  void needRoomFor(long bytes) {
+    if (bytes > bytesLeft) {
+      throw new Exceeded(purpose.pastBytes);
+    }
+  }
+
+  /** Allows a little more after a limit was reached. Returns false once it has done so enough. */
+  public boolean renew() {
+    stepsLeft = Math.max(stepsLeft, purpose.steps / RENEWALS);
+    bytesLeft = Math.max(bytesLeft, purpose.bytes / RENEWALS / 4);
+    heededBelowSteps = 0;
+    return ++renewals <= RENEWALS;
+  }
+}

@@ -1,0 +1,113 @@
+package io.evenkeel.schema.analysis;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+
+/**
+ * A user's regular expression, which may take any time and make any amount of text. Java's matcher
+ * cannot be stopped, and Lucene's filters give it a text that cannot count. So each text is first
+ * matched here, at the {@link Budget}'s expense, and Lucene gets it only if that ends. Thread-safe.
+ */
+final class MeteredPattern {
+  private static final int CHARS_PER_STEP = 64;
+
+  private final Pattern pattern;
+  private final Pattern ticking;
+
+  /** What a character or a tick costs. A long class, for one, takes long to test. */
+  private final long stepsEach;
+
+  MeteredPattern(String source) {
+    Budget.current().step((long) source.length() * source.length() / CHARS_PER_STEP);
+    pattern = compile(source);
+    var ticks = new Ticks(source);
+    if (!ticks.isExact() && !Budget.current().isForStored()) {
+      throw new IllegalArgumentException("a pattern cannot use [\\b{g}]");
+    }
+    ticking = compile(ticks.pattern());
+    stepsEach = 1 + ticks.longestStretch() / CHARS_PER_STEP;
+  }
+
+  /** Java takes a full stack for bad syntax, though another node may have room. */
+  static Pattern compile(String source) {
+    try {
+      return Pattern.compile(source);
+    } catch (PatternSyntaxException e) {
+      if (e.getDescription().startsWith("Stack overflow")) {
+        throw new StackOverflowError(e.getDescription());
+      }
+      throw e;
+    }
+  }
+
+  Pattern pattern() {
+    return pattern;
+  }
+
+  /** Charges for finding every match. */
+  void chargeFinding(Budget budget, CharSequence text) {
+    Matcher matches = matcher(budget, text);
+    while (matches.find()) {
+      budget.step(1 + matches.groupCount());
+    }
+  }
+
+  /** Charges for replacing every match, or only the first. */
+  void chargeReplacing(Budget budget, CharSequence text, String replacement, boolean all) {
+    Matcher matches = matcher(budget, text);
+    long references = replacement.chars().filter(c -> c == '$').count();
+    var out = new StringBuilder();
+    int end = 0;
+    for (boolean more = true; more && matches.find(); more = all) {
+      budget.step(1L + matches.groupCount() + replacement.length());
+      budget.needRoomFor(Character.BYTES * references * longestGroup(matches));
+      out.setLength(0);
+      matches.appendReplacement(out, replacement);
+      int added = out.length() - (matches.end() - end);
+      budget.make(MeteredText.ADDED_CHAR_BYTES * (added < 0 ? 1L : added));
+      end = matches.end();
+    }
+  }
+
+  private static int longestGroup(Matcher match) {
+    int longest = 0;
+    for (int group = 0; group <= match.groupCount(); group++) {
+      longest = Math.max(longest, match.end(group) - match.start(group));
+    }
+    return longest;
+  }
+
+  /** With transparent bounds, each tick asks for the text's length. */
+  Matcher matcher(Budget budget, CharSequence text) {
+    budget.step(stepsEach * text.length());
+    return ticking.matcher(new Counting(text, budget, stepsEach)).useTransparentBounds(true);
+  }
+
+  private record Counting(CharSequence text, Budget budget, long stepsEach)
+      implements CharSequence {
+    @Override
+    public int length() {
+      budget.step(stepsEach);
+      return text.length();
+    }
+
+    @Override
+    public char charAt(int index) {
+      budget.step(stepsEach);
+      return text.charAt(index);
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      budget.step(end - start);
+      return text.subSequence(start, end);
+    }
+
+    @Override
+    public String toString() {
+      budget.step(text.length());
+      return text.toString();
+    }
+  }
+}

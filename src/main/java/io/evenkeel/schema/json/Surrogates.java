@@ -1,0 +1,34 @@
+package io.evenkeel.schema.json;
+
+/**
+ * JSON can spell half of a surrogate pair, as when a client cuts a text inside an emoji. UTF-8
+ * cannot: Java writes it as {@code ?} and Lucene as U+FFFD, and Lucene's scanners lose the words
+ * before one that ends a text.
+ */
+public final class Surrogates {
+  private static final int REPLACEMENT = 0xFFFD;
+
+  private Surrogates() {}
+
+  public static boolean hasHalf(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))) {
+        return text.codePoints().anyMatch(Surrogates::isHalf);
+      }
+    }
+    return false;
+  }
+
+  /** The text with U+FFFD for each half, so that every offset stays. */
+  public static String mended(String text) {
+    if (!hasHalf(text)) {
+      return text;
+    }
+    int[] whole = text.codePoints().map(c -> isHalf(c) ? REPLACEMENT : c).toArray();
+    return new String(whole, 0, whole.length);
+  }
+
+  private static boolean isHalf(int codePoint) {
+    return codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE;
+  }
+}
