@@ -27,7 +27,7 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder) {
     return isNumber(type) || OTHERS.contains(type);
   }
 
-  private static boolean isNumber(String type) {
+  static boolean isNumber(String type) {
     return WHOLE_NUMBERS.contains(type) || FRACTIONS.contains(type);
   }
 

@@ -46,6 +46,7 @@ final class CsvRows {
   void read(Reader text, char separator, long skipped) throws IOException {
     CSVFormat format =
         CSVFormat.RFC4180.builder().setDelimiter(separator).setIgnoreSurroundingSpaces(true).get();
+    sink.accept(new Row.Columns(shape.columns(), names));
     long line = skipped + 1;
     try (CSVParser parser = format.parse(text)) {
       for (CSVRecord record : parser) {
@@ -82,6 +83,7 @@ final class CsvRows {
       Headings.require(first.number(), first.cells(), sample.stream().map(Line::cells).toList());
     }
     names = Headings.fieldNames(first.cells());
+    sink.accept(new Row.Columns(first.cells(), names));
     sample.forEach(this::take);
     sample.clear();
   }
@@ -113,7 +115,7 @@ final class CsvRows {
         fields.put(names.get(column), cells.get(column));
       }
     }
-    return new Row.Listing(line, fields, null, null);
+    return new Row.Listing(line, fields, null);
   }
 
   /** A label such as "Total" with no words beside it. A company of that name has a job title. */

@@ -1,23 +1,28 @@
 package io.evenkeel.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.ClientOptions;
 import io.evenkeel.client.ClusterClient;
 import io.evenkeel.client.CommandException;
 import io.evenkeel.client.Json;
 import io.evenkeel.client.Request;
+import io.evenkeel.runtime.DurableFiles;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
+import java.io.StringReader;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.concurrent.Callable;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import me.tongfei.progressbar.ProgressBar;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,54 +46,85 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Mixin private ClientOptions cluster = new ClientOptions();
 
+  private long listings;
+  private long deleted;
+
   @Override
   public Integer call() throws IOException {
     if (Files.exists(path) && !(overwrite && Files.isRegularFile(path))) {
       throw new CommandException(path + " exists; --overwrite replaces a plain file.");
     }
-    Path draft = path.resolveSibling(path.getFileName() + ".partial");
     try (ClusterClient client = cluster.connect()) {
-      long listings = export(client, draft);
-      try (var written = FileChannel.open(draft, StandardOpenOption.WRITE)) {
-        written.force(true);
-      }
-      Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
-      System.out.printf("Exported %,d listings to %s.%n", listings, path);
-    } finally {
-      Files.deleteIfExists(draft);
+      DurableFiles.write(path, file -> export(client, file), overwrite);
+    } catch (FileAlreadyExistsException e) {
+      throw new CommandException(path + " was made meanwhile; --overwrite replaces it.", e);
     }
+    System.out.printf("Exported %,d listings to %s.%n", listings, path);
     return 0;
   }
 
-  private long export(ClusterClient client, Path draft) throws IOException {
-    String base = "/" + Request.escape(index);
-    JsonNode definition = Definitions.fetch(client, base);
+  /** An alias may be switched meanwhile, so the index is asked for by its own name. */
+  private void export(ClusterClient client, OutputStream file) throws IOException {
+    Definitions.Found first = find(client, index);
+    String base = "/" + Request.escape(first.name());
+    ExportFormat.Index before = describe(client, first);
     long expected = client.send(Request.get(base + "/_count")).json().path("count").asLong();
-    long listings = 0;
-    try (OutputStream out = open(draft);
+    try (var out =
+            new BufferedOutputStream(
+                path.toString().endsWith(".gz") ? new FastGzip(file) : file, BUFFER_BYTES);
         ProgressBar progress = Progress.bar("Exporting", expected).build()) {
-      writeLine(out, ExportFormat.start(definition));
+      writeLine(out, ExportFormat.start(before));
       String cursor = "";
       do {
-        var request = Request.get(base + "/_export" + cursor);
-        JsonNode page = JsonRows.EXACT.readTree(new Retry().send(client, request).orThrow().body());
-        for (JsonNode listing : page.required("listings")) {
-          writeLine(out, listing);
-          progress.stepTo(++listings);
-        }
-        cursor =
-            page.hasNonNull("next") ? "?cursor=" + Request.escape(page.get("next").asText()) : "";
+        var request = Request.get(base + "/_export?deleted=true" + cursor);
+        String next = copyPage(new Retry().send(client, request).orThrow().text(), out);
+        cursor = next == null ? "" : "&cursor=" + Request.escape(next);
+        progress.stepTo(listings);
       } while (!cursor.isEmpty());
-      JsonNode last = Definitions.fetch(client, base);
-      writeLine(out, ExportFormat.end(listings, last.equals(definition) ? null : last));
+      Definitions.Found last = find(client, first.name());
+      if (!last.uuid().equals(first.uuid())) {
+        throw new CommandException("The index was replaced during the export; run it again.");
+      }
+      ExportFormat.Index after = describe(client, last);
+      writeLine(out, ExportFormat.end(listings, deleted, after.equals(before) ? null : after));
     }
-    return listings;
   }
 
-  private OutputStream open(Path draft) throws IOException {
-    OutputStream file = Files.newOutputStream(draft);
-    return new BufferedOutputStream(
-        path.toString().endsWith(".gz") ? new FastGzip(file) : file, BUFFER_BYTES);
+  private static Definitions.Found find(ClusterClient client, String name) {
+    return Definitions.of(new Retry().send(client, Request.get("/" + Request.escape(name))));
+  }
+
+  private static ExportFormat.Index describe(ClusterClient client, Definitions.Found found) {
+    JsonNode sharers = Aliases.sharers(client, found.name(), found.definition().path("aliases"));
+    return new ExportFormat.Index(found.name(), found.definition(), sharers);
+  }
+
+  /** Writes each row as the cluster spelled it, and returns the next page's cursor, if any. */
+  private @Nullable String copyPage(String page, OutputStream out) throws IOException {
+    var text = new Verbatim(new StringReader(page));
+    try (JsonParser parser = JsonRows.EXACT.createParser(text)) {
+      parser.nextToken();
+      expect(parser, "listings");
+      while (parser.nextToken() == JsonToken.START_OBJECT) {
+        text.begin(parser);
+        if (JsonRows.EXACT.<JsonNode>readTree(parser).has(ExportFormat.DELETED)) {
+          deleted++;
+        } else {
+          listings++;
+        }
+        out.write((text.upTo(parser) + "\n").getBytes(UTF_8));
+      }
+      expect(parser, "next");
+      return parser.getValueAsString();
+    }
+  }
+
+  /** Moves to the value of the next member, which must have that name. */
+  private static void expect(JsonParser parser, String name) throws IOException {
+    if (!name.equals(parser.nextFieldName())) {
+      throw new CommandException("A page of the export has no '" + name + "'.");
+    }
+    parser.nextToken();
   }
 
   private static void writeLine(OutputStream out, JsonNode json) throws IOException {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -21,6 +22,10 @@ final class FieldPlan {
   record Choices(
       Map<String, String> types, @Nullable DateOrder dateOrder, @Nullable DecimalMark mark) {}
 
+  /** One value may decide how this many others are read. Any fewer could be slips of the pen. */
+  private static final int DECIDED_BY_ONE = 20;
+
+  private final Survey survey;
   private final Map<String, FieldSurvey> surveyed;
   private final Choices choices;
   private final Map<String, String> types = new LinkedHashMap<>();
@@ -28,9 +33,10 @@ final class FieldPlan {
 
   /** Takes the mappings that the index has, or is going to be created with. */
   FieldPlan(Survey survey, JsonNode mappings, Choices choices) {
+    this.survey = survey;
     this.surveyed = survey.fields();
     this.choices = choices;
-    choices.types().keySet().forEach(path -> requireInFile("--type", path));
+    choices.types().keySet().forEach(path -> survey.requireField("--type", path));
     Map<String, JsonNode> mapped = Mappings.fieldsOf(mappings);
     boolean open = mappings.path("dynamic").asText("true").equals("true");
     for (String path : surveyed.keySet()) {
@@ -50,25 +56,10 @@ final class FieldPlan {
 
   Converter converter() {
     var fields = new LinkedHashMap<String, Converter.Field>();
-    surveyed.forEach(
-        (path, field) ->
-            fields.put(
-                path, new Converter.Field(typeToRespellAs(path), field.mark(choices.mark()))));
+    surveyed
+        .keySet()
+        .forEach(path -> fields.put(path, new Converter.Field(typeToRespellAs(path), mark(path))));
     return new Converter(fields, dateOrder());
-  }
-
-  /** Finds a field by its name, or by its heading in a table. */
-  String requireInFile(String option, String name) {
-    String path = surveyed.containsKey(name) ? name : Headings.fieldName(name);
-    if (!surveyed.containsKey(path)) {
-      throw new CommandException(
-          "%s names %s, but the file's fields are: %s."
-              .formatted(
-                  option,
-                  Quote.of(name),
-                  Terminal.plain(String.join(", ", surveyed.keySet()), 500)));
-    }
-    return path;
   }
 
   void show(PrintStream out) {
@@ -112,7 +103,7 @@ final class FieldPlan {
 
   private Optional<String> asked(String path) {
     return choices.types().entrySet().stream()
-        .filter(choice -> requireInFile("--type", choice.getKey()).equals(path))
+        .filter(choice -> survey.requireField("--type", choice.getKey()).equals(path))
         .map(Map.Entry::getValue)
         .findFirst();
   }
@@ -131,6 +122,21 @@ final class FieldPlan {
         && List.of(path.split("\\.", -1)).stream().noneMatch(String::isBlank);
   }
 
+  /** The mark given, or else the one that the field's other values prove, or else the point. */
+  private DecimalMark mark(String path) {
+    FieldSurvey field = field(path);
+    DecimalMark mark = field.mark(choices.mark());
+    if (choices.mark() == null
+        && mark == DecimalMark.COMMA
+        && Converter.isNumber(typeToRespellAs(path))
+        && field.ambiguousNumbers() > DECIDED_BY_ONE * field.decidingNumbers()) {
+      throw new CommandException(
+          "%s can be read in two ways, and only a few values, such as %s, have a decimal comma; pass --decimal-mark point or comma."
+              .formatted(field.ambiguousNumber().orElseThrow(), field.commaNumber().orElseThrow()));
+    }
+    return mark;
+  }
+
   /** The order given, or else the one that the file's other dates prove. */
   private DateOrder dateOrder() {
     if (choices.dateOrder() != null) {
@@ -144,7 +150,10 @@ final class FieldPlan {
     Set<DateOrder> proven = EnumSet.noneOf(DateOrder.class);
     dates.forEach(field -> proven.addAll(field.onlyInOrder()));
     var ambiguous = dates.stream().flatMap(field -> field.ambiguousDate().stream()).findFirst();
-    if (proven.size() != 1 && ambiguous.isPresent()) {
+    boolean thin =
+        dates.stream().mapToLong(FieldSurvey::ambiguousDates).sum()
+            > DECIDED_BY_ONE * dates.stream().mapToLong(FieldSurvey::decidingDates).sum();
+    if (ambiguous.isPresent() && (proven.size() != 1 || thin)) {
       throw new CommandException(
           ambiguous.get()
               + " could have the day or the month first; pass --date-order dmy or mdy.");
@@ -161,14 +170,11 @@ final class FieldPlan {
     field.numericDate().flatMap(value -> numericDateNote(type, value)).ifPresent(notes::add);
     if (Converter.converts(type)) {
       field.placeholder().ifPresent(value -> notes.add(" has " + value + ", read as no value."));
-      field
-          .ambiguousNumber()
-          .filter(_ -> choices.mark() == null)
-          .ifPresent(
-              value ->
-                  notes.add(
-                      " has %s, read as %s. If that is wrong, pass --decimal-mark comma."
-                          .formatted(value, DecimalMark.POINT.parse(value.text()))));
+      if (Converter.isNumber(type)) {
+        markNote(field).ifPresent(notes::add);
+      } else if (type.equals("date")) {
+        orderNote(field).ifPresent(notes::add);
+      }
     } else if (additions.containsKey(path) && asked(path).isEmpty()) {
       field
           .notNumber()
@@ -176,6 +182,38 @@ final class FieldPlan {
       field.notDate().ifPresent(value -> notes.add(" is not a date, because of " + value + "."));
     }
     return notes;
+  }
+
+  /** There is none if most of the values that have a mark can only have a decimal point. */
+  private Optional<String> markNote(FieldSurvey field) {
+    DecimalMark mark = field.mark(null);
+    DecimalMark other = mark == DecimalMark.POINT ? DecimalMark.COMMA : DecimalMark.POINT;
+    boolean plain = mark == DecimalMark.POINT && field.decidingNumbers() > field.ambiguousNumbers();
+    return field
+        .ambiguousNumber()
+        .filter(_ -> choices.mark() == null && !plain)
+        .map(
+            value ->
+                " has %s, read as %s, not %s. If that is wrong, pass --decimal-mark %s."
+                    .formatted(
+                        value,
+                        reading(mark, value),
+                        reading(other, value),
+                        other.name().toLowerCase(Locale.ROOT)));
+  }
+
+  private static String reading(DecimalMark mark, FieldSurvey.Example value) {
+    return Objects.requireNonNull(mark.parse(value.text())).stripTrailingZeros().toPlainString();
+  }
+
+  private Optional<String> orderNote(FieldSurvey field) {
+    return field
+        .ambiguousDate()
+        .filter(_ -> choices.dateOrder() == null)
+        .map(
+            value ->
+                " has %s, read as %s. If that is wrong, pass --date-order."
+                    .formatted(value, dateOrder().toIso(value.text())));
   }
 
   private static Optional<String> numericDateNote(String type, FieldSurvey.Example value) {

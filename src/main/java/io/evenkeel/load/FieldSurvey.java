@@ -22,7 +22,7 @@ final class FieldSurvey {
       Pattern.compile(
           "(.*[._ -])?(?i:id|uuid|code|no|zip|zipcode|postcode|phone|sku|url)|.*[a-z](Id|ID|Code)");
   private static final Pattern MONEY_NAME =
-      Pattern.compile("(?i)(^|[._ -])(salary|pay|wage|rate|price|amount)");
+      Pattern.compile("salar|pay|wage|rate|price|amount|earning|income|compensation|bonus");
   private static final Pattern LEADING_ZERO = Pattern.compile("0\\d+");
   private static final Pattern ONE_TOKEN = Pattern.compile("\\S+");
 
@@ -63,6 +63,10 @@ final class FieldSurvey {
   private final Set<DateOrder> onlyInOrder = EnumSet.noneOf(DateOrder.class);
   private @Nullable Example ambiguousDate;
   private @Nullable Example ambiguousNumber;
+  private @Nullable Example commaNumber;
+  private long ambiguousDates;
+  private long decidingDates;
+  private long ambiguousNumbers;
   private @Nullable Example placeholder;
   private boolean serials;
   private @Nullable Example numericDate;
@@ -81,7 +85,7 @@ final class FieldSurvey {
 
   FieldSurvey(String path) {
     namedLikeCode = CODE_NAME.matcher(path).matches();
-    namedLikeMoney = MONEY_NAME.matcher(path).find();
+    namedLikeMoney = Words.of(path).anyMatch(word -> MONEY_NAME.matcher(word).lookingAt());
     namedLikeDate = !namedLikeCode && !namedLikeMoney && NumericDate.isNamedLikeOne(path);
   }
 
@@ -90,10 +94,11 @@ final class FieldSurvey {
   }
 
   /** Takes a scalar or a point. */
-  void add(long line, JsonNode value) {
+  void add(Row.Listing row, JsonNode value) {
+    boolean respelled = row.stored() == null;
     String text = value.isObject() ? "{...}" : value.asText().strip();
-    var example = new Example(line, text);
-    if (text.length() <= Values.SHORT && Values.isPlaceholder(text)) {
+    var example = new Example(row.line(), text);
+    if (respelled && text.length() <= Values.SHORT && Values.isPlaceholder(text)) {
       placeholder = placeholder == null && !text.isEmpty() ? example : placeholder;
       return;
     }
@@ -102,13 +107,18 @@ final class FieldSurvey {
     spaces = spaces || !ONE_TOKEN.matcher(text).matches();
     boolean isShort = text.length() <= Values.SHORT;
     amounts += isShort && Values.isAmount(text) ? 1 : 0;
-    booleans.add(isShort && Values.asBoolean(text) != null, example);
+    booleans.add(
+        respelled ? isShort && Values.asBoolean(text) != null : value.isBoolean(), example);
     booleanSpelled = booleanSpelled || text.length() > 1 || text.equals("t");
     points.add(isShort && Values.isPoint(value), example);
-    dates.add(isShort && stillLikely(dates) && (addDate(example) || isSerial(example)), example);
+    dates.add(
+        isShort
+            && stillLikely(dates)
+            && (respelled ? addDate(example) || isSerial(example) : isIsoDate(value)),
+        example);
     if (value.isNumber()) {
       addNumber(value.decimalValue(), value.decimalValue(), example);
-    } else if (isShort) {
+    } else if (isShort && respelled) {
       digitsAreCodes = digitsAreCodes || namedLikeCode || LEADING_ZERO.matcher(text).matches();
       addNumber(DecimalMark.POINT.parse(text), DecimalMark.COMMA.parse(text), example);
     } else {
@@ -154,9 +164,32 @@ final class FieldSurvey {
     return commaNumbers.count > pointNumbers.count ? DecimalMark.COMMA : DecimalMark.POINT;
   }
 
-  /** A value that the two decimal marks read differently, if no other value settles it. */
+  /** The first value that the two decimal marks read differently. */
   Optional<Example> ambiguousNumber() {
-    return Optional.ofNullable(pointNumbers.count == commaNumbers.count ? ambiguousNumber : null);
+    return Optional.ofNullable(ambiguousNumber);
+  }
+
+  long ambiguousNumbers() {
+    return ambiguousNumbers;
+  }
+
+  /** How many more values fit the one decimal mark than the other. */
+  long decidingNumbers() {
+    return Math.abs(pointNumbers.count - commaNumbers.count);
+  }
+
+  /** The first value that only the decimal comma can read. */
+  Optional<Example> commaNumber() {
+    return Optional.ofNullable(commaNumber);
+  }
+
+  long ambiguousDates() {
+    return ambiguousDates;
+  }
+
+  /** How many values can be read in one order only. */
+  long decidingDates() {
+    return decidingDates;
   }
 
   Optional<Example> ambiguousDate() {
@@ -201,6 +234,10 @@ final class FieldSurvey {
     return values < 100 || 2 * fit.count > values;
   }
 
+  private static boolean isIsoDate(JsonNode value) {
+    return value.asText().equals(DateOrder.DMY.toIso(value.asText()));
+  }
+
   private boolean addDate(Example value) {
     String dayFirst = DateOrder.DMY.toIso(value.text());
     String monthFirst =
@@ -210,7 +247,8 @@ final class FieldSurvey {
     }
     if (dayFirst == null || monthFirst == null) {
       onlyInOrder.add(dayFirst == null ? DateOrder.MDY : DateOrder.DMY);
-    } else if (ambiguousDate == null && !dayFirst.equals(monthFirst)) {
+      decidingDates++;
+    } else if (!dayFirst.equals(monthFirst) && ambiguousDates++ == 0) {
       ambiguousDate = value;
     }
     return true;
@@ -225,10 +263,9 @@ final class FieldSurvey {
     // A double would round such a number to another one.
     digitsAreCodes =
         digitsAreCodes || (byPoint != null && byPoint.scale() == 0 && !fitsLong(byPoint));
-    if (ambiguousNumber == null
-        && byPoint != null
-        && byComma != null
-        && byPoint.compareTo(byComma) != 0) {
+    if (byComma != null && byPoint == null) {
+      commaNumber = commaNumber == null ? value : commaNumber;
+    } else if (byComma != null && byComma.compareTo(byPoint) != 0 && ambiguousNumbers++ == 0) {
       ambiguousNumber = value;
     }
   }

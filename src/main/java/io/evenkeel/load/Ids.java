@@ -1,11 +1,12 @@
 package io.evenkeel.load;
 
-import com.carrotsearch.hppc.LongIntHashMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.wire.Hashes;
 import java.util.Collection;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,15 @@ import org.jspecify.annotations.Nullable;
  * or tomorrow's copy of it, replaces the listings and does not double them.
  */
 final class Ids {
+  /** Where a row has its id apart from its fields. */
+  static final String OWN = "_id";
+
+  /** An id, and whether it comes from a field that was only guessed: see {@link Namesakes}. */
+  record Id(String text, boolean guessed) {}
+
+  /** How pandas writes whole numbers once one is missing. */
+  private static final Pattern WHOLE_FLOAT = Pattern.compile("(-?\\d+)\\.0");
+
   /** The names of fields that hold a listing's own id, the likeliest first. */
   private static final List<String> USUAL_NAMES =
       List.of(
@@ -31,9 +41,7 @@ final class Ids {
 
   private final @Nullable String field;
   private final boolean named;
-
-  /** How often each id that the user did not ask for has been given, by its hash. */
-  private final LongIntHashMap uses = new LongIntHashMap();
+  private final Slots ofContent = new Slots();
 
   private Ids(@Nullable String field, boolean named) {
     this.field = field;
@@ -43,6 +51,11 @@ final class Ids {
   /** Every row must have this field. Of rows with the same value, the last wins. */
   static Ids from(String field) {
     return new Ids(field, true);
+  }
+
+  /** Every row must have an {@code _id}. */
+  static Ids own() {
+    return new Ids(null, true);
   }
 
   /** From a field with a usual name if there is one, and otherwise from the content. */
@@ -63,7 +76,7 @@ final class Ids {
 
   /** Where a row's id is looked for. */
   String source() {
-    return named && field != null ? field : "_id";
+    return named && field != null ? field : OWN;
   }
 
   /** What the row itself says, if anything. Call it before the row's values are respelled. */
@@ -75,21 +88,18 @@ final class Ids {
   }
 
   /** Returns null if the row should have an id, and has none. Call it in the file's order. */
-  @Nullable String assign(Row.Listing row, @Nullable JsonNode stated, byte[] source) {
+  @Nullable Id assign(Row.Listing row, @Nullable JsonNode stated, byte[] source) {
     String id = stated != null && isId(stated) ? stated.asText() : null;
-    if (named || row.id() != null) {
-      return id;
+    if (named ? field == null : row.id() != null) {
+      return id == null ? null : new Id(id, false);
     }
-    if (id != null && id.endsWith(".0")) { // As pandas writes whole numbers once one is missing.
-      id = id.substring(0, id.length() - 2);
+    if (id != null && !Values.isPlaceholder(id.strip())) {
+      Matcher whole = WHOLE_FLOAT.matcher(id);
+      return new Id(whole.matches() ? whole.group(1) : id, !named);
     }
-    return distinct(id != null ? id : Long.toHexString(Hashes.of(source, 0, source.length)));
-  }
-
-  /** A guess must cost no row, so the second with an id gets {@code ID~2}. */
-  private String distinct(String id) {
-    int use = uses.addTo(Hashes.of(id), 1);
-    return use == 1 ? id : distinct(id + "~" + use);
+    return named
+        ? null
+        : new Id(ofContent.takeFirst(Long.toHexString(Hashes.of(source, 0, source.length))), false);
   }
 
   private static JsonNode find(ObjectNode fields, String path) {

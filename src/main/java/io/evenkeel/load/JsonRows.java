@@ -15,9 +15,11 @@ import io.evenkeel.client.Json;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
+import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Reads JSON Lines and JSON arrays. */
 final class JsonRows {
@@ -33,7 +35,26 @@ final class JsonRows {
   private static final ObjectReader ONE_VALUE =
       EXACT.with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
-  private JsonRows() {}
+  private final Verbatim text;
+  private final JsonParser parser;
+  private final long skipped;
+  private final Consumer<Row> sink;
+
+  private JsonRows(Reader source, long skipped, Consumer<Row> sink) throws IOException {
+    text = new Verbatim(source);
+    parser = EXACT.createParser(text);
+    this.skipped = skipped;
+    this.sink = sink;
+  }
+
+  /** JSON that is known to be well formed, with every digit of its numbers. */
+  static JsonNode parse(byte[] json) {
+    try {
+      return EXACT.readTree(json);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
   /** One object a line. A broken line spoils only itself. */
   static void readLines(BufferedReader text, long skipped, Consumer<Row> sink) throws IOException {
@@ -53,10 +74,13 @@ final class JsonRows {
    */
   static void readDocument(Reader text, List<String> path, long skipped, Consumer<Row> sink)
       throws IOException {
-    JsonParser parser = EXACT.createParser(text);
+    new JsonRows(text, skipped, sink).readAll(path);
+  }
+
+  private void readAll(List<String> path) throws IOException {
     try (parser) {
       while (parser.nextToken() != null) {
-        readValues(parser, path, skipped, sink);
+        readValues(path);
       }
     } catch (JacksonException e) {
       JsonLocation where = e.getLocation() == null ? parser.currentLocation() : e.getLocation();
@@ -68,22 +92,21 @@ final class JsonRows {
   }
 
   /** Reads the value at which the parser stands, or each element if it is an array. */
-  private static void readValues(
-      JsonParser parser, List<String> path, long skipped, Consumer<Row> sink) throws IOException {
+  private void readValues(List<String> path) throws IOException {
     if (parser.isExpectedStartArrayToken()) {
       while (parser.nextToken() != JsonToken.END_ARRAY) {
-        readValue(parser, path, skipped, sink);
+        readValue(path);
       }
     } else {
-      readValue(parser, path, skipped, sink);
+      readValue(path);
     }
   }
 
-  private static void readValue(
-      JsonParser parser, List<String> path, long skipped, Consumer<Row> sink) throws IOException {
+  private void readValue(List<String> path) throws IOException {
     long line = skipped + parser.currentTokenLocation().getLineNr();
     if (path.isEmpty() || !parser.isExpectedStartObjectToken()) {
-      sink.accept(row(line, EXACT.readTree(parser)));
+      text.begin(parser);
+      sink.accept(row(line, EXACT.readTree(parser), () -> text.upTo(parser)));
       return;
     }
     boolean found = false;
@@ -93,7 +116,9 @@ final class JsonRows {
       parser.nextToken();
       if (Collections.indexOfSubList(path, name) == 0) {
         found = true;
-        readValues(parser, path.subList(name.size(), path.size()), skipped, sink);
+        readValues(path.subList(name.size(), path.size()));
+      } else if (admitsGaps(name.getFirst())) {
+        sink.accept(new Row.Unreadable(line, "this reply is partial, so it may lack listings"));
       } else {
         parser.skipChildren();
       }
@@ -103,9 +128,18 @@ final class JsonRows {
     }
   }
 
+  /** Whether the parser stands at the part of a search's reply that says that hits are missing. */
+  private boolean admitsGaps(String name) throws IOException {
+    return switch (name) {
+      case "timed_out" -> parser.currentToken() == JsonToken.VALUE_TRUE;
+      case "_shards" -> EXACT.<JsonNode>readTree(parser).path("failed").asInt() > 0;
+      default -> false;
+    };
+  }
+
   private static Row parseLine(long line, String json) {
     try {
-      return row(line, ONE_VALUE.readTree(json));
+      return row(line, ONE_VALUE.readTree(json), () -> json);
     } catch (JacksonException e) {
       return new Row.Unreadable(line, "not JSON: " + cause(e));
     } catch (NumberFormatException e) {
@@ -113,7 +147,7 @@ final class JsonRows {
     }
   }
 
-  private static Row row(long line, JsonNode json) {
+  private static Row row(long line, JsonNode json, Supplier<String> text) {
     if (!(json instanceof ObjectNode fields)) {
       return new Row.Unreadable(line, "not a JSON object");
     }
@@ -125,8 +159,8 @@ final class JsonRows {
           "Line " + line + " is a _bulk action; send this file to /INDEX/_bulk instead.");
     }
     Dialects.makePlain(fields, !fields.has("_source"));
-    Row exported = ExportFormat.read(line, fields);
-    return exported != null ? exported : new Row.Listing(line, fields, fields.remove("_id"), null);
+    Row exported = ExportFormat.read(line, fields, text);
+    return exported != null ? exported : new Row.Listing(line, fields, fields.remove("_id"));
   }
 
   /** Jackson's message, without the advice for programmers that follows it. */

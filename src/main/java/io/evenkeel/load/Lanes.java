@@ -1,7 +1,7 @@
 package io.evenkeel.load;
 
-import io.evenkeel.load.BulkSender.Item;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -14,15 +14,15 @@ final class Lanes {
 
   private final List<Handoff<Item>> lanes;
 
-  Lanes(BulkSender sender, int count) {
-    lanes = Stream.generate(() -> new Handoff<>(BATCH_BYTES, sender::send)).limit(count).toList();
+  Lanes(Consumer<List<Item>> work, int count) {
+    lanes = Stream.generate(() -> new Handoff<>(BATCH_BYTES, work)).limit(count).toList();
   }
 
   /** Blocks while the item's lane is full. */
   void add(Item item) {
     lanes
         .get(Math.floorMod(item.id().hashCode(), lanes.size()))
-        .add(item, Math.max(item.source().length, BATCH_BYTES / BATCH_ITEMS));
+        .add(item, Math.max(item.bytes(), BATCH_BYTES / BATCH_ITEMS));
   }
 
   /** Sends what is left and waits for all of it. */

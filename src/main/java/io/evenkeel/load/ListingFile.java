@@ -3,7 +3,6 @@ package io.evenkeel.load;
 import io.evenkeel.client.CommandException;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -16,7 +15,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
-import java.util.zip.ZipException;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.io.input.ProxyInputStream;
 
 /** A file of listings, gzipped or not. Its first line tells its format, unless that is given. */
 record ListingFile(Path path, Charset encoding, Shape shape) {
@@ -58,8 +58,6 @@ record ListingFile(Path path, Charset encoding, Shape shape) {
           "%s is not %s text; name its --encoding, such as windows-1252 or UTF-16."
               .formatted(path, encoding),
           e);
-    } catch (ZipException | EOFException e) {
-      throw new CommandException(path + " is a damaged or incomplete gzip file.", e);
     }
   }
 
@@ -130,13 +128,32 @@ record ListingFile(Path path, Charset encoding, Shape shape) {
     return start.flip().toString();
   }
 
-  private static InputStream unzipped(InputStream bytes) throws IOException {
+  private InputStream unzipped(InputStream bytes) throws IOException {
     var buffered = new BufferedInputStream(bytes, BUFFER_SIZE);
     buffered.mark(2);
     int magic = buffered.read() | buffered.read() << 8;
     buffered.reset();
-    return magic == GZIPInputStream.GZIP_MAGIC
-        ? new GZIPInputStream(buffered, BUFFER_SIZE)
-        : buffered;
+    if (magic != GZIPInputStream.GZIP_MAGIC) {
+      return buffered;
+    }
+    // The JDK's reader takes a damaged header after the first member for the end of the file.
+    try {
+      return new ProxyInputStream(
+          GzipCompressorInputStream.builder()
+              .setInputStream(buffered)
+              .setDecompressConcatenated(true)
+              .get()) {
+        @Override
+        protected void handleIOException(IOException e) {
+          throw damaged(e);
+        }
+      };
+    } catch (IOException e) {
+      throw damaged(e);
+    }
+  }
+
+  private CommandException damaged(IOException cause) {
+    return new CommandException(path + " is a damaged or incomplete gzip file.", cause);
   }
 }

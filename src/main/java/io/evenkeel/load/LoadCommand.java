@@ -12,6 +12,8 @@ import io.evenkeel.client.Json;
 import io.evenkeel.client.Request;
 import io.evenkeel.client.Response;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,9 +21,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,6 +57,12 @@ public final class LoadCommand implements Callable<Integer> {
   @Option(names = "--content-ids", description = "Make ids from the rows' content, not a field.")
   private boolean contentIds;
 
+  @Option(
+      names = "--external-versions",
+      description =
+          "Take each hit's _version as an external one, so that it undoes no later write.")
+  private boolean externalVersions;
+
   @Mixin private ClientOptions cluster = new ClientOptions();
 
   @Option(names = "--type", paramLabel = "FIELD=TYPE", description = "Override an inferred type.")
@@ -62,7 +71,7 @@ public final class LoadCommand implements Callable<Integer> {
   @Option(
       names = "--definition",
       paramLabel = "FILE",
-      description = "Settings and mappings for a new index, as the body of PUT /INDEX.")
+      description = "The settings and mappings of the index, as the body of PUT /INDEX.")
   private @Nullable Path definitionFile;
 
   @Option(
@@ -139,59 +148,74 @@ public final class LoadCommand implements Callable<Integer> {
   private void preview(ListingFile file, Tally tally) throws IOException {
     Survey survey = survey(file);
     FieldPlan plan = plan(survey, definition(survey).path("mappings"));
-    var loader = new Loader(plan.converter(), ids(survey, plan), _ -> {}, tally);
-    plan.show(System.out);
-    file.readAhead("Checking", loader);
+    Converter converter = plan.converter();
+    show(survey, plan);
+    pass("Checking", file, survey, loader(survey, converter, _ -> {}, tally));
   }
 
   private void load(ListingFile file, ClusterClient client, Tally tally) throws IOException {
     long startNanos = System.nanoTime();
-    String base = "/" + Request.escape(index);
-    Response existing = client.send(Request.get(base));
-    boolean isNew = existing.status() == 404;
-    if (!isNew && definitionFile != null) {
-      throw new CommandException("The index exists, so --definition cannot apply to it.");
-    }
-    JsonNode found = isNew ? null : Definitions.of(existing);
+    var target = new Target(client, index);
+    Response existing = client.send(Request.get(target.path()));
+    JsonNode found = existing.status() == 404 ? null : Definitions.of(existing).definition();
     Survey survey = survey(file);
-    if (found != null && !keepDefinition) {
-      requireSame(survey.exportedDefinition(), found);
+    ObjectNode wanted = definition(survey);
+    if (found != null) {
+      requireSame(survey, wanted, found);
     }
-    JsonNode definition = found == null ? definition(survey) : found;
-    FieldPlan plan = plan(survey, definition.path("mappings"));
-    var lanes = new Lanes(new BulkSender(client, index, tally), parallel);
-    var loader = new Loader(plan.converter(), ids(survey, plan), lanes::add, tally);
-    String guessed = loader.ids().guessedField();
-    if (!isNew && guessed != null && !survey.bringsIds()) {
-      var sample = new ArrayList<BulkSender.Item>();
-      Ids ids = Ids.guessed(List.of(guessed));
-      survey.firstListings().forEach(new Loader(loader.converter(), ids, sample::add, tally));
-      Namesakes.refuse(client, base, guessed, sample);
+    FieldPlan plan = plan(survey, (found == null ? wanted : found).path("mappings"));
+    Converter converter = plan.converter();
+    show(survey, plan);
+    var namesakes = new Namesakes();
+    String guessed = guessedField(survey);
+    if (found != null && guessed != null) {
+      var reads = new Lanes(namesakes.new Matching(target, guessed)::match, 1);
+      var unheard = new Tally(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8));
+      pass("Matching", file, survey, loader(survey, converter, reads::add, unheard));
+      reads.finish();
     }
-    plan.show(System.out);
     ObjectNode additions = Mappings.of(plan.additions());
-    if (isNew) {
-      JsonNode whole =
-          Json.MAPPER
-              .readerForUpdating(definition)
-              .readValue(Json.object().<JsonNode>set("mappings", additions));
-      if (whole.get("aliases") instanceof ObjectNode aliases) {
-        aliases.remove(index); // An export may be restored under what was its alias.
-        if (definitionFile == null) {
-          Definitions.dropAliasesInUse(client, aliases);
-        }
-      }
-      client.send(Request.put(base, whole)).orThrow();
-    } else if (!plan.additions().isEmpty()) {
-      client.send(Request.put(base + "/_mapping", additions)).orThrow();
+    List<String> doubtful = found == null ? create(client, survey, wanted, additions) : List.of();
+    if (found != null && !plan.additions().isEmpty()) {
+      client.send(Request.put(target.path() + "/_mapping", additions)).orThrow();
     }
-    file.readAhead("Loading ", loader);
+    var lanes = new Lanes(new BulkSender(target, purpose(survey), tally)::send, parallel);
+    pass(
+        "Loading ",
+        file,
+        survey,
+        loader(survey, converter, item -> lanes.add(namesakes.place(item)), tally));
     lanes.finish();
-    new Retry().send(client, Request.post(base + "/_refresh")).orThrow();
+    target.refresh();
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     System.out.printf(
         "Loaded %,d rows into %s in %.1f s: %s.%n",
         tally.loaded(), index, seconds, tally.describe());
+    if (!doubtful.isEmpty()) {
+      throw new CommandException(
+          "The alias %s has fewer indexes than when it was exported, under other names; unless one of them has these listings, add this index with POST /_aliases."
+              .formatted(doubtful.stream().map(Quote::of).collect(Collectors.joining(" and "))));
+    }
+  }
+
+  /** Returns the aliases that may be lacking the new index. */
+  private List<String> create(
+      ClusterClient client, Survey survey, ObjectNode definition, ObjectNode additions)
+      throws IOException {
+    JsonRows.EXACT
+        .withValueToUpdate(definition)
+        .readValue(Json.object().<JsonNode>set("mappings", additions));
+    ExportFormat.Index exported = survey.exported();
+    List<String> doubtful = List.of();
+    if (exported != null
+        && (definitionFile == null || !definition.has("aliases"))
+        && exported.definition().path("aliases").deepCopy() instanceof ObjectNode aliases) {
+      aliases.remove(index); // An export may be restored under what was its alias.
+      doubtful = Aliases.dropThoseInUse(client, aliases, exported);
+      definition.set("aliases", aliases);
+    }
+    client.send(Request.put("/" + Request.escape(index), definition)).orThrow();
+    return doubtful;
   }
 
   private static Survey survey(ListingFile file) throws IOException {
@@ -202,41 +226,79 @@ public final class LoadCommand implements Callable<Integer> {
     return survey;
   }
 
-  /** A restore into another mapping would succeed, and searches would then miss listings. */
-  private static void requireSame(@Nullable JsonNode exported, JsonNode found) {
-    Optional.ofNullable(exported)
-        .flatMap(wanted -> Definitions.difference(wanted, found))
-        .ifPresent(
-            difference -> {
-              throw new CommandException(
-                  "Nothing was loaded, since the index is not defined as the export is: %s; delete the index first, or pass --keep-definition."
-                      .formatted(difference));
-            });
+  private static void pass(String task, ListingFile file, Survey survey, Loader loader)
+      throws IOException {
+    file.readAhead(task, loader);
+    if (loader.rows() != survey.rows()) {
+      throw new CommandException(file.path() + " changed while it was being read; load it again.");
+    }
   }
 
-  private Ids ids(Survey survey, FieldPlan plan) {
-    if (idField != null) {
-      return Ids.from(plan.requireInFile("--id-field", idField));
+  /** A load into another mapping would succeed, and searches would then miss listings. */
+  private void requireSame(Survey survey, JsonNode wanted, JsonNode found) {
+    if (keepDefinition || (definitionFile == null && survey.exported() == null)) {
+      return;
     }
-    Ids ids = Ids.guessed(contentIds ? List.of() : survey.fields().keySet());
-    String field = ids.guessedField();
-    if (field != null && !survey.bringsIds()) {
+    Optional<String> difference = Definitions.difference(wanted, found);
+    if (difference.isPresent()) {
+      throw new CommandException(
+          "Nothing was loaded, since the index is not defined as %s is: %s; delete the index first, or pass --keep-definition."
+              .formatted(definitionFile == null ? "the export" : definitionFile, difference.get()));
+    }
+  }
+
+  private BulkSender.Purpose purpose(Survey survey) {
+    if (survey.exported() == null) {
+      return BulkSender.Purpose.FEED;
+    }
+    return keepDefinition || definitionFile != null
+        ? BulkSender.Purpose.CONVERT
+        : BulkSender.Purpose.RESTORE;
+  }
+
+  private Loader loader(Survey survey, Converter converter, Consumer<Item> sink, Tally tally) {
+    Loader.Versions ofHits = externalVersions ? Loader.Versions.EXTERNAL : Loader.Versions.MARKED;
+    Loader.Versions versions = survey.exported() == null ? ofHits : Loader.Versions.EXPORTED;
+    return new Loader(converter, ids(survey), versions, sink, tally);
+  }
+
+  private Ids ids(Survey survey) {
+    if (idField == null) {
+      return Ids.guessed(contentIds ? List.of() : survey.fields().keySet());
+    }
+    return idField.equals(Ids.OWN) && survey.bringsIds()
+        ? Ids.own()
+        : Ids.from(survey.requireField("--id-field", idField));
+  }
+
+  private @Nullable String guessedField(Survey survey) {
+    String field = ids(survey).guessedField();
+    return survey.lacksIds() ? field : null;
+  }
+
+  private void show(Survey survey, FieldPlan plan) {
+    String field = guessedField(survey);
+    if (field != null) {
       System.out.printf(
           "Ids come from %s (change it with --id-field or --content-ids).%n", Quote.of(field));
     }
-    return ids;
+    plan.show(System.out);
   }
 
   private FieldPlan plan(Survey survey, JsonNode mappings) {
     return new FieldPlan(survey, mappings, new FieldPlan.Choices(types, dateOrder, decimalMark));
   }
 
-  private JsonNode definition(Survey survey) throws IOException {
+  /** A copy of the one that was given, or else of the export's. */
+  private ObjectNode definition(Survey survey) throws IOException {
     if (definitionFile == null) {
-      return Objects.requireNonNullElse(survey.exportedDefinition(), Json.object());
+      ExportFormat.Index exported = survey.exported();
+      return exported != null && exported.definition() instanceof ObjectNode definition
+          ? definition.deepCopy()
+          : Json.object();
     }
     try {
-      return Json.MAPPER.readValue(Files.readAllBytes(definitionFile), ObjectNode.class);
+      return JsonRows.EXACT.readValue(Files.readAllBytes(definitionFile), ObjectNode.class);
     } catch (JacksonException e) {
       throw new CommandException(definitionFile + " is not a JSON object.", e);
     }

@@ -21,6 +21,8 @@ enum NumericDate {
           "date datum fecha time timestamp datetime at on until posted published created updated"
               + " modified expires expiry expiration deadline closes closing");
 
+  private static final Set<String> DATE = Words.setOf("date datum fecha timestamp datetime");
+
   private final double least;
   private final double most;
 
@@ -29,8 +31,9 @@ enum NumericDate {
     this.most = most;
   }
 
+  /** Most of the words name a date only at the end: compare posted_on with on_call_hours. */
   static boolean isNamedLikeOne(String path) {
-    return Words.of(path).anyMatch(DATE_WORDS::contains);
+    return DATE_WORDS.contains(Words.last(path)) || Words.of(path).anyMatch(DATE::contains);
   }
 
   static @Nullable NumericDate of(BigDecimal number) {

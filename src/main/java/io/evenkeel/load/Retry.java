@@ -18,6 +18,12 @@ final class Retry {
 
   private final long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
   private long pauseMillis = FIRST_PAUSE_MILLIS;
+  private boolean inDoubt;
+
+  /** Whether a write that got this status, or was not refused at all, may have been applied. */
+  static boolean mayHaveApplied(int status) {
+    return status != 429 && status != 503;
+  }
 
   static boolean mayPass(int status) {
     return PASSING.contains(status);
@@ -33,15 +39,18 @@ final class Retry {
           return response;
         }
         trouble = response.reason();
+        inDoubt |= mayHaveApplied(response.status());
       } catch (CommandException noReply) {
         trouble = String.valueOf(noReply.getMessage());
+        inDoubt |= !ClusterClient.neverSent(noReply);
       }
       pause(trouble);
     }
   }
 
-  boolean hasWaited() {
-    return pauseMillis > FIRST_PAUSE_MILLIS;
+  /** Whether a request that it sent again may have been applied the first time. */
+  boolean isInDoubt() {
+    return inDoubt;
   }
 
   /** Waits longer each time, and throws once it has waited enough. */

@@ -2,6 +2,7 @@ package io.evenkeel.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.CommandException;
+import io.evenkeel.client.Terminal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -13,13 +14,13 @@ import org.jspecify.annotations.Nullable;
 /** The first pass over a file: its fields by dotted path, and whether it is fit to load at all. */
 final class Survey implements Consumer<Row> {
   private static final int MAX_FIELDS = 1000;
-  private static final int SAMPLE_ROWS = 20;
 
   private final Map<String, FieldSurvey> fields = new LinkedHashMap<>();
   private final List<String> notes = new ArrayList<>();
-  private final List<Row.Listing> firstListings = new ArrayList<>();
-  private boolean bringsIds;
+  private Row.Columns columns = new Row.Columns(List.of(), List.of());
   private long listings;
+  private long withIds;
+  private long deleted;
   private long unreadable;
   private Row.@Nullable Unreadable firstUnreadable;
   private Row.@Nullable ExportStart exportStart;
@@ -30,18 +31,17 @@ final class Survey implements Consumer<Row> {
     switch (row) {
       case Row.Listing listing -> {
         listings++;
-        if (firstListings.size() < SAMPLE_ROWS) {
-          firstListings.add(listing);
-        }
-        bringsIds = bringsIds || listing.id() != null;
+        withIds += listing.id() == null ? 0 : 1;
         if (exportStart == null) {
-          addFields(listing.line(), "", listing.fields());
+          addFields(listing, "", listing.fields());
         }
       }
       case Row.Unreadable bad -> {
         unreadable++;
         firstUnreadable = firstUnreadable == null ? bad : firstUnreadable;
       }
+      case Row.Deleted _ -> deleted++;
+      case Row.Columns given -> columns = given;
       case Row.Note note -> notes.add(note.text());
       case Row.ExportStart start -> exportStart = start;
       case Row.ExportEnd end -> exportEnd = end;
@@ -50,7 +50,7 @@ final class Survey implements Consumer<Row> {
 
   void requireLoadable() {
     if (exportStart != null) {
-      if (exportEnd == null || exportEnd.listings() != listings + unreadable) {
+      if (exportEnd == null || exportEnd.rows() != rows()) {
         throw new CommandException("This export is incomplete, so nothing was loaded.");
       }
     } else if (firstUnreadable != null && unreadable > listings) {
@@ -67,43 +67,71 @@ final class Survey implements Consumer<Row> {
     return Collections.unmodifiableMap(fields);
   }
 
-  @Nullable JsonNode exportedDefinition() {
-    JsonNode last = exportEnd == null ? null : exportEnd.definition();
-    return exportStart == null || last != null ? last : exportStart.definition();
+  /** The index that the file is an export of, as it was at the end. */
+  ExportFormat.@Nullable Index exported() {
+    if (exportStart == null) {
+      return null;
+    }
+    return exportEnd == null || exportEnd.index() == null ? exportStart.index() : exportEnd.index();
+  }
+
+  /** The listings, the deleted ids and the rows that cannot be read. */
+  long rows() {
+    return listings + deleted + unreadable;
   }
 
   /** Whether any row has an {@code _id}. */
   boolean bringsIds() {
-    return bringsIds;
+    return withIds > 0;
   }
 
-  List<Row.Listing> firstListings() {
-    return firstListings;
+  /** Whether any row has no {@code _id}. */
+  boolean lacksIds() {
+    return withIds < listings;
+  }
+
+  /** Finds a field by its heading in a table, by its name, or by another spelling of that. */
+  String requireField(String option, String name) {
+    int column = columns.headings().indexOf(name);
+    String path = column >= 0 ? columns.fields().get(column) : name;
+    if (column < 0 && !fields.containsKey(name) && !name.equals(Ids.OWN)) {
+      String respelled = Headings.fieldName(name);
+      long alike =
+          columns.headings().stream().map(Headings::fieldName).filter(respelled::equals).count();
+      path = alike > 1 ? name : respelled;
+    }
+    if (!fields.containsKey(path)) {
+      throw new CommandException(
+          "%s names %s, but the file's fields are: %s."
+              .formatted(
+                  option, Quote.of(name), Terminal.plain(String.join(", ", fields.keySet()), 500)));
+    }
+    return path;
   }
 
   List<String> notes() {
     return notes;
   }
 
-  private void addFields(long line, String prefix, JsonNode object) {
+  private void addFields(Row.Listing row, String prefix, JsonNode object) {
     for (Map.Entry<String, JsonNode> field : object.properties()) {
-      add(line, prefix + field.getKey(), field.getValue());
+      add(row, prefix + field.getKey(), field.getValue());
     }
   }
 
-  private void add(long line, String path, JsonNode value) {
+  private void add(Row.Listing row, String path, JsonNode value) {
     if (value.isArray()) {
-      value.forEach(element -> add(line, path, element));
+      value.forEach(element -> add(row, path, element));
     } else if (value.isObject()) {
       // A point's parts are surveyed too, in case other values here turn out to be plain objects.
       if (Values.isPoint(value)) {
-        field(path).add(line, value);
+        field(path).add(row, value);
       } else if (!value.isEmpty()) {
         field(path).addObject();
       }
-      addFields(line, path + ".", value);
+      addFields(row, path + ".", value);
     } else if (!value.isNull()) {
-      field(path).add(line, value);
+      field(path).add(row, value);
     }
   }
 

@@ -2,34 +2,42 @@ package io.evenkeel.load;
 
 import io.evenkeel.client.Terminal;
 import java.io.PrintStream;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What became of the rows. A refused row is reported as soon as it is known. Thread-safe. */
 final class Tally {
+  enum Fate {
+    CREATED("new"),
+    REPLACED("replaced a listing with the same id"),
+    /** It may have replaced only its own first copy. */
+    RESENT("were there already when sent again"),
+    /** It is counted under one of the above too. */
+    MISFIT("of them have values that the mapping cannot index"),
+    NOT_NEWER("skipped because the index has that version or a later one"),
+    DELETED_SINCE("skipped because the index has a later delete"),
+    DELETE_RECORDED("deleted ids recorded"),
+    DELETE_APPLIED("older listings deleted");
+
+    private final String words;
+
+    Fate(String words) {
+      this.words = words;
+    }
+  }
+
   private final PrintStream errors;
-  private long created;
-  private long replaced;
-  private long resent;
-  private long notNewer;
+  private final Map<Fate, Long> counts = new EnumMap<>(Map.of(Fate.CREATED, 0L));
   private long refused;
 
   Tally(PrintStream errors) {
     this.errors = errors;
   }
 
-  /** A row that was sent again may have replaced only its own first copy. */
-  synchronized void add(long line, int status, String reason, boolean sentAgain) {
-    switch (status) {
-      case 201 -> created++;
-      case 200 -> {
-        if (sentAgain) {
-          resent++;
-        } else {
-          replaced++;
-        }
-      }
-      case 409 -> notNewer++;
-      default -> refuse(line, reason);
-    }
+  synchronized void add(Fate fate) {
+    counts.merge(fate, 1L, Long::sum);
   }
 
   synchronized void refuse(long line, String reason) {
@@ -38,7 +46,9 @@ final class Tally {
   }
 
   synchronized long loaded() {
-    return created + replaced + resent;
+    return Stream.of(Fate.CREATED, Fate.REPLACED, Fate.RESENT)
+        .mapToLong(fate -> counts.getOrDefault(fate, 0L))
+        .sum();
   }
 
   synchronized long refused() {
@@ -46,16 +56,8 @@ final class Tally {
   }
 
   synchronized String describe() {
-    String text = "%,d new".formatted(created);
-    if (replaced > 0) {
-      text += ", %,d replaced a listing with the same id".formatted(replaced);
-    }
-    if (resent > 0) {
-      text += ", %,d were there already when sent again".formatted(resent);
-    }
-    if (notNewer > 0) {
-      text += ", %,d skipped because the index has that version or a later one".formatted(notNewer);
-    }
-    return text;
+    return counts.entrySet().stream()
+        .map(count -> "%,d %s".formatted(count.getValue(), count.getKey().words))
+        .collect(Collectors.joining(", "));
   }
 }

@@ -33,7 +33,7 @@ class BulkSenderTest {
     var expected = new HashMap<String, String>();
     try (var server = new StubServer((_, body) -> bulk(body));
         var client = new ClusterClient(Endpoint.of(List.of(server.url())))) {
-      var lanes = new Lanes(new BulkSender(client, "jobs", tally), 3);
+      var lanes = new Lanes(sender(client)::send, 3);
       for (int line = 0; line < 7000; line++) {
         String source = line % 7 == 0 ? "busy-" + line : "row-" + line;
         lanes.add(item(line, "id-" + line % 101, source));
@@ -51,7 +51,7 @@ class BulkSenderTest {
   void aRowThatSpoilsItsWholeRequestIsFoundAndTheOthersLoad() throws IOException {
     try (var server = new StubServer((_, body) -> bulk(body));
         var client = new ClusterClient(Endpoint.of(List.of(server.url())))) {
-      new BulkSender(client, "jobs", tally)
+      sender(client)
           .send(
               List.of(
                   item(1, "a", "x"),
@@ -65,8 +65,24 @@ class BulkSenderTest {
         .containsExactly("Line 2 was not loaded: too large", "Line 3 was not loaded: bad value");
   }
 
-  private static BulkSender.Item item(int line, String id, String source) {
-    return new BulkSender.Item(line, id, null, source.getBytes(UTF_8));
+  @Test
+  void aRowThatWasRefusedAndThenReplacedAListingIsCountedAsThat() throws IOException {
+    stored.put("a", "old");
+    requests = 1;
+    try (var server = new StubServer((_, body) -> bulk(body));
+        var client = new ClusterClient(Endpoint.of(List.of(server.url())))) {
+      sender(client).send(List.of(item(1, "a", "busy")));
+    }
+
+    assertThat(tally.describe()).isEqualTo("0 new, 1 replaced a listing with the same id");
+  }
+
+  private BulkSender sender(ClusterClient client) {
+    return new BulkSender(new Target(client, "jobs"), BulkSender.Purpose.FEED, tally);
+  }
+
+  private static Item item(int line, String id, String source) {
+    return new Item(line, id, Item.Guard.NONE, 0, source.getBytes(UTF_8));
   }
 
   /** Refuses a busy row once, and loses every fourth reply after storing its rows. */

@@ -26,7 +26,7 @@ class DefinitionsTest {
           {'mappings': {}}                                                         | lacks the field 'pay'
           {'mappings': {'properties': {'pay': {'type': 'long'}}}}                  | 'pay' is
           {'mappings': {'properties': {'pay': {'properties': {'from': {}}}}}}      | 'pay.from' is
-          {'settings': {'index': {'analysis': {'analyzer': {'default': {}}}}}}     | analysis
+          {'settings': {'index': {'analysis': {'analyzer.default.type': 'stop'}}}} | analysis
           {'mappings': {'dynamic': 'false', 'properties': {'pay': {'properties': {'from': {'type': 'long'}}}}}} | dynamic
           """)
   void whateverChangesHowListingsAreIndexedIsADifference(String index, String said) {
@@ -36,13 +36,19 @@ class DefinitionsTest {
   @Test
   void aFieldThatWasMappedDuringTheExportIsRestored(@TempDir Path folder) throws IOException {
     String export =
-        ExportFormat.start(json("{'mappings': {}}")) + "\n" + ExportFormat.end(0, EXPORTED);
+        ExportFormat.start(index(json("{'mappings': {}}")))
+            + "\n"
+            + ExportFormat.end(0, 0, index(EXPORTED));
     var survey = new Survey();
 
     new ListingFile(Files.writeString(folder.resolve("backup"), export), UTF_8, Shape.DETECTED)
         .read("Reading", survey);
 
-    assertThat(survey.exportedDefinition()).isEqualTo(EXPORTED);
+    assertThat(survey.exported()).isEqualTo(index(EXPORTED));
+  }
+
+  private static ExportFormat.Index index(JsonNode definition) {
+    return new ExportFormat.Index("jobs", definition, Json.object());
   }
 
   private static JsonNode json(String text) {

@@ -164,4 +164,43 @@ class InferenceTest {
     assertThat(sample.rows()).contains("3: {'pay':'2','hours':null}");
     assertThat(sample.shown()).contains("'about 3' on line 4", "'n/a' on line 3");
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"fullTimeSalary", "postedSalary", "on_target_earnings", "updated_by"})
+  void aNumberIsNotADateJustBecauseItsNameHasSuchAWord(String name) throws IOException {
+    assertThat(Sample.read(folder, "{\"" + name + "\": 45000}").rows())
+        .containsExactly("1: {'" + name + "':45000}");
+  }
+
+  @Test
+  void aFewValuesDoNotDecideHowManyAreRead() {
+    assertThatThrownBy(() -> Sample.read(folder, "pay;x\n" + "40,500;a\n".repeat(99) + "45,00;b"))
+        .hasMessageContainingAll("'40,500' on line 2", "'45,00' on line 101", "--decimal-mark");
+    assertThatThrownBy(
+            () -> Sample.read(folder, "date\n" + "01/02/2024\n".repeat(99) + "13/02/2024"))
+        .hasMessageContainingAll("'01/02/2024' on line 2", "--date-order");
+  }
+
+  @Test
+  void aValueWithTwoReadingsIsAlwaysShownWithBoth() throws IOException {
+    assertThat(Sample.read(folder, "id;gehalt\n1;45.000\n").shown())
+        .contains("read as 45, not 45000");
+    assertThat(Sample.read(folder, "id;pay\n1;40,500\n2;45,00\n").shown())
+        .contains("read as 40.5, not 40500", "--decimal-mark point");
+    assertThat(Sample.read(folder, "date\n01/02/2024\n13/02/2024\n").shown())
+        .contains("read as 2024-02-01");
+  }
+
+  @Test
+  void aHitsFieldsGetTypesThatTakeThemAsTheyAre() throws IOException {
+    String hit =
+        "{'_id':1,'_source':{'pay':'1,234','open':'t','posted':45322,'seen':'2024-01-31'}}";
+
+    assertThat(Sample.read(folder, hit.replace('\'', '"')).types())
+        .containsExactly(
+            entry("pay", "text+keyword"),
+            entry("open", "text+keyword"),
+            entry("posted", "long"),
+            entry("seen", "date"));
+  }
 }

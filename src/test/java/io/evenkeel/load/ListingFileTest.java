@@ -7,9 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -159,7 +163,7 @@ class ListingFileTest {
     assertRefused("Jobs\na,b\n1,2\n", "Most rows cannot be read");
     assertRefused("{\"index\":{}}\n{\"a\":1}\n", "_bulk");
     assertRefused("", "no listings");
-    assertRefused("{\"evenkeel_export\":2}\n", "format 1");
+    assertRefused("{\"evenkeel_export\":3}\n", "format 1 or 2");
     assertRefused("{\"evenkeel_export\":1}\n{\"_id\":\"a\",\"_source\":{}}\n", "incomplete");
   }
 
@@ -184,6 +188,42 @@ class ListingFileTest {
         .containsExactly("2: {'title':'Cook'}");
     assertThatThrownBy(() -> Sample.read(folder, cut, Sample.NO_CHOICES))
         .hasMessageContaining("incomplete gzip");
+    byte[] joined = Arrays.copyOf(whole, 2 * whole.length);
+    System.arraycopy(whole, 0, joined, whole.length, whole.length);
+    assertThat(Sample.read(folder, joined, Sample.NO_CHOICES).rows()).hasSize(3);
+    joined[whole.length] ^= 1;
+    assertThatThrownBy(() -> Sample.read(folder, joined, Sample.NO_CHOICES))
+        .hasMessageContaining("damaged");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "[%s]", "{\"hits\": {\"hits\": [%s]}}"})
+  void aHitKeepsItsTextWhereverItFallsInTheReadersBuffers(String wrapper) throws IOException {
+    List<String> sources =
+        IntStream.range(0, 600)
+            .mapToObj(n -> "{\"n\": 1e3,\"t\":\"\\u00e9😀" + "x".repeat(n * n % 9001) + "\" }")
+            .toList();
+    String hits =
+        sources.stream()
+            .map(source -> "{\"_id\":1,\"_source\" :" + source + "}")
+            .collect(Collectors.joining(wrapper.equals("%s") ? "\n" : ",\r\n"));
+    Path file = Files.writeString(folder.resolve("hits"), wrapper.replace("%s", hits));
+    var rows = new ArrayList<Row>();
+
+    new ListingFile(file, UTF_8, Shape.DETECTED).read("Reading", rows::add);
+
+    assertThat(rows)
+        .filteredOn(Row.Listing.class::isInstance)
+        .map(row -> ((Row.Listing) row).stored())
+        .isEqualTo(sources);
+  }
+
+  @Test
+  void aSearchReplyThatLacksHitsIsReported() throws IOException {
+    String page = "{'_shards':{'failed':%d},'hits':{'hits':[{'_id':'a','_source':{}}]}}\n";
+    String text = (page.formatted(0) + page.formatted(1)).replace('\'', '"');
+
+    assertThat(Sample.read(folder, text).rows()).anyMatch(row -> row.contains("is partial"));
   }
 
   private void assertRefused(String text, String cause) {

@@ -1,0 +1,145 @@
+package io.evenkeel.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenkeel.client.Json;
+import io.evenkeel.testing.StubServer;
+import io.evenkeel.testing.StubServer.Reply;
+import io.evenkeel.testing.Syncs;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The two commands against answers that only a cluster in trouble gives. */
+class FaultsTest {
+  private static final String WELDER = "{'found':true,'_source':{'id':'1','title':'Welder'}}";
+
+  private final List<String> asked = new CopyOnWriteArrayList<>();
+
+  @TempDir Path folder;
+
+  @Test
+  void aListingThatCannotBeReadIsNotTakenForAbsent() {
+    assertThatThrownBy(
+            () ->
+                load(
+                    (path, body) ->
+                        switch (path) {
+                          case "/jobs/_mget" ->
+                              docs(body, times(path) == 1 ? "{'error':{'reason':'down'}}" : WELDER);
+                          case "/jobs/_bulk" -> json("{'items':[{'index':{'status':200}}]}");
+                          default -> json("{}");
+                        }))
+        .hasMessageContaining("other listings");
+
+    assertThat(asked).doesNotContain("/jobs/_bulk");
+  }
+
+  @Test
+  void aListingThatArrivesAfterTheCheckIsNotReplaced() {
+    assertThatThrownBy(
+            () ->
+                load(
+                    (path, body) ->
+                        switch (path) {
+                          case "/jobs/_mget" ->
+                              docs(body, times("/jobs/_bulk") == 0 ? "{'found':false}" : WELDER);
+                          case "/jobs/_bulk" ->
+                              body.contains("create")
+                                  ? json("{'items':[{'create':{'status':409}}]}")
+                                  : json("{'items':[{'index':{'status':200}}]}");
+                          default -> json("{}");
+                        }))
+        .hasMessageContaining("not loaded: 1;");
+  }
+
+  @Test
+  void aLoadWaitsForTheServersThatItsRefreshLacked() throws Exception {
+    String lacking = "{'_shards':{'failed':1,'failures':[{'node':'server-1'}]}}";
+
+    load(
+        (path, body) ->
+            switch (path) {
+              case "/jobs/_mget" -> docs(body, "{'found':false}");
+              case "/jobs/_bulk" -> json("{'items':[{'index':{'status':201}}]}");
+              default -> json(times("/jobs/_refresh") == 1 ? lacking : "{}");
+            });
+
+    assertThat(times("/jobs/_refresh")).isEqualTo(2);
+  }
+
+  @Test
+  void anExportThatOverlapsAnotherLeavesAWholeFile() throws Exception {
+    Path backup = folder.resolve("backup");
+
+    export(
+        backup,
+        () -> {
+          try {
+            export(backup, () -> {});
+          } catch (Exception e) {
+            throw new AssertionError(e);
+          }
+        });
+
+    assertThat(Files.readAllLines(backup)).hasSize(3);
+    assertThat(folder.toFile().list()).containsExactly("backup");
+  }
+
+  @Test
+  void anExportsNameIsOnTheDiskWhenItEnds() throws Exception {
+    List<Path> synced = Syncs.during(() -> export(folder.resolve("backup"), () -> {}));
+
+    assertThat(synced).hasSize(2).endsWith(folder);
+  }
+
+  private Integer export(Path file, Runnable meanwhile) throws Exception {
+    try (var server =
+        cluster(
+            (path, _) -> {
+              if (!path.endsWith("/_export")) {
+                return json("{}");
+              }
+              meanwhile.run();
+              return json("{'listings':[{'_id':'1','_version':1,'_source':{}}],'next':null}");
+            })) {
+      return InProcess.run(
+          new ExportCommand(), file, "--url=" + server.url(), "--index=jobs", "--overwrite");
+    }
+  }
+
+  private void load(BiFunction<String, String, Reply> script) throws Exception {
+    Path file = Files.writeString(folder.resolve("feed"), "id,title\n1,Nurse\n");
+    try (var server = cluster(script)) {
+      InProcess.run(new LoadCommand(), file, "--url=" + server.url(), "--index=jobs");
+    }
+  }
+
+  private StubServer cluster(BiFunction<String, String, Reply> script) throws Exception {
+    return new StubServer(
+        (path, body) -> {
+          asked.add(path);
+          return path.equals("/jobs") ? json("{'jobs':{'mappings':{}}}") : script.apply(path, body);
+        });
+  }
+
+  private long times(String path) {
+    return asked.stream().filter(path::equals).count();
+  }
+
+  /** The reply to an {@code _mget}, in which only the first id may be there. */
+  private static Reply docs(String request, String first) {
+    int others = Json.parse(request.getBytes(UTF_8)).get("ids").size() - 1;
+    return json("{'docs':[" + first + ",{'found':false}".repeat(others) + "]}");
+  }
+
+  private static Reply json(String text) {
+    return Reply.json(200, text.replace('\'', '"'));
+  }
+}
