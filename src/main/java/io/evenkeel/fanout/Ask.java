@@ -146,7 +146,7 @@ final class Ask {
     if (open && matters()) {
       if (got == null || got.isRefusal()) {
         failed(got != null && got.coverage().outdated());
-      } else {
+      } else if (gather.hold(got)) {
         take(got);
       }
     }

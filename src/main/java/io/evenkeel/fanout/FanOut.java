@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 
 /**
  * Answers the cheap or the costly jobs of a router or a relay, over many owners. Each frame is made
@@ -27,6 +28,7 @@ public final class FanOut {
   /** The longest that a search waits for servers that are alive. */
   public static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
 
+  private static final int LARGE_ANSWER_BYTES = 64 << 10;
   private static final Duration TICK = Duration.ofMillis(5);
 
   private final Loop loop;
@@ -68,6 +70,12 @@ public final class FanOut {
    */
   public CompletableFuture<Answer> search(
       Job job, long indexId, ClusterMap asOf, Scope scope, long deadlineNanos) {
+    return search(job, indexId, asOf, scope, deadlineNanos, _ -> {});
+  }
+
+  /** The same. {@code pay} hears what a large answer will take once unpacked, and may refuse. */
+  public CompletableFuture<Answer> search(
+      Job job, long indexId, ClusterMap asOf, Scope scope, long deadlineNanos, LongConsumer pay) {
     var answer = new CompletableFuture<Answer>();
     submit(
         new Backlog.Kind(scope, indexId, 0),
@@ -75,15 +83,20 @@ public final class FanOut {
             List.of(PackedJob.of(job)),
             asOf,
             deadlineNanos,
-            (merged, places) -> unpack(job, merged, places[0], answer),
+            (merged, places) -> unpack(job, merged, places[0], pay, answer),
             () -> answer.complete(unanswered(owners(asOf, scope)))));
     return answer;
   }
 
-  private static void unpack(Job job, Merged merged, int place, CompletableFuture<Answer> answer) {
+  private static void unpack(
+      Job job, Merged merged, int place, LongConsumer pay, CompletableFuture<Answer> answer) {
     PackedAnswers packed = merged.answers();
     int offset = merged.offsets()[place];
+    long bytes = merged.offsets()[place + 1] - offset + packed.glossary().excessBytes();
     try {
+      if (bytes > LARGE_ANSWER_BYTES) {
+        pay.accept(2 * (bytes - LARGE_ANSWER_BYTES));
+      }
       Partial partial = packed.read(offset, job.plan());
       answer.complete(
           new Answer(partial, packed.hasMore(offset), merged.owners(), merged.coverage()));

@@ -2,8 +2,12 @@ package io.evenkeel.fanout;
 
 import io.evenkeel.fanout.Backlog.Merged;
 import io.evenkeel.query.result.AnswerMerger;
+import io.evenkeel.query.result.AnswerRoom;
+import io.evenkeel.query.result.AnswerWriter;
+import io.evenkeel.query.result.Glossary;
 import io.evenkeel.query.result.PackedAnswers;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Lateness;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +26,9 @@ final class Gather {
   /** A cheap request that has nothing to be measured against is overdue after this. */
   private static final long STUCK_NANOS = Duration.ofMillis(750).toNanos();
 
+  /** So much of a reply takes no room for each job. The limit on waiting searches bounds that. */
+  private static final int FREE_BYTES_PER_JOB = 1024;
+
   final Peers peers;
   final Frame frame;
   final Units.Cut cut;
@@ -39,6 +46,7 @@ final class Gather {
   int slowest = -1;
   boolean outdated;
   boolean done;
+  private long heldBytes;
   private int firstRequests;
   private int firstAnswers;
   private long medianNanos = -1;
@@ -133,9 +141,38 @@ final class Gather {
     failures.remove(unit);
   }
 
+  /** Makes room for a reply until the merge. If there is none, every job of the frame fails. */
+  boolean hold(Protocol.Reply reply) {
+    long bytes =
+        Math.max(0, reply.answers().length - (long) FREE_BYTES_PER_JOB * batch.size())
+            + reply.glossary().excessBytes();
+    if (bytes == 0 || peers.room.tryTake(bytes)) {
+      heldBytes += bytes;
+      return true;
+    }
+    ApiException refusal =
+        batch.size() == 1 && heldBytes + bytes > peers.room.mostBytes()
+            ? AnswerRoom.tooLarge("a search's answer from all servers", peers.room.mostBytes())
+            : peers.room.full();
+    end();
+    var writer = new AnswerWriter(new Glossary());
+    for (int job = 0; job < batch.size(); job++) {
+      writer.fail(refusal);
+    }
+    answer(writer.finish(), List.of(), new Coverage(List.of(), false, 0, slowest));
+    return false;
+  }
+
+  private void end() {
+    done = true;
+    peers.room.giveBack(heldBytes);
+    heldBytes = 0;
+    reachMedian(ageNanos());
+  }
+
   /** Merges what counts so far, and names the owners of the rest. */
   void finish() {
-    done = true;
+    end();
     List<Ask> counted = new ArrayList<>();
     List<Unit> leftOut = new ArrayList<>();
     root.collect(counted, leftOut);
@@ -150,9 +187,11 @@ final class Gather {
         ask.blameIfItLeftOwnersOut();
       }
     }
-    reachMedian(ageNanos());
     PackedAnswers merged = peers.merger.merge(inputs, batch.mostHits());
-    var coverage = new Coverage(List.copyOf(missing), outdated, redefinedBy, slowest);
+    answer(merged, leftOut, new Coverage(List.copyOf(missing), outdated, redefinedBy, slowest));
+  }
+
+  private void answer(PackedAnswers merged, List<Unit> leftOut, Coverage coverage) {
     batch.answer(
         new Merged(merged, merged.offsets(batch.size()), cut.owners().size(), leftOut, coverage));
   }

@@ -5,6 +5,7 @@ import static java.util.Comparator.comparingDouble;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.query.result.AnswerMerger;
+import io.evenkeel.query.result.AnswerRoom;
 import io.evenkeel.query.result.PeerGlossary;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
@@ -70,6 +71,7 @@ final class Peers {
   final Lateness lateness;
   final Outages outages;
   final AnswerMerger merger = new AnswerMerger();
+  final AnswerRoom room = AnswerRoom.ofHeap();
   private final Map<Integer, Peer> byServer = new ConcurrentHashMap<>();
 
   Peers(Loop loop, Calls calls, MapSource maps) {

@@ -8,6 +8,7 @@ import io.evenkeel.index.Share;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.AnswerRoom;
 import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.query.result.Glossary;
 import io.evenkeel.query.result.PackedAnswers;
@@ -77,6 +78,7 @@ public final class ShareServer {
   private final ShareIndex index;
   private final ShareGuard guard;
   private final MapWait mapWait;
+  private final AnswerRoom room = AnswerRoom.ofHeap();
   private final Desk cheap;
   private final Desk costly;
 
@@ -142,12 +144,15 @@ public final class ShareServer {
     index.awaitNew(indexId);
     List<Share> shares = allowed(ask.shares(), indexId, asOf);
     while (!shares.isEmpty()) {
-      try (ShareIndex.Snapshot snapshot = index.open(indexId, asOf, shares)) {
+      try (ShareIndex.Snapshot snapshot = index.open(indexId, asOf, shares);
+          var writer = new AnswerWriter(desk.glossary.updateAndGet(Glossary::orFresh), room)) {
         List<Integer> refused = snapshot.refused();
         List<Share> searched =
             shares.stream().filter(share -> !refused.contains(share.group())).toList();
         PackedAnswers answers =
-            searched.isEmpty() ? null : run(ask.frame(), snapshot, searched, desk, deadlineNanos);
+            searched.isEmpty()
+                ? null
+                : run(ask.frame(), snapshot, searched, desk, writer, deadlineNanos);
         if (answers == null) {
           break;
         }
@@ -166,9 +171,9 @@ public final class ShareServer {
       ShareIndex.Snapshot snapshot,
       List<Share> shares,
       Desk desk,
+      AnswerWriter writer,
       long deadlineNanos) {
     long startCpuNanos = THREADS.getCurrentThreadCpuTime();
-    var writer = new AnswerWriter(desk.glossary.updateAndGet(Glossary::orFresh));
     int searches = 0;
     for (var plans = new PlanReader(frame.packedJobs()); plans.hasNext(); searches++) {
       if (nowNanos() - deadlineNanos > 0) {

@@ -129,7 +129,7 @@ record Renderer(boolean pretty, FilterPath filterPath) {
     JsonGenerator filtered = filterPath.wrap(indented(target));
     List<InputStream> pieces = plain.stream().<InputStream>map(ByteBufInputStream::new).toList();
     try (JsonParser parser =
-        FACTORY.createParser(new SequenceInputStream(Collections.enumeration(pieces)))) {
+        FACTORY.copy().createParser(new SequenceInputStream(Collections.enumeration(pieces)))) {
       for (int tokens = 1; parser.nextToken() != null; tokens++) {
         if (parser.currentToken().isNumeric()) {
           filtered.writeNumber(parser.getText());

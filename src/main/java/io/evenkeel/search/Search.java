@@ -19,6 +19,7 @@ import io.evenkeel.replication.ReadResult;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.search.SearchResult.Shown;
 import io.evenkeel.store.Excerpt;
@@ -64,6 +65,7 @@ final class Search {
   private long refillUntilNanos;
   private int spareHits = SPARE_HITS;
   private int mapRetries;
+  private long paidBytes;
 
   /** Edited hits are checked again on the worker, because that takes too long for a loop. */
   Search(
@@ -149,8 +151,18 @@ final class Search {
     long waitNanos = atMost(FanOut.LONGEST_WAIT).toNanos();
     return parts
         .fanOut()
-        .search(job, index.id(), asOf, scope, parts.loop().nowNanos() + waitNanos)
+        .search(
+            job, index.id(), asOf, scope, parts.loop().nowNanos() + waitNanos, this::payForAnswer)
         .thenCompose(answer -> answered(asOf, answer));
+  }
+
+  /** Each answer takes the place of the one before. */
+  private void payForAnswer(long bytes) {
+    MemoryBudget.Claim payer = parts.payer();
+    if (payer != null) {
+      payer.add(bytes - paidBytes);
+      paidBytes = bytes;
+    }
   }
 
   /**

@@ -9,6 +9,7 @@ import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
@@ -36,6 +37,9 @@ final class FanOutRig {
   final Map<Integer, Duration> searchTimes = new HashMap<>();
   final SimNode router;
   int covers;
+
+  /** What every server answers as its aggregations. */
+  List<AggPartial> results = List.of();
 
   /** The covers that did not join a request for the server's own shares. */
   int secondPasses;
@@ -162,7 +166,7 @@ final class FanOutRig {
                 .sorted(Hit.order(plan))
                 .limit(plan.topN())
                 .toList();
-        answer.write(new Partial(shares.size(), hits, List.of()));
+        answer.write(new Partial(shares.size(), hits, results));
       }
 
       @Override

@@ -127,6 +127,58 @@ class SmallHeapIT {
     }
   }
 
+  @Test
+  void searchesWithHugeAnswersAreRefusedByName() {
+    String mappings =
+        "{'mappings':{'properties':{'skills':{'type':'keyword'},'refs':{'type':'long'},'link':{'type':'keyword'}}}}";
+    client.send(Request.put("/wide", mappings.replace('\'', '"'))).orThrow();
+    String skills = IntStream.range(0, 60).boxed().toList().toString();
+    for (int bulk = 0; bulk < 15; bulk++) {
+      var listings = new StringBuilder();
+      for (int i = 100 * bulk; i < 100 * bulk + 100; i++) {
+        String refs = IntStream.range(20 * i, 20 * i + 20).boxed().toList().toString();
+        listings.append(
+            "{\"index\":{}}\n{\"skills\":%s,\"refs\":%s,\"link\":\"%s\"}\n"
+                .formatted(skills, refs, i + "x".repeat(20_000)));
+      }
+      client.send(Request.ndjson("/wide/_bulk?refresh", listings.toString())).orThrow();
+    }
+    String bySkill = "'aggs':{'a':{'terms':{'field':'skills',%s},%s}}";
+    String distinct = "'aggs':{'a':{'cardinality':{'field':'refs'}}}";
+
+    for (String huge :
+        List.of(
+            bySkill.formatted("'size':60", bySkill.formatted("'size':60", distinct)),
+            "'aggs':{'a':{'terms':{'field':'link','size':10000}}}",
+            "'size':1500,'sort':[" + "'link',".repeat(15) + "'link']")) {
+      Response refused = client.send(searchWide(huge));
+      assertThat(refused.status()).as(huge).isEqualTo(400);
+      assertThat(refused.reason()).containsPattern("is limited to \\d+ MiB");
+    }
+    Request large = searchWide("'size':0," + bySkill.formatted("'include':'[12].'", distinct));
+    assertThat(atOnce(200, large)).isSubsetOf(200, 429);
+    assertThat(atOnce(1, searchWide(distinct))).containsOnly(200);
+    assertThat(atOnce(1, searchWide("'aggs':{'a':{'terms':{'field':'link','shard_size':10,'exclude':['a']}}}")))
+        .containsOnly(200);
+    client.send(Request.delete("/wide")).orThrow();
+  }
+
+  @Test
+  void theKeysOfRefusedSearchesAreNotKept() {
+    for (int request = 0; request < 200; request++) {
+      String prefix = request + "k".repeat(49_000);
+      String keys =
+          IntStream.range(0, 20)
+              .mapToObj(key -> '"' + prefix + key + "\":1")
+              .collect(Collectors.joining(",", "{", "}"));
+      assertThat(client.send(Request.post("/jobs/_search", keys)).status()).isEqualTo(400);
+    }
+  }
+
+  private static Request searchWide(String fields) {
+    return Request.post("/wide/_search", "{" + fields.replace('\'', '"') + "}");
+  }
+
   private static Request wildcards(int count) {
     return Request.post(
         "/jobs/_search",

@@ -16,12 +16,32 @@ import org.apache.lucene.util.IntsRef;
  * Hashes the values that some matches have in a field. A number is hashed as itself, not as text.
  */
 final class DistinctValues {
-  private DistinctValues() {}
+  private final int most;
+  private LongHashSet hashes = new LongHashSet();
+
+  /** A hash above this is not among the smallest {@code most}, and is not kept. */
+  private long ceiling = Long.MAX_VALUE;
+
+  private DistinctValues(int most) {
+    this.most = most;
+  }
+
+  private void add(long hash) {
+    if (hash <= ceiling && hashes.add(hash) && hashes.size() > 2 * most) {
+      long[] smallest = finish().hashes();
+      hashes = LongHashSet.from(smallest);
+      ceiling = smallest[most - 1];
+    }
+  }
+
+  private AggPartial.Distinct finish() {
+    return AggPartial.Distinct.of(hashes.toArray(), most);
+  }
 
   /** {@code anyLacks} says whether to add the plan's {@code missing}. */
   static AggPartial.Distinct of(
       AggPlan.Distinct plan, Matches matches, boolean anyLacks, Scratch scratch) {
-    var hashes = new LongHashSet();
+    var hashes = new DistinctValues(plan.mostHashes());
     scratch.budget.spend(matches.size() / 8);
     if (plan.numeric()) {
       Facets.forEachNumber(plan.field(), matches, (number, _) -> hashes.add(hash(number)));
@@ -31,7 +51,7 @@ final class DistinctValues {
     if (anyLacks && plan.missing() != null) {
       hashes.add(plan.numeric() ? hash(Long.parseLong(plan.missing())) : Hashes.of(plan.missing()));
     }
-    return AggPartial.Distinct.of(hashes.toArray(), plan.mostHashes());
+    return hashes.finish();
   }
 
   private static long hash(long number) {
@@ -39,7 +59,7 @@ final class DistinctValues {
   }
 
   private static void addKeywords(
-      String name, Matches.Part part, LongHashSet hashes, Scratch scratch) {
+      String name, Matches.Part part, DistinctValues hashes, Scratch scratch) {
     TermField field = part.segment().terms(name);
     if (field == null) {
       return;

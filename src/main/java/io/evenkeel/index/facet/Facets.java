@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Works out one search's aggregations, and writes them. */
 public final class Facets {
+  /** What a distinct number takes while they are counted. */
+  private static final long BYTES_PER_NUMBER = 32;
+
   private final List<ShownSegment> segments;
   private final Compiler compiler;
   private final Scratch scratch;
@@ -200,7 +203,12 @@ public final class Facets {
     }
     // The buckets' arrays are shared with the terms aggregations within them.
     var values = new FacetValue[kept.size()];
-    Arrays.setAll(values, buckets::value);
+    long keyBytes = 0;
+    for (int i = 0; i < values.length; i++) {
+      values[i] = buckets.value(i);
+      keyBytes += values[i].utf8().length;
+      out.expectKeys(keyBytes);
+    }
     for (FacetValue value : values) {
       var mark = scratch.mark();
       Node having = filter(plan, value.toString());
@@ -219,16 +227,17 @@ public final class Facets {
         : new Node.TermSet(plan.field(), List.of(key));
   }
 
-  private static TermBuckets countNumbers(String name, Matches matches) {
+  private TermBuckets countNumbers(String name, Matches matches) {
     var byNumber = new LongIntHashMap();
     forEachNumber(
         name,
         matches,
         (number, repeated) -> {
-          if (!repeated) {
-            byNumber.addTo(number, 1);
+          if (!repeated && byNumber.addTo(number, 1) == 1) {
+            scratch.hold(BYTES_PER_NUMBER);
           }
         });
+    scratch.hold(-BYTES_PER_NUMBER * byNumber.size());
     long[] numbers = byNumber.keys().toArray();
     Arrays.sort(numbers);
     int[] keys = new int[numbers.length];

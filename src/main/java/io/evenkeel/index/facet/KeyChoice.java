@@ -1,16 +1,15 @@
 package io.evenkeel.index.facet;
 
+import static java.util.Objects.requireNonNull;
+
+import com.carrotsearch.hppc.IntArrayList;
 import io.evenkeel.query.lucene.Patterns;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.result.FacetValue;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.lucene.util.automaton.ByteRunAutomaton;
 import org.jspecify.annotations.Nullable;
 
@@ -19,19 +18,20 @@ import org.jspecify.annotations.Nullable;
  * buckets.
  */
 final class KeyChoice {
-  private record Bucket(FacetValue key, int count) {}
+  /** In place of a bucket's number, the key for those without a value. */
+  private static final int MISSING = -1;
 
   private final Predicate<FacetValue> wanted;
   private final @Nullable FacetValue missing;
-  private final Comparator<Bucket> order;
+  private final Comparator<FacetValue> order;
 
   KeyChoice(AggPlan.ChosenTerms plan) {
     wanted = has(plan.include(), true).and(has(plan.exclude(), false).negate());
     missing = plan.missing() == null ? null : FacetValue.of(plan.missing());
     order =
         plan.terms().numeric()
-            ? Comparator.comparingLong(bucket -> Long.parseLong(bucket.key().toString()))
-            : Comparator.comparing(bucket -> bucket.key().utf8(), Arrays::compareUnsigned);
+            ? Comparator.comparingLong(key -> Long.parseLong(key.toString()))
+            : Comparator.comparing(FacetValue::utf8, Arrays::compareUnsigned);
   }
 
   private static Predicate<FacetValue> has(AggPlan.@Nullable Keys keys, boolean ifAbsent) {
@@ -46,21 +46,30 @@ final class KeyChoice {
 
   /** The wanted buckets, with that many listings more under the key for those without a value. */
   TermBuckets apply(TermBuckets all, int lacking) {
-    List<Bucket> kept = new ArrayList<>();
+    var kept = new IntArrayList();
+    var counts = new IntArrayList();
+    FacetValue unplaced = missing != null && lacking > 0 && wanted.test(missing) ? missing : null;
     for (int i = 0; i < all.size(); i++) {
-      if (wanted.test(all.value(i))) {
-        kept.add(new Bucket(all.value(i), all.count(i)));
+      FacetValue key = all.value(i);
+      int place = unplaced == null ? 1 : order.compare(unplaced, key);
+      unplaced = place > 0 ? unplaced : null;
+      if (place < 0) {
+        kept.add(MISSING);
+        counts.add(lacking);
+      }
+      if (wanted.test(key)) {
+        kept.add(i);
+        counts.add(all.count(i) + (place == 0 ? lacking : 0));
       }
     }
-    if (missing != null && lacking > 0 && wanted.test(missing)) {
-      int found = Collections.binarySearch(kept, new Bucket(missing, 0), order);
-      int before = found < 0 ? 0 : kept.remove(found).count();
-      kept.add(found < 0 ? -1 - found : found, new Bucket(missing, before + lacking));
+    if (unplaced != null) {
+      kept.add(MISSING);
+      counts.add(lacking);
     }
     return new TermBuckets(
-        IntStream.range(0, kept.size()).toArray(),
-        kept.stream().mapToInt(Bucket::count).toArray(),
+        kept.buffer,
+        counts.buffer,
         kept.size(),
-        index -> kept.get(index).key());
+        bucket -> bucket == MISSING ? requireNonNull(missing) : all.value(bucket));
   }
 }

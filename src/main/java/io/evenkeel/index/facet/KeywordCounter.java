@@ -20,7 +20,12 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ReferenceEquality") // Identity is what is meant.
 public final class KeywordCounter {
   /** A keyword that the lead lacks, and the number of the next one that it has. */
-  private record Stray(FacetValue value, int before, int count) {}
+  private record Stray(TermField field, int number, int before, int count) {
+    /** It is not kept, since all the strays' keywords may not fit the heap. */
+    FacetValue value() {
+      return field.notes().value(field, number);
+    }
+  }
 
   private final Tally inLead = new Tally();
   private final Tally inOther = new Tally();
@@ -83,14 +88,14 @@ public final class KeywordCounter {
       if (translated >= 0) {
         inLead.add(translated, inOther.counts[i]);
       } else {
-        strays.add(new Stray(notes.value(field, number), -1 - translated, inOther.counts[i]));
+        strays.add(new Stray(field, number, -1 - translated, inOther.counts[i]));
       }
     }
   }
 
   /** A stray's key is -1 minus its index. */
   private TermBuckets withStrays(@Nullable TermField lead, int leadSize, List<Stray> strays) {
-    strays.sort((a, b) -> Arrays.compareUnsigned(a.value.utf8(), b.value.utf8()));
+    strays.sort((a, b) -> Arrays.compareUnsigned(a.value().utf8(), b.value().utf8()));
     int[] keys = new int[leadSize + strays.size()];
     int[] counts = new int[keys.length];
     int size = 0;
@@ -100,7 +105,8 @@ public final class KeywordCounter {
         keys[size] = inLead.numbers[next];
         counts[size++] = inLead.counts[next++];
       } else {
-        size -= stray > 0 && strays.get(stray - 1).value.equals(strays.get(stray).value) ? 1 : 0;
+        size -=
+            stray > 0 && strays.get(stray - 1).value().equals(strays.get(stray).value()) ? 1 : 0;
         keys[size] = -1 - stray;
         counts[size++] += strays.get(stray++).count;
       }
@@ -111,7 +117,7 @@ public final class KeywordCounter {
         size,
         key ->
             key < 0
-                ? strays.get(-1 - key).value
+                ? strays.get(-1 - key).value()
                 : Objects.requireNonNull(lead).notes().value(lead, key));
   }
 }

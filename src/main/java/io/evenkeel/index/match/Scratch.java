@@ -6,6 +6,7 @@ import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TokenBuffer;
 import io.evenkeel.query.plan.Bm25;
+import io.evenkeel.query.result.AnswerRoom;
 import java.util.concurrent.Semaphore;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -19,6 +20,10 @@ public final class Scratch {
    * then takes 70 MB at most, so the threads together cannot exhaust the heap.
    */
   private static final Semaphore LARGE_SEARCHES = new Semaphore(2);
+
+  // Beside the pools, a search may hold this much, and the larger figure as a large search.
+  private static final long SMALL_HELD_BYTES = 2 << 20;
+  private static final long MOST_HELD_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
   /** How much of each pool was taken at some moment. */
   public record Mark(int sets, int batches, int ints, int floats) {}
@@ -38,11 +43,25 @@ public final class Scratch {
   private final float[][] lengthFactors = new float[LENGTH_TABLES][];
   private int nextTable;
   private boolean large;
+  private long heldBytes;
 
   private void outgrown() {
     if (!large) {
       LARGE_SEARCHES.acquireUninterruptibly();
       large = true;
+    }
+  }
+
+  /**
+   * Counts memory that grows with the listings, such as sort values, or gives some back if the
+   * number is negative. Throws a 400 if it is too much.
+   */
+  public void hold(long bytes) {
+    heldBytes += bytes;
+    if (heldBytes > MOST_HELD_BYTES) {
+      throw AnswerRoom.tooLarge("a search's working memory on one server", MOST_HELD_BYTES);
+    } else if (heldBytes > SMALL_HELD_BYTES) {
+      outgrown();
     }
   }
 
@@ -56,6 +75,7 @@ public final class Scratch {
     tokens.forget();
     buffer.tokens.forget();
     budget.restart();
+    heldBytes = 0;
     if (large) {
       large = false;
       LARGE_SEARCHES.release();

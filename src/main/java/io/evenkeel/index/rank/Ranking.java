@@ -52,7 +52,7 @@ public final class Ranking {
     after = plan.after().isEmpty() ? null : plan.after().getFirst();
     byScoreAlone =
         keys.size() == 1 && keys.getFirst() instanceof SortKey.Score && after == null && !collapsed;
-    top = new TopRows(plan, keys, collapsed);
+    top = new TopRows(plan, keys, collapsed, scratch);
     contenders =
         Contenders.start(top, collapsed ? 0 : plan.topN(), keys.getFirst().descending(), after);
   }
@@ -128,7 +128,7 @@ public final class Ranking {
   }
 
   public void write(AnswerWriter out) {
-    top.write(out, scratch);
+    top.write(out);
   }
 
   /** Ends this thread's rankings, so that its working memory keeps no segment on the heap. */

@@ -1,5 +1,6 @@
 package io.evenkeel.index.rank;
 
+import io.evenkeel.index.match.Scratch;
 import io.evenkeel.index.segment.ShownSegment;
 import io.evenkeel.query.plan.SortValue;
 import java.util.ArrayList;
@@ -19,10 +20,13 @@ final class Row {
   long rank;
 
   long tieBreak;
+  private final Scratch scratch;
   private @Nullable List<SortValue> values;
+  private int textBytes;
 
-  Row(Source source) {
+  Row(Source source, Scratch scratch) {
     this.source = source;
+    this.scratch = scratch;
   }
 
   void set(Source from, int atSlot, float withScore, long withRank, long withTieBreak) {
@@ -31,7 +35,15 @@ final class Row {
     score = withScore;
     rank = withRank;
     tieBreak = withTieBreak;
+    forgetValues();
+  }
+
+  void forgetValues() {
     values = null;
+    if (textBytes > 0) {
+      scratch.hold(-textBytes);
+      textBytes = 0;
+    }
   }
 
   /** All its sort values, which most rows are never asked for. */
@@ -39,8 +51,12 @@ final class Row {
     if (values == null) {
       values = new ArrayList<>(source.measures.size());
       for (Measure measure : source.measures) {
-        values.add(new SortValue(measure.number(slot, score), measure.text(slot)));
+        var value = new SortValue(measure.number(slot, score), measure.text(slot));
+        String text = value.text();
+        values.add(value);
+        textBytes += text == null ? 0 : Character.BYTES * text.length();
       }
+      scratch.hold(textBytes);
     }
     return values;
   }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The best rows so far that come after the plan's cursor, in a heap with the worst on top. */
 final class TopRows {
   private final Plan plan;
+  private final Scratch scratch;
   private final boolean decidedByRank;
   private final long flip;
   private final @Nullable Groups groups;
@@ -25,7 +26,8 @@ final class TopRows {
   private int size;
   private @Nullable Row spare;
 
-  TopRows(Plan plan, List<SortKey> keys, boolean collapsed) {
+  TopRows(Plan plan, List<SortKey> keys, boolean collapsed, Scratch scratch) {
+    this.scratch = scratch;
     groups = collapsed ? new Groups() : null;
     this.plan = plan;
     SortKey first = keys.getFirst();
@@ -60,7 +62,7 @@ final class TopRows {
     if (groups != null && groups.isOutranked(source, slot, rank)) {
       return;
     }
-    Row row = spare == null ? new Row(source) : spare;
+    Row row = spare == null ? new Row(source, scratch) : spare;
     row.set(source, slot, score, rank, tieBreak);
     spare = row;
     if (!plan.after().isEmpty() && !isAfterCursor(row)) {
@@ -139,7 +141,7 @@ final class TopRows {
   }
 
   /** Writes the rows in order, which uses them up. */
-  void write(AnswerWriter out, Scratch scratch) {
+  void write(AnswerWriter out) {
     int sum = 0;
     for (int i = 0; i < size; i++) {
       sum += heap[i].source.shown().segment().touchId(heap[i].slot);
@@ -162,6 +164,10 @@ final class TopRows {
       int owner = row.source.shown().owner(row.slot);
       out.hit(
           row.score, row.tieBreak, owner, segment.seqNo(row.slot), id.bytes, id.offset, id.length);
+      row.forgetValues();
+    }
+    if (spare != null) {
+      spare.forgetValues();
     }
   }
 

@@ -13,9 +13,11 @@ public final class AnswerMerger {
   /** One node's answers, and the copy of its glossary. */
   public record Input(byte[] answers, PeerGlossary glossary) {}
 
-  private final ByteWriter merged = new ByteWriter();
-  private final ByteWriter answer = new ByteWriter();
-  private final ByteWriter hits = new ByteWriter();
+  private static final int MOST_KEPT_BYTES = 4 << 20;
+
+  private ByteWriter merged = new ByteWriter();
+  private ByteWriter answer = new ByteWriter();
+  private ByteWriter hits = new ByteWriter();
   private final ResultMerger results = new ResultMerger();
   private Glossary glossary = new Glossary();
 
@@ -30,7 +32,13 @@ public final class AnswerMerger {
       mergeNext(cursors, queue, most);
       merged.writeBytes(answer);
     }
-    return new PackedAnswers(merged.toByteArray(), glossary);
+    if (merged.size() > MOST_KEPT_BYTES) {
+      answer = new ByteWriter();
+      hits = new ByteWriter();
+    }
+    byte[] bytes = merged.toByteArray();
+    merged = bytes.length > MOST_KEPT_BYTES ? new ByteWriter() : merged;
+    return new PackedAnswers(bytes, glossary);
   }
 
   private void mergeNext(Cursor[] cursors, HitQueue queue, int mostHits) {

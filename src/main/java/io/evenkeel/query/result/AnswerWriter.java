@@ -16,11 +16,21 @@ import java.util.List;
  * <p>Between {@link #begin} and {@link #end}, an index gives the total, the hits and the
  * aggregations' results, and may interleave the three. Hits go in {@link Hit#order}. Results go in
  * the plan's order, and may be left out altogether if the query matched nothing.
+ *
+ * <p>Whatever adds to an answer throws a 400 once that would take over half of the {@link
+ * AnswerRoom}, and a 429 if other answers have left too little.
  */
-public final class AnswerWriter {
+public final class AnswerWriter implements AutoCloseable {
   private static final Plan NO_PLAN = Plan.of(Node.NONE, 0);
 
+  /** A frame has this much without taking room, and takes more in such steps. */
+  private static final int STEP_BYTES = 512 << 10;
+
+  /** A facet's key also goes with the replies to other frames that share the glossary. */
+  private static final int KEY_WEIGHT = 4;
+
   private final Glossary glossary;
+  private final AnswerRoom room;
   private final ByteWriter answers = new ByteWriter(4096);
   private final ByteWriter hits = new ByteWriter(512);
   private final ByteWriter results = new ByteWriter(512);
@@ -33,13 +43,27 @@ public final class AnswerWriter {
   private int hitCount;
   private int sortValues;
 
+  /** What the keys weigh, of this answer and of the earlier ones, failed or not. */
+  private long keyBytes;
+
+  private long earlierKeyBytes;
+  private long takenBytes;
+
+  /** One with a room of its own, which need not be closed. */
   public AnswerWriter(Glossary glossary) {
+    this(glossary, AnswerRoom.ofHeap());
+  }
+
+  public AnswerWriter(Glossary glossary, AnswerRoom room) {
     this.glossary = glossary;
+    this.room = room;
   }
 
   /** Starts an answer, and drops whatever was written since the last one ended. */
   public void begin(Plan next) {
     plan = next;
+    earlierKeyBytes += keyBytes;
+    keyBytes = 0;
     total = 0;
     hitCount = 0;
     sortValues = 0;
@@ -86,6 +110,26 @@ public final class AnswerWriter {
     piece.clear();
     sortValues = 0;
     hitCount++;
+    makeRoom(0);
+  }
+
+  /** Makes sure of room for facet keys of that many bytes, which are to come. */
+  public void expectKeys(long bytes) {
+    makeRoom(KEY_WEIGHT * bytes);
+  }
+
+  private void makeRoom(long moreBytes) {
+    long own = moreBytes + keyBytes + hits.size() + results.size();
+    long lacking = own + earlierKeyBytes + answers.size() - STEP_BYTES - takenBytes;
+    if (own > room.mostBytes() / 2) {
+      throw AnswerRoom.tooLarge("a search's answer on one server", room.mostBytes() / 2);
+    } else if (lacking > 0) {
+      long step = Math.max(lacking, STEP_BYTES);
+      if (!room.tryTake(step)) {
+        throw room.full();
+      }
+      takenBytes += step;
+    }
   }
 
   /**
@@ -101,6 +145,8 @@ public final class AnswerWriter {
 
   /** Adds a bucket, which is not empty. */
   public void term(FacetValue value, long count) {
+    expectKeys(value.utf8().length);
+    keyBytes += KEY_WEIGHT * (long) value.utf8().length;
     results.writeUnsigned(glossary.numberOf(value));
     results.writeUnsigned(count);
   }
@@ -113,6 +159,7 @@ public final class AnswerWriter {
   }
 
   public void bucket(long count) {
+    makeRoom(0);
     results.writeUnsigned(count);
   }
 
@@ -144,7 +191,10 @@ public final class AnswerWriter {
 
   public void write(AggPartial result) {
     switch (result) {
-      case AggPartial.Summary summary -> Packing.writeSummary(results, summary);
+      case AggPartial.Summary summary -> {
+        Packing.writeSummary(results, summary);
+        makeRoom(0);
+      }
       case AggPartial.Terms all -> {
         terms(all.counts().length, all.otherCount(), all.errorBound(), !all.subs().isEmpty());
         for (int i = 0; i < all.counts().length; i++) {
@@ -174,10 +224,12 @@ public final class AnswerWriter {
     piece.clear();
     piece.writeByte(more ? Packing.MORE : Packing.ALL);
     piece.writeUnsigned(total);
-    piece.writeBytes(hits);
-    piece.writeRaw(results);
-    piece.writeByte(Packing.END);
-    answers.writeBytes(piece);
+    piece.writeUnsigned(hits.size());
+    answers.writeUnsigned(1L + piece.size() + hits.size() + results.size());
+    answers.writeRaw(piece);
+    answers.writeRaw(hits);
+    answers.writeRaw(results);
+    answers.writeByte(Packing.END);
   }
 
   /** Takes the place of {@link #end}, for a plan that could not be run. */
@@ -193,6 +245,13 @@ public final class AnswerWriter {
   /** The answers that have ended. */
   public PackedAnswers finish() {
     return new PackedAnswers(answers.toByteArray(), glossary);
+  }
+
+  /** Gives its room back. */
+  @Override
+  public void close() {
+    room.giveBack(takenBytes);
+    takenBytes = 0;
   }
 
   private static int tag(byte kind, boolean nested) {

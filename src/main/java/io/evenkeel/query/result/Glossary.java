@@ -27,6 +27,11 @@ public final class Glossary {
   /** The values from number {@code from} on, each as its length and its UTF-8 bytes. */
   public record Supplement(long id, int from, byte[] values) {
     public static final Supplement NONE = new Supplement(0, 0, new byte[0]);
+
+    /** How much larger it is than a whole glossary, as it can be after a large answer. */
+    public int excessBytes() {
+      return Math.max(0, values.length - FULL_BYTES - 2 * FULL_VALUES);
+    }
   }
 
   private final long id = ThreadLocalRandom.current().nextLong() | 1;
@@ -38,6 +43,11 @@ public final class Glossary {
   /** This one, or an empty one if this is full. Call it between frames. */
   public synchronized Glossary orFresh() {
     return numbers.size() < FULL_VALUES && bytes < FULL_BYTES ? this : new Glossary();
+  }
+
+  /** How far one large answer has taken it past being full. */
+  public synchronized long excessBytes() {
+    return Math.max(0, bytes - FULL_BYTES);
   }
 
   /** What an asker lacks. Call it after writing the answers. */

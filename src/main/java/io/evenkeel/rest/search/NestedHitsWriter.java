@@ -102,7 +102,7 @@ final class NestedHitsWriter {
         StrictJson.MAPPER.writeValueAsBytes(
             StrictJson.newObject().set(path, found.object().source()));
     if (list.source().enabled()) {
-      JsonNode shown = StrictJson.MAPPER.readTree(list.source().apply(placed)).path(path);
+      JsonNode shown = StrictJson.object(list.source().apply(placed), "parse_exception").path(path);
       RawJson.writeField(
           json,
           "_source",

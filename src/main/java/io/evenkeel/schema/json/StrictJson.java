@@ -1,6 +1,7 @@
 package io.evenkeel.schema.json;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -12,6 +13,7 @@ import io.evenkeel.runtime.ApiException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Parses UTF-8 JSON, refusing repeated keys, trailing text and deep nesting. */
 public final class StrictJson {
@@ -36,13 +38,32 @@ public final class StrictJson {
           .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .build();
 
+  /**
+   * A factory keeps thousands of the keys that its parsers have met, however long, and each parser
+   * that meets a new one copies them all. So a factory is replaced once it has read this much.
+   */
+  private static final int BYTES_PER_FACTORY = 1 << 20;
+
+  private static final AtomicLong BYTES_READ = new AtomicLong();
+  private static volatile JsonFactory factory = MAPPER.getFactory().copy();
+
   private StrictJson() {}
+
+  private static JsonParser parser(byte[] json) throws IOException {
+    JsonFactory own = factory;
+    if (BYTES_READ.addAndGet(json.length) > BYTES_PER_FACTORY) {
+      BYTES_READ.set(0);
+      factory = own.copy();
+    }
+    return own.createParser(json);
+  }
 
   /** Parses one object. Anything else is a 400 of type {@code errorType}. */
   public static ObjectNode object(byte[] json, String errorType) {
     String problem;
-    try {
-      if (MAPPER.readTree(json) instanceof ObjectNode object) {
+    try (JsonParser parser = parser(json)) {
+      JsonNode parsed = MAPPER.readTree(parser);
+      if (parsed instanceof ObjectNode object) {
         return object;
       }
       problem = "expected a JSON object";
