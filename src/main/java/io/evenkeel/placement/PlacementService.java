@@ -2,10 +2,10 @@ package io.evenkeel.placement;
 
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.CoordinatorClient;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.OwnGroups;
+import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.placement.census.Answers;
 import io.evenkeel.placement.census.CensusTaker;
@@ -16,6 +16,7 @@ import io.evenkeel.placement.counts.ShareCounter;
 import io.evenkeel.placement.moves.MoveDriver;
 import io.evenkeel.placement.rule.Loads;
 import io.evenkeel.placement.rule.Watch;
+import io.evenkeel.placement.steering.Aim;
 import io.evenkeel.replication.Mover;
 import io.evenkeel.replication.Placer;
 import io.evenkeel.runtime.Calls;
@@ -44,7 +45,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   public record Host(
       int server,
       MapSource maps,
-      CoordinatorClient coordinators,
+      RemoteCoordinators coordinators,
       Network network,
       Calls calls,
       Tree tree,
@@ -99,7 +100,8 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
             host.maps(),
             new MoveDriver.Tools(planning, host.records(), loads, tickets, waits::stuck, steers));
     census =
-        new CensusTaker(counting, host.tree(), host.maps(), host.coordinators(), host.network());
+        new CensusTaker(
+            counting, host.tree(), host.maps(), host.coordinators(), host.network(), steers);
     desk = new Desk(counting, counter.ledger(), () -> counter.exact().isDone(), census::hurry);
 
     intents = new Intents(planning, tickets, loads, waits);
@@ -188,6 +190,10 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     planning.execute(
         () -> {
           watcher.takeAll();
+          if (loads.means().aims().values().stream().anyMatch(Aim::forcesMoves)) {
+            watcher.hurry();
+            moves.hurry();
+          }
           reconsider();
         });
   }

@@ -38,6 +38,9 @@ final class Watcher {
   /** If filling servers lack more of all listings, the others are over many of their caps. */
   private static final double MOST_LACKING = 0.03;
 
+  /** Moves make up for so many listings within a second or two, whatever their part of all. */
+  private static final int SOON_MOVED = 2_000;
+
   private final Loop loop;
   private final Runnable onPromised;
   private final Set<Integer> seenFull = new HashSet<>();
@@ -142,7 +145,9 @@ final class Watcher {
     }
   }
 
-  /** A filling server that has no report is taken to be full only if it has been so before. */
+  /**
+   * A filling server that has no report is taken to be full if it has been so, or has its groups.
+   */
   private boolean isNearlyFull(Watch now) {
     if (now.filling().isEmpty()) {
       return true;
@@ -153,7 +158,7 @@ final class Watcher {
       Report report = update == null ? null : update.report();
       if (report != null) {
         totals.put(server, report.counts()[SteeredWords.TOTAL]);
-      } else if (!seenFull.contains(server)) {
+      } else if (!seenFull.contains(server) && !now.laidOut()) {
         return false;
       }
     }
@@ -163,6 +168,6 @@ final class Watcher {
             .map(totals::get)
             .mapToDouble(total -> total == null ? 0 : Math.max(0, mean - total))
             .sum();
-    return lacking <= MOST_LACKING * mean * totals.size();
+    return lacking <= Math.max(MOST_LACKING * mean * totals.size(), now.laidOut() ? SOON_MOVED : 0);
   }
 }

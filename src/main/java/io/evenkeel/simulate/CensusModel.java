@@ -100,7 +100,7 @@ final class CensusModel {
     round++;
     Stake[] stakes = new Stake[ledgers.size()];
     Arrays.parallelSetAll(
-        stakes, id -> ledgers.get(id).stake(round, words, group -> passed[group]));
+        stakes, id -> ledgers.get(id).stake(round, id, words, group -> passed[group]));
     Stake all = Arrays.stream(up).mapToObj(id -> stakes[id]).reduce(Stake.NONE, Stake::merge);
     Deal deal = new Dealer(all, words, means, round).deal();
     ledgers.parallelStream().forEach(ledger -> ledger.take(deal, words));

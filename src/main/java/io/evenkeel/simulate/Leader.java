@@ -20,7 +20,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
@@ -285,11 +284,11 @@ final class Leader {
       GroupRun group,
       Map<Integer, Claim> claims,
       long generation,
-      BiFunction<Ledger, Claim, OptionalLong> how) {
+      BiFunction<Ledger, Claim, List<Long>> how) {
     var granted = new HashMap<Integer, Claim>();
     for (var each : claims.entrySet()) {
       if (loads.binds(each.getKey())) {
-        if (how.apply(ledgers.get(each.getKey()), each.getValue()).isPresent()) {
+        if (!how.apply(ledgers.get(each.getKey()), each.getValue()).isEmpty()) {
           granted.forEach((server, claim) -> ledgers.get(server).cancel(claim));
           return false;
         }

@@ -50,6 +50,17 @@ class WatcherTest {
   }
 
   @Test
+  void allIsClaimedAtOnceIfAServerHasItsGroupsAndLacksOnlyAFewListings() {
+    watcher.mapChanged(MAP, new Watch(SERVERS, SERVERS, SERVERS, 3, List.of(2), true, true));
+
+    report(1_000, 1_000, 500);
+    assertThat(loads.binds(0)).isTrue();
+
+    report(100_000, 100_000, 50_000);
+    assertThat(loads.binds(0)).isFalse();
+  }
+
+  @Test
   void writesWaitForABriefRecountButNotForALongOne() {
     watch(true);
     watcher.receive(new Update(2, null, false));
@@ -63,7 +74,8 @@ class WatcherTest {
   }
 
   private void watch(boolean inSync, Integer... filling) {
-    watcher.mapChanged(MAP, new Watch(SERVERS, SERVERS, SERVERS, 3, List.of(filling), inSync));
+    watcher.mapChanged(
+        MAP, new Watch(SERVERS, SERVERS, SERVERS, 3, List.of(filling), inSync, false));
   }
 
   private void report(int... totals) {

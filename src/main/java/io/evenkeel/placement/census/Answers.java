@@ -149,7 +149,7 @@ public final class Answers {
     desk.take(steer.deal(), words);
     loads.steer(
         Means.of(words, steer.means(), CensusTaker.pinnedIn(maps.current()))
-            .withUnlevelable(steer.unlevelable().keySet()));
+            .withAims(steer.aims()));
     listener.steered(words.id() != before.id());
     steeredAtNanos = loop.nowNanos();
     history.add(steer.worstRatio(), steer.moved(), steeredAtNanos);
@@ -180,7 +180,7 @@ public final class Answers {
         throw new IllegalStateException("the census's map is out of date");
       }
       loads.censusTaken();
-      stake = desk.stake(count.round(), words, asOf);
+      stake = desk.stake(count.round(), self, words, asOf);
     }
     boolean up = self < map.servers().size() && map.server(self).state() == ServerInfo.State.UP;
     int[] counts = desk.countsAsOf(words, asOf == null ? map : asOf);

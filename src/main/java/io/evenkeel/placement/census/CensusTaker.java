@@ -4,9 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
-import io.evenkeel.map.CoordinatorClient;
+import io.evenkeel.map.CoordinatorCalls.Standing;
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Publications;
+import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.placement.census.Questions.Count;
 import io.evenkeel.placement.census.Questions.Counted;
@@ -17,6 +19,7 @@ import io.evenkeel.placement.census.Questions.Poll;
 import io.evenkeel.placement.census.Questions.Polled;
 import io.evenkeel.placement.census.Questions.Revision;
 import io.evenkeel.placement.census.Questions.Steer;
+import io.evenkeel.placement.census.StuckWords.Census;
 import io.evenkeel.placement.limits.Dealer;
 import io.evenkeel.placement.steering.Floors;
 import io.evenkeel.placement.steering.Means;
@@ -29,7 +32,6 @@ import io.evenkeel.schema.Schema;
 import io.evenkeel.tree.Question;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -59,10 +61,14 @@ public final class CensusTaker {
 
   private static final long COUNT_EVERY_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** The words of a new definition, or of a server that was missing, can come with a later poll. */
+  private static final int COUNTS_AFTER_A_CHANGE = 2;
+
   private final Loop loop;
   private final Tree tree;
   private final MapSource maps;
-  private final CoordinatorClient coordinators;
+  private final RemoteCoordinators coordinators;
+  private final boolean steers;
   private final Network network;
   private final Fills fills = new Fills();
   private final StuckWords stuck;
@@ -78,18 +84,33 @@ public final class CensusTaker {
   private long countedAtNanos;
   private long polledAtNanos;
   private long round;
+  private long inquiredAtNanos;
+  private long coordinatedAtNanos;
+  private List<IndexInfo> indexes = List.of();
+
+  /** How many whole counts are still due whatever has changed. */
+  private int countsDue;
 
   /** The newest map before which no search names one. */
   private ClusterMap searched = ClusterMap.EMPTY;
 
+  /** Unless it {@code steers}, as under hash placement, it only counts. */
   public CensusTaker(
-      Loop loop, Tree tree, MapSource maps, CoordinatorClient coordinators, Network network) {
+      Loop loop,
+      Tree tree,
+      MapSource maps,
+      RemoteCoordinators coordinators,
+      Network network,
+      boolean steers) {
+    this.steers = steers;
     this.loop = loop;
     this.tree = tree;
     this.maps = maps;
     this.coordinators = coordinators;
     this.network = network;
-    stuck = new StuckWords(tree, loop, TIMEOUT);
+    stuck = new StuckWords(tree, loop, TIMEOUT, this::isCoordinated);
+    inquiredAtNanos = loop.nowNanos() - PERIOD.toNanos();
+    coordinatedAtNanos = inquiredAtNanos - TIMEOUT.toNanos();
     askedAtNanos = new AtomicLong(loop.nowNanos() - PERIOD.toNanos());
   }
 
@@ -183,12 +204,17 @@ public final class CensusTaker {
     Set<Long> pinned = pinnedIn(map);
     boolean urgent = current.hear(polled.news(), pinned, loop.nowNanos()) || writesWait;
     changes += polled.news().changes();
+    if (!indexes.equals(map.indexes())) {
+      indexes = map.indexes();
+      countsDue = COUNTS_AFTER_A_CHANGE;
+    }
     if (!urgent
+        && countsDue == 0
         && changes * CHANGED_ONE_IN <= listings
         && loop.nowNanos() - countedAtNanos < COUNT_EVERY_NANOS
         && !polled.otherList()
         && polled.stuck().isEmpty()
-        && stuck.unlevelable().isEmpty()
+        && stuck.isEmpty()
         && map.servers().stream().noneMatch(ServerInfo::fillsNow)) {
       return completedFuture(null);
     }
@@ -202,42 +228,69 @@ public final class CensusTaker {
     SteeredWords shared = polled.otherList() ? SteeredWords.NONE : current.words();
     SteeredWords counted = current.withNewcomers(polled.news(), pinnedIn(map));
     long version = (searched.laidOut() ? searched : map).version();
-    return ask(
-        new Count(Revision.between(shared, counted), version, ++round),
-        answer ->
-            answer.tally().servers() == 0
-                ? completedFuture(null)
-                : steer(current, shared, counted, answer, polled.stuck()));
+    return tree.gather(new Count(Revision.between(shared, counted), version, ++round), TIMEOUT)
+        .thenComposeAsync(
+            gathered -> {
+              Counted answer = gathered.answer();
+              if (answer == null || answer.tally().servers() == 0) {
+                return completedFuture(null);
+              }
+              ClusterMap now = maps.current();
+              Means means = current.update(counted, answer.tally(), pinnedIn(now));
+              var census = new Census(counted, answer.tally(), means, gathered.missing(), now);
+              countsDue = census.isWhole() ? Math.max(0, countsDue - 1) : COUNTS_AFTER_A_CHANGE;
+              stuck.hold(polled.stuck());
+              CompletableFuture<Void> reviewed =
+                  steers ? stuck.review(census) : completedFuture(null);
+              return reviewed.thenCompose(
+                  _ -> steer(shared, census, answer, !polled.stuck().isEmpty()));
+            },
+            loop);
   }
 
   private CompletableFuture<Void> steer(
-      WordList current,
-      SteeredWords shared,
-      SteeredWords counted,
-      Counted answer,
-      List<Long> stuckWords) {
-    ClusterMap map = maps.current();
-    Set<Long> pinned = pinnedIn(map);
+      SteeredWords shared, Census census, Counted answer, boolean writesAreStuck) {
+    SteeredWords counted = census.counted();
+    Means means = census.means().withAims(stuck.aims());
     Tally tally = answer.tally();
     listings = tally.sums()[SteeredWords.TOTAL];
-    float worst = (float) tally.worstRatio(answer.tracked(counted.hashes(), pinned));
-    Means means = current.update(counted, tally, pinned);
-    endFillings(answer, Math.max(worst, worstAgainstFloor(counted, tally, means.floors())));
-
-    var dealer = new Dealer(answer.stake(), counted, means.withUnlevelable(stuck.excused()), round);
+    float worst = (float) tally.worstRatio(answer.tracked(counted.hashes(), means.pinned()));
+    if (census.isWhole()) {
+      endFillings(answer, Math.max(worst, worstAgainstFloor(counted, tally, means.floors())));
+    }
+    var dealer = new Dealer(answer.stake(), counted, means, round);
+    if (writesAreStuck) {
+      stuck.hold(dealer.floorHolders());
+    }
     var steer =
         new Steer(
             Revision.between(shared, means.words()),
             means.bySlot(),
             dealer.deal(),
+            means.aims(),
             stuck.unlevelable(),
             worst,
             answer.moved());
-    var suspects = new ArrayList<>(stuckWords);
-    if (!suspects.isEmpty()) {
-      suspects.addAll(dealer.floorHolders());
+    return ask(steer, _ -> completedFuture(null));
+  }
+
+  /** Whether most coordinators have just been seen working. Asking has them looked at again. */
+  private boolean isCoordinated() {
+    long now = loop.nowNanos();
+    if (now - inquiredAtNanos >= PERIOD.toNanos()) {
+      inquiredAtNanos = now;
+      var _ =
+          coordinators
+              .standings()
+              .thenAcceptAsync(
+                  all -> {
+                    if (2 * all.stream().filter(Standing::working).count() > all.size()) {
+                      coordinatedAtNanos = loop.nowNanos();
+                    }
+                  },
+                  loop);
     }
-    return ask(steer, _ -> stuck.review(suspects, counted, tally, means.floors(), map));
+    return now - coordinatedAtNanos < TIMEOUT.toNanos();
   }
 
   /** Asks all servers and, if any answers, goes on with the answer on the loop. */

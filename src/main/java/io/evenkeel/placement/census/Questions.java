@@ -2,6 +2,7 @@ package io.evenkeel.placement.census;
 
 import io.evenkeel.placement.limits.Deal;
 import io.evenkeel.placement.limits.Stake;
+import io.evenkeel.placement.steering.Aim;
 import io.evenkeel.placement.steering.News;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.placement.steering.Tally;
@@ -113,6 +114,7 @@ public final class Questions {
       Revision words,
       float[] means,
       Deal deal,
+      Map<Long, Aim> aims,
       Map<Long, String> unlevelable,
       float worstRatio,
       long moved)

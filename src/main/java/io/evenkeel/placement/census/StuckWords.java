@@ -3,132 +3,216 @@ package io.evenkeel.placement.census;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.ServerInfo;
 import io.evenkeel.placement.census.Questions.CountGroups;
 import io.evenkeel.placement.census.Questions.CountsBy;
 import io.evenkeel.placement.census.Questions.Name;
 import io.evenkeel.placement.census.Questions.Names;
 import io.evenkeel.placement.limits.Deal;
 import io.evenkeel.placement.limits.Dealer;
-import io.evenkeel.placement.steering.Floors;
+import io.evenkeel.placement.steering.Aim;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.Spread;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.placement.steering.Tally;
+import io.evenkeel.runtime.Loop;
 import io.evenkeel.tree.Gathered;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.stream.Stream;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the words that no move can level, among those that have held up writes for long. Such a
- * word holds up no write for as long as that is so, and health names it until it is level again.
+ * The one list of the words that hold up writes or are over their limits. Each is levelled or named
+ * within a bounded time: see {@link StuckWord}.
  */
 final class StuckWords {
   private static final Logger LOG = LoggerFactory.getLogger(StuckWords.class);
-  private static final int MOST_WORDS = 500;
+
+  /** More words than this are judged in turns. */
+  private static final int JUDGED_AT_ONCE = 500;
+
+  /** In a longer gap between two censuses, the root or a server stood still. */
+  private static final long LONGEST_STEP_NANOS = Duration.ofMillis(1_500).toNanos();
 
   /**
-   * The room that servers need under the limit: one listing for the write that is waiting, and one
-   * because no listing moves between servers that differ by only one.
+   * What one census found.
+   *
+   * @param tally by slot of {@code counted}
+   * @param missing the servers that did not answer
    */
-  private static final int WORKING_ROOM = 2;
+  record Census(
+      SteeredWords counted, Tally tally, Means means, List<Integer> missing, ClusterMap map) {
+    /** The highest cap that keeps the promise, for the word in that slot. */
+    int limit(int slot) {
+      long word = counted.hashes()[slot];
+      double floor = means.pinned().contains(word) ? 0 : means.floors().trackedFrom(word);
+      return Deal.capAt(
+          Math.max(tally.mean(slot), Math.max(Means.FLOOR, Dealer.FLOOR_PART * floor)));
+    }
+
+    /** Whether every server that the map has as running was counted. */
+    boolean isWhole() {
+      return missing.stream().noneMatch(id -> id < map.servers().size() && map.server(id).live());
+    }
+
+    /** Whether every listing can reach every member of its group, and none is about to leave. */
+    boolean isSettled() {
+      return isWhole()
+          && map.groups().stream()
+              .allMatch(group -> map.allMembersServe(group) && group.leavingOwners().isEmpty());
+    }
+  }
 
   private final Tree tree;
-  private final Executor loop;
+  private final Loop loop;
   private final Duration timeout;
-  private Map<Long, String> unlevelable = Map.of();
-  private Set<Long> excused = Set.of();
+  private final BooleanSupplier coordinated;
 
-  StuckWords(Tree tree, Executor loop, Duration timeout) {
+  // The one that was judged longest ago is first.
+  private final LinkedHashMap<Long, StuckWord> words = new LinkedHashMap<>();
+  private final Map<Long, String> names = new HashMap<>();
+  private long reviewedAtNanos;
+
+  /** While {@code coordinated} is false nothing can move, which is no fault of any word. */
+  StuckWords(Tree tree, Loop loop, Duration timeout, BooleanSupplier coordinated) {
     this.tree = tree;
     this.loop = loop;
     this.timeout = timeout;
+    this.coordinated = coordinated;
   }
 
-  /** The words that no move could level at the last review. */
-  Set<Long> excused() {
-    return excused;
+  boolean isEmpty() {
+    return words.isEmpty();
   }
 
-  /** The text of those, and of earlier ones that are not level yet, by their hashes. */
+  Map<Long, Aim> aims() {
+    var aims = new HashMap<Long, Aim>();
+    words.forEach((word, stuck) -> aims.put(word, stuck.aim()));
+    return aims;
+  }
+
+  /** The text of the words that are excused, or were and are not level yet, by their hashes. */
   Map<Long, String> unlevelable() {
-    return unlevelable;
+    return Map.copyOf(names);
   }
 
-  /** Judges the stuck words, and again those found before. The tally is by slot of the list. */
-  CompletableFuture<Void> review(
-      List<Long> stuck, SteeredWords list, Tally tally, Floors floors, ClusterMap map) {
-    long[] words =
-        Stream.concat(unlevelable.keySet().stream(), stuck.stream())
-            .mapToLong(Long::longValue)
-            .filter(word -> list.slotOf(word) >= 0)
-            .distinct()
-            .limit(MOST_WORDS)
-            .toArray();
-    if (words.length == 0) {
-      unlevelable = Map.of();
-      excused = Set.of();
-      return completedFuture(null);
-    }
-    return tree.gather(new CountGroups(words), timeout)
-        .thenAcceptBothAsync(
-            tree.gather(new Name(words), timeout),
-            (counts, named) -> {
-              var found = new HashMap<Long, String>();
-              var hopeless = new HashSet<Long>();
-              Set<Long> pinned = CensusTaker.pinnedIn(map);
-              Names names = named.answer() == null ? Names.NONE : named.answer();
-              for (int i = 0; i < words.length; i++) {
-                int slot = list.slotOf(words[i]);
-                List<Spread.Holding> holdings = holdings(counts, i, map);
-                // What a draining server still has will be in the mean once it has moved.
-                double mean =
-                    holdings.stream().mapToDouble(Spread.Holding::listings).sum() / tally.servers();
-                double floor =
-                    pinned.contains(words[i]) ? Means.FLOOR : floors.trackedFrom(words[i]);
-                int limit =
-                    Deal.capAt(Math.max(mean, Math.max(Means.FLOOR, Dealer.FLOOR_PART * floor)));
+  /** Notes that writes have been waiting long for these words. */
+  void hold(Collection<Long> holders) {
+    holders.forEach(word -> listed(word).holds(loop.nowNanos()));
+  }
 
-                if (!Spread.fits(holdings, limit - WORKING_ROOM)) {
-                  hopeless.add(words[i]);
-                  found.put(words[i], names.of(words[i]));
-                  logIfNew(words[i], names, holdings, mean);
-                } else if (unlevelable.containsKey(words[i]) && tally.max()[slot] > limit) {
-                  found.put(words[i], names.of(words[i]));
-                }
-              }
-              excused = hopeless;
-              unlevelable = found;
+  private StuckWord listed(long word) {
+    return words.computeIfAbsent(word, _ -> new StuckWord(loop.nowNanos()));
+  }
+
+  /** Brings the list up to date. It never fails. */
+  CompletableFuture<Void> review(Census census) {
+    List<Long> over = overTheirLimits(census);
+    boolean settled = !(over.isEmpty() && words.isEmpty()) && census.isSettled();
+    if (settled) {
+      over.forEach(this::listed);
+    }
+    words.keySet().removeIf(word -> census.means().words().slotOf(word) < 0);
+    see(census, settled);
+    words.values().removeIf(StuckWord::isOver);
+    long[] judged =
+        words.entrySet().stream()
+            .filter(each -> each.getValue().needsJudging() && (settled || each.getValue().isHeld()))
+            .limit(JUDGED_AT_ONCE)
+            .mapToLong(Map.Entry::getKey)
+            .toArray();
+    if (judged.length == 0) {
+      return name(census);
+    }
+    return tree.gather(new CountGroups(judged), timeout)
+        .thenComposeAsync(
+            counts -> {
+              judge(judged, counts, census);
+              return name(census);
             },
             loop);
   }
 
-  private void logIfNew(long word, Names names, List<Spread.Holding> holdings, double mean) {
-    if (!unlevelable.containsKey(word)) {
-      LOG.warn(
-          "No write waits for the word {}. Its mean is {}, and no moves could leave every server with under {}",
-          names.of(word),
-          Math.round(mean),
-          Spread.best(holdings));
+  private static List<Long> overTheirLimits(Census census) {
+    var over = new ArrayList<Long>();
+    for (int slot = 1; slot < census.counted().size(); slot++) {
+      if (census.tally().max()[slot] > census.limit(slot)) {
+        over.add(census.counted().hashes()[slot]);
+      }
+    }
+    return over;
+  }
+
+  /** A word that holds no write has time while servers fill, since that goes at a measured pace. */
+  private void see(Census census, boolean settled) {
+    long now = loop.nowNanos();
+    long step = Math.min(now - reviewedAtNanos, LONGEST_STEP_NANOS);
+    reviewedAtNanos = now;
+    if (words.isEmpty()) {
+      return;
+    }
+    boolean moving = census.isWhole() && coordinated.getAsBoolean();
+    boolean due = settled && census.map().servers().stream().noneMatch(ServerInfo::fillsNow);
+    Tally tally = census.tally();
+    words.forEach(
+        (word, stuck) -> {
+          int slot = census.counted().slotOf(word);
+          long movingNanos = moving && (due || stuck.isHeld()) ? step : 0;
+          stuck.see(tally.max()[slot], tally.sums()[slot], census.limit(slot), movingNanos, now);
+        });
+  }
+
+  private void judge(long[] judged, Gathered<CountsBy> counts, Census census) {
+    CountsBy byGroup = counts.answer();
+    if (byGroup == null || !Set.copyOf(counts.missing()).equals(Set.copyOf(census.missing()))) {
+      return;
+    }
+    for (int i = 0; i < judged.length; i++) {
+      StuckWord stuck = listed(judged[i]);
+      stuck.judge(holdings(byGroup, i, census.map()));
+      words.putLast(judged[i], stuck);
     }
   }
 
-  private static List<Spread.Holding> holdings(Gathered<CountsBy> counts, int at, ClusterMap map) {
-    CountsBy byGroup = counts.answer();
-    return byGroup == null
-        ? List.of()
-        : byGroup.byId().entrySet().stream()
-            .map(
-                each -> new Spread.Holding(each.getValue()[at], map.group(each.getKey()).members()))
-            .toList();
+  private CompletableFuture<Void> name(Census census) {
+    names.keySet().removeIf(word -> !words.containsKey(word) || !listed(word).isNamed());
+    long[] nameless =
+        words.entrySet().stream()
+            .filter(each -> each.getValue().isNamed() && !names.containsKey(each.getKey()))
+            .mapToLong(Map.Entry::getKey)
+            .toArray();
+    if (nameless.length == 0) {
+      return completedFuture(null);
+    }
+    return tree.gather(new Name(nameless), timeout)
+        .thenAcceptAsync(
+            named -> {
+              Names found = named.answer() == null ? Names.NONE : named.answer();
+              Arrays.stream(nameless).forEach(word -> names.put(word, found.of(word)));
+              LOG.warn(
+                  "Moves cannot keep {} more words within their limits. One is {}: its mean is {}, and its busiest server cannot have under {}",
+                  nameless.length,
+                  found.of(nameless[0]),
+                  Math.round(census.tally().mean(census.counted().slotOf(nameless[0]))),
+                  listed(nameless[0]).bound());
+            },
+            loop);
+  }
+
+  private static List<Spread.Holding> holdings(CountsBy byGroup, int at, ClusterMap map) {
+    return byGroup.byId().entrySet().stream()
+        .map(each -> new Spread.Holding(each.getValue()[at], map.group(each.getKey()).members()))
+        .toList();
   }
 }

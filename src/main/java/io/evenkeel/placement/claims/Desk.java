@@ -24,7 +24,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntToLongFunction;
@@ -83,13 +82,13 @@ public final class Desk {
   }
 
   /** Answers a census that names that map. */
-  public Stake stake(long round, SteeredWords words, ClusterMap map) {
+  public Stake stake(long round, int server, SteeredWords words, ClusterMap map) {
     while (!granted.isEmpty()
         && loop.nowNanos() - granted.firstEntry().getValue().atNanos > FORGOTTEN_NANOS) {
       cancel(granted.firstEntry().getKey());
     }
     passed = generationsIn(map);
-    return ledger.stake(round, words, passed);
+    return ledger.stake(round, server, words, passed);
   }
 
   public void take(Deal deal, SteeredWords words) {
@@ -160,10 +159,10 @@ public final class Desk {
     if (granted.containsKey(item.ticket())) {
       return true;
     }
-    OptionalLong word =
+    List<Long> words =
         item.subject().move() ? ledger.claimForMove(item.claim()) : ledger.claim(item.claim());
-    if (word.isPresent()) {
-      obstacles.add(new Obstacle(item.ticket(), word.getAsLong()));
+    if (!words.isEmpty()) {
+      obstacles.add(new Obstacle(item.ticket(), words));
       return false;
     }
     granted.put(item.ticket(), new Granted(item, loop.nowNanos()));

@@ -27,8 +27,8 @@ public final class Protocol {
     }
   }
 
-  /** A word for which a claim had to wait. */
-  public record Obstacle(long ticket, long word) {}
+  /** The words for which a claim had to wait. */
+  public record Obstacle(long ticket, List<Long> words) {}
 
   /** The tickets that were granted, and what was in the way at first. */
   public record Answer(List<Long> granted, List<Obstacle> obstacles) {}

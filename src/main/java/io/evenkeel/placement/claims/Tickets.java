@@ -52,7 +52,7 @@ public final class Tickets {
       for (Answer answer : answers) {
         answer.granted().forEach(ticket -> grants.merge(ticket, 1, Integer::sum));
         for (Protocol.Obstacle each : answer.obstacles()) {
-          obstacles.computeIfAbsent(each.ticket(), _ -> new HashSet<>()).add(each.word());
+          obstacles.computeIfAbsent(each.ticket(), _ -> new HashSet<>()).addAll(each.words());
         }
       }
     }

@@ -11,6 +11,8 @@ import java.util.List;
  * @param credit how many more listings all servers together may lose, or {@link #FREE}
  * @param closed the untracked words that are over their caps, as they can be after a failure. No
  *     write may add one, since that could make it tracked before moves have levelled it
+ * @param tight the words that have an aim. A server keeps none of their room in its next stake
+ * @param starved the servers that lacked credit, in the order in which they share a small one
  * @param losers how many claims wanted to take words away, on all those servers
  */
 public record Deal(
@@ -19,6 +21,8 @@ public record Deal(
     int[] unlistedCaps,
     int[] credit,
     List<Long> closed,
+    List<Long> tight,
+    List<Integer> starved,
     int servers,
     long losers) {
   /**
@@ -40,12 +44,18 @@ public record Deal(
 
   /**
    * One server's part of a word's credit. Each gets one listing if all can, and the rest goes where
-   * the deletes are.
+   * the deletes are. Less than that goes to the servers that asked, in one order for all words,
+   * since a delete needs credit for all of its words on one server.
+   *
+   * @param place the server's in {@link #starved}, or -1
    */
-  int creditFor(int slot, long ownLosers) {
+  int creditFor(int slot, long ownLosers, int place) {
     int all = credit[slot];
-    if (all == FREE || all < servers) {
-      return all == FREE ? FREE : 0;
+    if (all == FREE) {
+      return FREE;
+    }
+    if (all < servers) {
+      return place < 0 ? 0 : (all + starved.size() - 1 - place) / starved.size();
     }
     long weight = ownLosers + USUAL_LOSERS;
     return 1 + (int) ((all - servers) * weight / (losers + (long) USUAL_LOSERS * servers));

@@ -1,5 +1,6 @@
 package io.evenkeel.placement.limits;
 
+import io.evenkeel.placement.steering.Aim;
 import io.evenkeel.placement.steering.Floors;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
@@ -7,8 +8,11 @@ import io.evenkeel.schema.WordKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 
 /**
@@ -63,16 +67,30 @@ public final class Dealer {
     int[] credit = new int[words.length];
     var closed = new ArrayList<Long>();
     for (int slot = 0; slot < words.length; slot++) {
-      boolean excused = slot == SteeredWords.TOTAL || means.unlevelable().contains(words[slot]);
+      if (slot == SteeredWords.TOTAL || isExcused(slot)) {
+        Aim aim = means.aimAt(slot);
+        caps[slot] = aim == null ? Deal.FREE : aim.cap();
+        credit[slot] = Deal.FREE;
+        continue;
+      }
       double wordFloor = means.pinned().contains(words[slot]) ? Means.FLOOR : floors[spaceAt(slot)];
-      caps[slot] = excused ? Deal.FREE : cap(slot, wordFloor);
-      credit[slot] = excused ? Deal.FREE : credit(slot, caps[slot], wordFloor);
+      caps[slot] = cap(slot, wordFloor);
+      credit[slot] = credit(slot, caps[slot], wordFloor);
       if (stake.most()[slot] > caps[slot] && leastMean(slot) < rarest[spaceAt(slot)]) {
         closed.add(words[slot]);
       }
     }
     int[] unlistedCaps = Arrays.stream(floors).mapToInt(Deal::capAt).toArray();
-    return new Deal(round, caps, unlistedCaps, credit, closed, stake.servers(), stake.losers());
+    List<Long> tight = means.aims().keySet().stream().sorted().toList();
+    var starved = new ArrayList<>(stake.starved());
+    Collections.shuffle(starved, new SplittableRandom(round));
+    return new Deal(
+        round, caps, unlistedCaps, credit, closed, tight, starved, stake.servers(), stake.losers());
+  }
+
+  private boolean isExcused(int slot) {
+    Aim aim = means.aimAt(slot);
+    return aim != null && aim.excused();
   }
 
   private int cap(int slot, double wordFloor) {
@@ -123,7 +141,7 @@ public final class Dealer {
       int space = spaceAt(slot);
       if (least[slot] < rarest[space]
           && stake.most()[slot] > Deal.capAt(Math.max(least[slot], floors[space]))
-          && !means.unlevelable().contains(words[slot])) {
+          && !isExcused(slot)) {
         raiseFloor(space, stake.most()[slot]);
         floorHolders.put(space, words[slot]);
       }

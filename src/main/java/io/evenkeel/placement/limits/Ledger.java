@@ -59,6 +59,9 @@ public final class Ledger {
 
   private Set<Long> closed = Set.of();
 
+  private Set<Long> tight = Set.of();
+  private boolean starved;
+  private int stakedAs;
   private long gainers;
   private long losers;
   private long stakedLosers;
@@ -68,36 +71,42 @@ public final class Ledger {
     this.counts = counts;
   }
 
-  /** Grants a write's claim, or returns a word for which there is no room. */
-  public OptionalLong claim(Claim claim) {
-    OptionalLong word =
-        closed.isEmpty()
-            ? OptionalLong.empty()
-            : Arrays.stream(claim.gained()).filter(closed::contains).findFirst();
-    return word.isPresent() ? word : claimForMove(claim);
+  /** Grants a write's claim, or returns all the words for which there is no room. */
+  public List<Long> claim(Claim claim) {
+    return claim(claim, closed);
   }
 
   /** The same for a move, which raises no mean and so may carry a closed word. */
-  public OptionalLong claimForMove(Claim claim) {
+  public List<Long> claimForMove(Claim claim) {
+    return claim(claim, Set.of());
+  }
+
+  private List<Long> claim(Claim claim, Set<Long> barred) {
     gainers += claim.gained().length > 0 ? 1 : 0;
     losers += claim.lost().length > 0 ? 1 : 0;
+    var obstacles = new ArrayList<Long>();
     for (long word : claim.gained()) {
       int slot = list.slotOf(word);
       if (counts.count(word) + claimedGains.get(word)
           >= (slot < 0 ? unlistedCap(word) : caps[slot])) {
         capped.add(word);
-        return OptionalLong.of(word);
+        obstacles.add(word);
+      } else if (!barred.isEmpty() && barred.contains(word)) {
+        obstacles.add(word);
       }
     }
     for (long word : claim.lost()) {
       int slot = list.slotOf(word);
       if (slot >= 0 && credit[slot] <= 0) {
-        return OptionalLong.of(word);
+        starved = true;
+        obstacles.add(word);
       }
     }
-    hold(claim, 1);
-    addCredit(claim, -1);
-    return OptionalLong.empty();
+    if (obstacles.isEmpty()) {
+      hold(claim, 1);
+      addCredit(claim, -1);
+    }
+    return obstacles;
   }
 
   /** Takes back a granted claim whose change will never be made. */
@@ -143,9 +152,10 @@ public final class Ledger {
   /**
    * Gives up most of the room, and returns the bounds that are left.
    *
+   * @param server this one
    * @param generations by group, those of the census's map
    */
-  public Stake stake(long round, SteeredWords words, IntToLongFunction generations) {
+  public Stake stake(long round, int server, SteeredWords words, IntToLongFunction generations) {
     pass(generations);
     relist(words);
     int[] least = countsAsOf(words, generations);
@@ -169,18 +179,30 @@ public final class Ledger {
     }
     long[] leastLeft = new long[least.length];
     for (int slot = 1; slot < least.length; slot++) {
-      caps[slot] = keptCap(caps[slot], most[slot]);
-      most[slot] = Math.max(most[slot], caps[slot]);
       long word = words.hashes()[slot];
+      boolean keeps = !tight.contains(word);
+      caps[slot] = keptCap(caps[slot], most[slot], keeps);
+      most[slot] = Math.max(most[slot], caps[slot]);
       int left = Math.max(0, least[slot]);
-      credit[slot] = keptCredit(word, credit[slot], left);
+      credit[slot] = keeps ? keptCredit(word, credit[slot], left) : 0;
       leastLeft[slot] = (long) left - credit[slot];
     }
     for (int space = 0; space < mostUnlisted.length; space++) {
-      unlistedCaps[space] = keptCap(unlistedCaps[space], mostUnlisted[space]);
+      unlistedCaps[space] = keptCap(unlistedCaps[space], mostUnlisted[space], true);
       mostUnlisted[space] = Math.max(mostUnlisted[space], unlistedCaps[space]);
     }
-    var stake = new Stake(1, leastLeft, most, mostUnlisted, gainers, losers, List.copyOf(capped));
+    var stake =
+        new Stake(
+            1,
+            leastLeft,
+            most,
+            mostUnlisted,
+            gainers,
+            losers,
+            List.copyOf(capped),
+            starved ? List.of(server) : List.of());
+    stakedAs = server;
+    starved = false;
     stakedRound = OptionalLong.of(round);
     stakedLosers = losers;
     gainers = 0;
@@ -198,9 +220,11 @@ public final class Ledger {
     relist(words);
     unlistedCaps = deal.unlistedCaps().clone();
     closed = Set.copyOf(deal.closed());
+    tight = Set.copyOf(deal.tight());
+    int place = deal.starved().indexOf(stakedAs);
     for (int slot = 0; slot < caps.length; slot++) {
       caps[slot] = deal.caps()[slot];
-      credit[slot] = Math.min(Deal.FREE, credit[slot] + deal.creditFor(slot, stakedLosers));
+      credit[slot] = Math.min(Deal.FREE, credit[slot] + deal.creditFor(slot, stakedLosers, place));
     }
   }
 
@@ -228,9 +252,9 @@ public final class Ledger {
     return unlistedCaps[WordKeys.spaceOf(word)];
   }
 
-  private static int keptCap(int cap, int count) {
+  private static int keptCap(int cap, int count, boolean keeps) {
     int kept = Math.min((cap - count) / KEPT_ONE_IN, 1 + count / KEPT_OF_COUNT_ONE_IN);
-    return Math.min(cap, Math.max(LEAST_CAP, count + kept));
+    return Math.min(cap, Math.max(LEAST_CAP, count + (keeps ? kept : 0)));
   }
 
   /** Nothing is gained by holding back a word that is nowhere near the floor. */

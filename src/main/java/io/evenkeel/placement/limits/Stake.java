@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param gainers how many claims wanted to add words
  * @param losers how many wanted to take words away
  * @param capped the words whose caps stopped a claim
+ * @param starved the servers on which a lack of credit stopped one
  */
 public record Stake(
     int servers,
@@ -24,9 +25,10 @@ public record Stake(
     int[] mostUnlisted,
     long gainers,
     long losers,
-    List<Long> capped) {
+    List<Long> capped,
+    List<Integer> starved) {
   public static final Stake NONE =
-      new Stake(0, new long[0], new int[0], new int[0], 0, 0, List.of());
+      new Stake(0, new long[0], new int[0], new int[0], 0, 0, List.of(), List.of());
 
   public Stake merge(Stake other) {
     if (servers == 0 || other.servers == 0) {
@@ -44,7 +46,8 @@ public record Stake(
         higher(mostUnlisted, other.mostUnlisted),
         gainers + other.gainers,
         losers + other.losers,
-        Stream.concat(capped.stream(), other.capped.stream()).distinct().toList());
+        Stream.concat(capped.stream(), other.capped.stream()).distinct().toList(),
+        Stream.concat(starved.stream(), other.starved.stream()).toList());
   }
 
   private static int[] higher(int[] first, int[] second) {
@@ -71,6 +74,7 @@ public record Stake(
         unlisted,
         gainers,
         losers,
-        capped);
+        capped,
+        starved);
   }
 }

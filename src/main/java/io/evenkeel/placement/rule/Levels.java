@@ -3,12 +3,15 @@ package io.evenkeel.placement.rule;
 import static io.evenkeel.placement.steering.SteeredWords.TOTAL;
 
 import com.carrotsearch.hppc.IntArrayList;
+import io.evenkeel.placement.limits.Deal;
 import io.evenkeel.placement.limits.Dealer;
+import io.evenkeel.placement.steering.Aim;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.schema.WordKeys;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Each steered word's mean as a leader best knows it, and what follows from that, by slot.
@@ -35,13 +38,19 @@ final class Levels {
 
   final float[] step;
 
+  /** The aims of the census, or null. */
+  final @Nullable Aim[] aims;
+
   /** One over the mean number of listings. */
   float perListing;
 
   /** The highest count on a watched server. */
   private final int[] most;
 
-  /** The slots of the few words that are well over their means on some watched server. */
+  /**
+   * The slots of the few words that have an aim, or are well over their means on some watched
+   * server.
+   */
   final IntArrayList warm = new IntArrayList();
 
   /** The floor of the largest index's words that are not pinned. */
@@ -61,6 +70,7 @@ final class Levels {
     floor = new float[size];
     level = new float[size];
     step = new float[size];
+    aims = new Aim[size];
     most = new int[size];
     sums = new int[size];
     atCensus = new float[size];
@@ -69,6 +79,12 @@ final class Levels {
   /** The mean that the word's cap is taken from. */
   float scale(int slot) {
     return Math.max(mean[slot], floor[slot]);
+  }
+
+  /** The most that a server is likely to be allowed. */
+  int cap(int slot) {
+    Aim aim = aims[slot];
+    return aim != null ? aim.cap() : Deal.capAt(Math.max(scale(slot), Means.FLOOR));
   }
 
   /** The servers' average counts now. */
@@ -104,7 +120,8 @@ final class Levels {
     }
     warm.clear();
     for (int slot = 1; slot < mean.length; slot++) {
-      if (most[slot] > WARM * mean[slot] && most[slot] > WARM * floor[slot]) {
+      aims[slot] = census.aimAt(slot);
+      if (aims[slot] != null || most[slot] > WARM * scale(slot)) {
         warm.add(slot);
       }
     }

@@ -1,7 +1,6 @@
 package io.evenkeel.placement.rule;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
-import io.evenkeel.placement.limits.Deal;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import java.util.ArrayList;
@@ -211,12 +210,10 @@ public final class Loads {
 
   /** Whether the server is likely to grant room for a listing with these words. */
   boolean mayFit(View view, int[] slots) {
-    long[] words = means.words().hashes();
     for (int slot : slots) {
       if (promised
           && slot != SteeredWords.TOTAL
-          && view.counts[slot] + view.gains[slot] >= Deal.capAt(levels.scale(slot))
-          && !means.unlevelable().contains(words[slot])) {
+          && view.counts[slot] + view.gains[slot] >= levels.cap(slot)) {
         return false;
       }
     }

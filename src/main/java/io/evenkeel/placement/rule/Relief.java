@@ -3,6 +3,7 @@ package io.evenkeel.placement.rule;
 import static io.evenkeel.placement.steering.SteeredWords.TOTAL;
 
 import com.carrotsearch.hppc.IntIntHashMap;
+import io.evenkeel.placement.steering.Aim;
 import io.evenkeel.schema.WordKeys;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Every move also disturbs a hundred other words on two servers, and other leaders cannot see it
  * yet. Too many at once make hot words faster than they cure them. So all the leaders of a server
  * share the work on a word, and take only what is over, unless their writes keep adding to it.
+ *
+ * <p>That caution can leave a word stuck at its limit. The census then gives it an {@link Aim},
+ * which forces moves off its full servers: every leader makes one, to any member with fewer and
+ * with room.
  */
 public final class Relief {
   /** A common word is hot this far over its mean. */
@@ -147,15 +152,17 @@ public final class Relief {
   }
 
   private int bestTarget(Source source, WordChange listing) {
-    double least = Double.NaN;
+    double least = Double.POSITIVE_INFINITY;
+    double worthwhile = Double.NaN;
     int best = source.view().server;
     for (View target : targets) {
-      if (relieves(source, target, listing.gained)) {
-        if (Double.isNaN(least)) {
-          least = MARGIN * choice.costOfKeeping(source.view(), listing.gained);
+      boolean forced = isForced(source, target, listing.gained);
+      if (forced || relieves(source, target, listing.gained)) {
+        if (Double.isNaN(worthwhile)) {
+          worthwhile = MARGIN * choice.costOfKeeping(source.view(), listing.gained);
         }
         double cost = choice.costOfAdding(target, listing.gained);
-        if (cost < least && loads.mayFit(target, listing.gained)) {
+        if (cost < least && (forced || cost < worthwhile) && loads.mayFit(target, listing.gained)) {
           least = cost;
           best = target.server;
         }
@@ -181,7 +188,7 @@ public final class Relief {
       // The moves for a burst are decided with its writes, before any report shows them.
       boolean bursting = loads.isBursting(slot);
       float over = view.counts[slot] + (bursting ? view.gains[slot] : 0) - hot;
-      if (over > 0
+      if ((over > 0 || isFull(view, slot))
           && want(
               source,
               slot,
@@ -206,11 +213,12 @@ public final class Relief {
    */
   private boolean want(Source source, int slot, float listings) {
     View view = source.view();
+    int forced = isFull(view, slot) && gap(view, slot) > 0 ? 1 : 0;
     int byAll = gap(view, slot) < 2 ? 0 : (int) Math.ceil(listings);
-    allLevel &= byAll == 0;
+    allLevel &= byAll <= 0 && forced == 0;
     long word = loads.means().words().hashes()[slot];
     int place = Math.floorMod(view.seat + (word >> 1) + turn, view.leaders);
-    int here = (byAll + place) / view.leaders - view.losses[slot];
+    int here = Math.max(forced, (byAll + place) / view.leaders) - view.losses[slot];
     if (here > 0) {
       source.wanted().put(slot, here);
     }
@@ -224,6 +232,25 @@ public final class Relief {
       least = Math.min(least, target.counts[slot]);
     }
     return view.counts[slot] - least;
+  }
+
+  /** While a server is away or far from full, writes claim nothing and no move is forced. */
+  private boolean isFull(View view, int slot) {
+    Aim aim = loads.levels().aims[slot];
+    return aim != null && loads.isPromised() && view.counts[slot] >= aim.full();
+  }
+
+  /** Whether the listing has a wanted word of which the source is full and the target has less. */
+  private boolean isForced(Source source, View target, int[] slots) {
+    View view = source.view();
+    for (int slot : slots) {
+      if (isFull(view, slot)
+          && source.wanted().containsKey(slot)
+          && target.counts[slot] + target.gains[slot] < view.counts[slot]) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether the listing has a wanted word of which the target has clearly less. */

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * @param upServers how many servers the means are over
  * @param filling those of the watched servers that are filling
  * @param healthy whether moves can reach every server whose room its writes may need
+ * @param laidOut whether the filling servers have their groups, so that they lack only moves
  */
 public record Watch(
     List<Integer> watched,
@@ -22,7 +23,8 @@ public record Watch(
     List<Integer> leaders,
     int upServers,
     List<Integer> filling,
-    boolean healthy) {
+    boolean healthy,
+    boolean laidOut) {
   /** A server has about this many neighbours anyway in a large cluster. */
   private static final int SMALL_CLUSTER = 24;
 
@@ -64,12 +66,11 @@ public record Watch(
         all
             ? map.servers().stream().filter(ServerInfo::live).map(ServerInfo::id).toList()
             : leaders;
-    return new Watch(
-        watched,
-        watchers,
-        leaders,
-        up.size(),
-        watched.stream().filter(id -> map.server(id).filling()).toList(),
-        healthy);
+    List<Integer> fillers = watched.stream().filter(id -> map.server(id).filling()).toList();
+    boolean laidOut =
+        needed.stream().allMatch(g -> map.allMembersServe(g) && g.leavingOwners().isEmpty())
+            && fillers.stream()
+                .allMatch(id -> needed.stream().anyMatch(g -> g.members().contains(id)));
+    return new Watch(watched, watchers, leaders, up.size(), fillers, healthy, laidOut);
   }
 }

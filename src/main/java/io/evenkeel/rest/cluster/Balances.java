@@ -48,9 +48,9 @@ public final class Balances {
     problems.forEach(all::add);
     if (!unlevelable.isEmpty()) {
       all.add(
-          "No move can keep these words within 1.3x, because their listings are in too few groups: "
+          "Moves cannot keep these words within 1.3x: "
               + String.join(", ", unlevelable)
-              + ". Writes do not wait for them.");
+              + ". Each is held near the best spread that its listings' groups allow.");
     }
     ArrayNode words = body.putArray("unlevelable_words");
     unlevelable.forEach(words::add);

@@ -86,7 +86,7 @@ class DeskTest {
 
   private void census() {
     SteeredWords list = SteeredWords.NONE;
-    var stake = desk.stake(++round, list, ClusterMap.EMPTY);
+    var stake = desk.stake(++round, 0, list, ClusterMap.EMPTY);
     desk.take(new Dealer(stake, list, Means.NONE, round).deal(), list);
   }
 

@@ -2,9 +2,10 @@ package io.evenkeel.placement.limits;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.placement.steering.Aim;
 import io.evenkeel.placement.steering.SteeredWords;
 import java.util.Arrays;
-import java.util.Set;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class LedgerTest {
@@ -21,7 +22,7 @@ class LedgerTest {
     Servers servers = withCounts(100, 100, 100);
 
     assertThat(claimedInTenRounds(servers, 0, GAIN)).isBetween(26, 29);
-    assertThat(servers.ledgers.get(0).claim(GAIN)).hasValue(1);
+    assertThat(servers.ledgers.get(0).claim(GAIN)).containsExactly(1L);
     assertThat(servers.claimAll(1, GAIN)).isPositive();
   }
 
@@ -67,8 +68,8 @@ class LedgerTest {
     servers.census(0);
     servers.census(0); // The first left it some of the credit that it had before it was listed.
 
-    assertThat(servers.ledgers.get(0).claim(GAIN)).hasValue(1);
-    assertThat(servers.ledgers.get(1).claim(LOSS)).hasValue(1);
+    assertThat(servers.ledgers.get(0).claim(GAIN)).containsExactly(1L);
+    assertThat(servers.ledgers.get(1).claim(LOSS)).containsExactly(1L);
     assertThat(servers.claimAll(1, GAIN)).isPositive();
   }
 
@@ -91,13 +92,43 @@ class LedgerTest {
   }
 
   @Test
-  void aWordThatNoMoveCanLevelStopsNoClaim() {
+  void aWordThatNoMoveCanLevelIsHeldToTheCapOfItsAim() {
     Servers servers = withCounts(200, 100, 0);
-    servers.unlevelable = Set.of(1L);
+    servers.aims = Map.of(1L, new Aim(Aim.NOBODY, 212, true));
     servers.census(0);
 
-    assertThat(servers.claimAll(0, GAIN)).isEqualTo(1_000);
+    assertThat(servers.claimAll(0, GAIN)).isEqualTo(12);
     assertThat(servers.claimAll(1, LOSS)).isEqualTo(1_000);
+  }
+
+  @Test
+  void aCreditTooSmallToGoRoundGoesToTheServerThatAsked() {
+    Servers servers = withCounts(14, 51, 52, 54);
+    servers.census(0);
+    servers.ledgers.forEach(Ledger::revoke);
+
+    assertThat(claimedInTenRounds(servers, 3, LOSS)).isEqualTo(3);
+  }
+
+  @Test
+  void aRefusalNamesEveryWordInItsWay() {
+    var servers = new Servers(new int[] {0, 41, 3, 41}, new int[4], new int[4]);
+    servers.census(0);
+
+    assertThat(servers.ledgers.get(0).claim(Claim.gaining(new long[] {1, 2, 3})))
+        .containsExactly(1L, 3L);
+  }
+
+  @Test
+  void noServerKeepsRoomForAWordThatHasAnAim() {
+    Servers servers = withCounts(700, 700, 700);
+    servers.aims = Map.of(1L, new Aim(Aim.NOBODY, 903, false));
+    servers.census(0);
+
+    Stake stake = servers.stake(0, 0);
+
+    assertThat(stake.leastSums()[1]).isEqualTo(700);
+    assertThat(stake.most()[1]).isEqualTo(700);
   }
 
   @Test

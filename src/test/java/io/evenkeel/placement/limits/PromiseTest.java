@@ -98,7 +98,7 @@ class PromiseTest {
     Claim arrival = Claim.gaining(word);
     if (from == to
         || settled(from, word) <= 0
-        || servers.ledgers.get(to).claimForMove(arrival).isPresent()) {
+        || !servers.ledgers.get(to).claimForMove(arrival).isEmpty()) {
       return;
     }
     long at = ++generation;

@@ -1,11 +1,13 @@
 package io.evenkeel.placement.limits;
 
+import io.evenkeel.placement.steering.Aim;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.schema.WordKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -17,7 +19,7 @@ final class Servers {
 
   final List<Ledger> ledgers = new ArrayList<>();
   SteeredWords list;
-  Set<Long> unlevelable = Set.of();
+  Map<Long, Aim> aims = Map.of();
   long round;
 
   Servers(int[]... counts) {
@@ -31,11 +33,11 @@ final class Servers {
   }
 
   Stake stake(int server, long passed) {
-    return ledgers.get(server).stake(round, list, _ -> passed);
+    return ledgers.get(server).stake(round, server, list, _ -> passed);
   }
 
   Deal deal(Stake stakes) {
-    Means means = Means.of(list, new float[list.size()], Set.of()).withUnlevelable(unlevelable);
+    Means means = Means.of(list, new float[list.size()], Set.of()).withAims(aims);
     return new Dealer(stakes, list, means, round).deal();
   }
 

@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.placement.moves.Planner.Planned;
 import io.evenkeel.placement.moves.Planner.Situation;
 import io.evenkeel.placement.rule.Leaders;
+import io.evenkeel.placement.steering.Aim;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -72,6 +74,29 @@ class PlannerTest {
                 new Leaders(
                     counts(9_000, 126, 44), counts(9_000, 87, 128), counts(9_000, 87, 128))))
         .isEmpty();
+  }
+
+  @Test
+  void anAimForcesAMoveOffAFullServerToOneWithASingleListingLess() {
+    stock(0, 50, 1);
+    var leader = new Leaders(counts(9_000, 41), counts(9_000, 41), counts(9_000, 40));
+    assertThat(level(leader)).isEmpty();
+
+    leader.loads.steer(leader.loads.means().withAims(Map.of(1L, new Aim(41, 41, false))));
+
+    assertThat(level(leader)).singleElement().matches(move -> move.target() == 2);
+  }
+
+  @Test
+  void aForcedMoveMayMakeAnotherWordWorseButNotPastItsCap() {
+    stock(0, 50, 1, 2);
+    var leader =
+        new Leaders(counts(9_000, 129, 44), counts(9_000, 85, 129), counts(9_000, 86, 127));
+    assertThat(level(leader)).isEmpty();
+
+    leader.loads.steer(leader.loads.means().withAims(Map.of(1L, new Aim(129, 129, false))));
+
+    assertThat(level(leader)).isNotEmpty().allMatch(move -> move.target() == 2);
   }
 
   @Test
