@@ -2,6 +2,7 @@ package io.evenkeel.map;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,6 +123,28 @@ public record ClusterMap(
   /** The servers that {@linkplain #serves serve} the group, be they members or leaving. */
   public List<Integer> serving(Group group) {
     return group.inSyncServers().stream().filter(id -> serves(id, group)).toList();
+  }
+
+  /** The group's holders that are not gone. */
+  public List<Integer> holdersLeft(Group group) {
+    return group.holders().stream().filter(this::isPresent).toList();
+  }
+
+  /**
+   * Whose logs a group must compare when none of its in-sync runs is left: its holders and any
+   * later set. With no holder left that is every server, since any may have a copy that it handed
+   * over.
+   */
+  public List<Integer> awaitedBy(Group group) {
+    Stream<Integer> awaited =
+        holdersLeft(group).isEmpty()
+            ? servers.stream().map(ServerInfo::id)
+            : Stream.concat(group.holders().stream(), group.inSyncServers().stream());
+    return awaited.distinct().filter(this::isPresent).toList();
+  }
+
+  private boolean isPresent(int server) {
+    return server(server).state() != ServerInfo.State.GONE;
   }
 
   /** The members that are running, but do not serve the group yet. */

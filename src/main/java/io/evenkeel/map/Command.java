@@ -38,6 +38,15 @@ public sealed interface Command {
   record ChangeGroup(int group, long epoch, int leader, List<Replica> inSync, boolean recovery)
       implements Command {}
 
+  /**
+   * Starts a group again from one server's log, as a {@link ChangeGroup} that recovers to a set of
+   * that replica alone. When every holder is gone, any server may be the one.
+   *
+   * @param owners the servers that the log's listings name. A log that is behind names some that
+   *     the group has dropped, and they become owners again in the same version
+   */
+  record Recover(int group, long epoch, Replica replica, List<Integer> owners) implements Command {}
+
   /** Raises a group's generation, if its epoch is still {@code epoch}. It can wait a second. */
   record PublishGeneration(int group, long epoch, long generation) implements Command {}
 

@@ -37,13 +37,30 @@ final class GroupRules {
   }
 
   void change(Command.ChangeGroup command) {
+    change(atEpoch(command.group(), command.epoch()), command, false);
+  }
+
+  void recover(Command.Recover command) {
     Group group = atEpoch(command.group(), command.epoch());
+    List<Integer> owners =
+        Stream.concat(group.owners().stream(), command.owners().stream())
+            .map(id -> draft.server(id).id())
+            .distinct()
+            .toList();
+    Replica best = command.replica();
+    change(
+        group.withOwners(owners),
+        new Command.ChangeGroup(group.id(), group.epoch(), best.server(), List.of(best), true),
+        group.holders().stream().allMatch(id -> draft.server(id).state() == ServerInfo.State.GONE));
+  }
+
+  private void change(Group group, Command.ChangeGroup command, boolean anyMayEnter) {
     List<Integer> servers = command.inSync().stream().map(Replica::server).toList();
     unless(servers.contains(command.leader()), INVALID, "the leader must be in sync");
     unless(isDistinct(servers), INVALID, "a server can be in sync only once");
     List<Replica> entering =
         command.inSync().stream().filter(replica -> !group.inSync().contains(replica)).toList();
-    entering.forEach(replica -> checkEntering(group, replica));
+    entering.forEach(replica -> checkEntering(group, replica, anyMayEnter));
     if (Collections.disjoint(group.inSync(), command.inSync())) {
       unless(command.recovery(), INVALID, "the new in-sync set must keep a replica of the last");
       unless(
@@ -70,12 +87,14 @@ final class GroupRules {
             group.generation()));
   }
 
-  private void checkEntering(Group group, Replica replica) {
+  private void checkEntering(Group group, Replica replica, boolean anyMayEnter) {
     ServerInfo server = draft.server(replica.server());
     unless(server.state() != ServerInfo.State.GONE, CONFLICT, server.name() + " is gone");
     unless(server.replica().equals(replica), CONFLICT, server.name() + " has another boot id");
     unless(
-        group.members().contains(server.id()) || group.holders().contains(server.id()),
+        anyMayEnter
+            || group.members().contains(server.id())
+            || group.holders().contains(server.id()),
         CONFLICT,
         server.name() + " is neither a member nor a holder");
   }

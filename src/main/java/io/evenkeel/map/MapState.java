@@ -109,6 +109,7 @@ public final class MapState {
         case Command.DeclareLost lost -> servers.declareLost(lost);
         case Command.LayOut layOut -> groups.layOut(layOut);
         case Command.ChangeGroup change -> groups.change(change);
+        case Command.Recover recover -> groups.recover(recover);
         case Command.PublishGeneration publish -> groups.publish(publish);
         case Command.DropOwner drop -> groups.dropOwner(drop);
         case Command.SetMembers members -> groups.setMembers(members);

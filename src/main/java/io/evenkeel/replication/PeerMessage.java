@@ -4,6 +4,8 @@ import io.evenkeel.map.Replica;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.Request;
 import io.evenkeel.store.Disk;
+import io.evenkeel.store.Flaw;
+import io.evenkeel.store.GroupRepair;
 import io.evenkeel.store.GroupSlice;
 import io.evenkeel.store.GroupState;
 import io.evenkeel.store.LiveEntry;
@@ -171,8 +173,25 @@ public sealed interface PeerMessage extends Message {
   /**
    * What a server holds of a group in which no in-sync replica is still running.
    *
-   * @param appliedEpoch the last epoch that it knows to have committed anything
+   * @param applied its epoch is the last that the server knows to have committed anything
+   * @param wantsAnswer whether a server with nothing of the group is to say so
    */
-  record LogReport(int group, long epoch, Replica from, LogPoint last, long appliedEpoch)
+  record LogReport(
+      int group,
+      long epoch,
+      Replica from,
+      LogPoint last,
+      LogPoint applied,
+      Flaw flaw,
+      boolean wantsAnswer)
       implements GroupMessage {}
+
+  /** Asks one run of a server for a page of a group that is down, as of a point in its log. */
+  record ReadPage(int group, long toBoot, LogPoint point, byte[] from)
+      implements PeerMessage, Request<GroupRepair.Page> {
+    @Override
+    public boolean bulky() {
+      return true;
+    }
+  }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Application {
   private final RecordStore store;
-  private final int group;
+  private final int slot;
   private final List<LiveEntry> entries;
   private final List<List<Change>> changes = new ArrayList<>();
   private final List<Disk.Step> steps = new ArrayList<>();
@@ -27,10 +27,10 @@ final class Application {
   private long moved;
 
   /** The store must show exactly that state. */
-  Application(RecordStore store, int group, GroupState state, List<LiveEntry> entries) {
+  Application(RecordStore store, int slot, GroupState state, List<LiveEntry> entries) {
     this.store = store;
     this.entries = entries;
-    this.group = group;
+    this.slot = slot;
     applied = state.applied();
     marks = state.marks();
     moved = state.moved();
@@ -39,7 +39,7 @@ final class Application {
 
   List<Disk.Step> batch() {
     entries.forEach(this::add);
-    steps.add(RecordStore.put(Keys.of(group, Keys.STATE), RecordStore.STATE.encode(state())));
+    steps.add(RecordStore.put(Keys.of(slot, Keys.STATE), RecordStore.STATE.encode(state())));
     return steps;
   }
 
@@ -59,7 +59,7 @@ final class Application {
     marks = entry.marks();
     Receipt receipt = entry.receipt();
     if (receipt != null) {
-      byte[] key = Keys.receipt(group, receipt.request());
+      byte[] key = Keys.receipt(slot, receipt.request());
       steps.add(RecordStore.put(key, RecordStore.RECEIPT.encode(receipt)));
     }
     var made = new ArrayList<Change>(entry.edits().size());
@@ -79,20 +79,20 @@ final class Application {
         steps.add(
             new Disk.Step.DeleteRange(
                 Disk.Table.RECORDS,
-                Keys.of(group, kind, indexId),
-                Keys.of(group, kind, indexId + 1)));
+                Keys.of(slot, kind, indexId),
+                Keys.of(slot, kind, indexId + 1)));
       }
     }
   }
 
   private Change apply(Edit edit, byte[] analysis) {
-    byte[] key = Keys.listing(group, edit.indexId(), edit.hash(), edit.id());
+    byte[] key = Keys.listing(slot, edit.indexId(), edit.hash(), edit.id());
     Listing before = before(edit, key);
     Listing after = edit.applyTo(before);
     if (before != null) {
       count(before, -1);
       if (before.deleted()) {
-        steps.add(RecordStore.delete(Keys.tombstone(group, before)));
+        steps.add(RecordStore.delete(Keys.tombstone(slot, before)));
       }
     }
     if (after == null) {
@@ -101,7 +101,7 @@ final class Application {
       count(after, 1);
       steps.add(RecordStore.put(key, RecordStore.LISTING.encode(after)));
       if (after.deleted()) {
-        steps.add(RecordStore.put(Keys.tombstone(group, after), edit.id().getBytes(UTF_8)));
+        steps.add(RecordStore.put(Keys.tombstone(slot, after), edit.id().getBytes(UTF_8)));
       } else if (edit instanceof Edit.Reown) {
         moved++;
       }
@@ -118,7 +118,7 @@ final class Application {
     Change earlier = latest.get(new ListingId(edit.indexId(), edit.id()));
     Listing before = earlier != null ? earlier.after() : store.read(key, RecordStore.LISTING);
     if (before == null) {
-      throw store.condemn("group " + group + " lacks a listing that its log edits");
+      throw store.condemn("group " + Keys.groupIn(slot) + " lacks a listing that its log edits");
     }
     return before;
   }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** A scan of the ids that a stretch of a group's log edits. See {@link RecordReader#scanEdited}. */
 final class EditedScan implements RecordReader.Scan {
   private final RecordStore store;
-  private final int group;
+  private final int slot;
   private final long indexId;
   private final Disk.Cursor cursor;
   private LogPoint now = LogPoint.ORIGIN;
@@ -19,9 +19,9 @@ final class EditedScan implements RecordReader.Scan {
 
   private EditedScan(RecordStore store, int group, long indexId) {
     this.store = store;
-    this.group = group;
+    slot = store.slot(group);
     this.indexId = indexId;
-    cursor = store.cursor(Keys.group(group), Keys.of(group, Keys.LISTING, indexId + 1));
+    cursor = store.cursor(Keys.slot(slot), Keys.of(slot, Keys.LISTING, indexId + 1));
   }
 
   static RecordReader.@Nullable Edited open(
@@ -39,8 +39,8 @@ final class EditedScan implements RecordReader.Scan {
   }
 
   private RecordReader.@Nullable Edited narrow(LogPoint point, List<String> more) {
-    GroupState state = store.stateAt(cursor, group);
-    Disk.Row start = state == null ? null : rowAt(Keys.of(group, Keys.LOG_START));
+    GroupState state = store.stateAt(cursor, slot);
+    Disk.Row start = state == null ? null : rowAt(Keys.of(slot, Keys.LOG_START));
     if (state == null || start == null) {
       return null;
     }
@@ -52,7 +52,7 @@ final class EditedScan implements RecordReader.Scan {
     long to = Math.max(point.position(), now.position());
     long entries = 0;
     try (Disk.Cursor log =
-        store.disk().cursor(Disk.Table.LOG, Keys.entry(group, from), Keys.entry(group, to + 1))) {
+        store.disk().cursor(Disk.Table.LOG, Keys.entry(slot, from), Keys.entry(slot, to + 1))) {
       for (Disk.Row row; (row = log.next()) != null; ) {
         Entry entry = store.decode(RecordStore.ENTRY, row.value());
         known.add(entry.point());
@@ -78,7 +78,7 @@ final class EditedScan implements RecordReader.Scan {
   public @Nullable Listing next() {
     while (rest.hasNext()) {
       String id = rest.next();
-      Disk.Row row = rowAt(Keys.listing(group, indexId, Hashes.of(id), id));
+      Disk.Row row = rowAt(Keys.listing(slot, indexId, Hashes.of(id), id));
       if (row != null) {
         return store.decode(RecordStore.LISTING, row.value());
       }

@@ -6,16 +6,18 @@ import java.util.Objects;
 
 /**
  * A whole group as of one applied entry, read out in pieces to make a copy on another server. The
- * copy counts for nothing until {@link #finishCopy}, so a crash halfway leaves an empty group.
+ * copy is made in the group's other slot and counts for nothing until {@link #finishCopy}, so until
+ * then the server has the group as it was.
  */
 public final class GroupImage implements AutoCloseable {
   private final Disk.Cursor cursor;
   private final GroupState state;
 
   public GroupImage(RecordStore store, int group) {
-    cursor = store.cursor(Keys.group(group), Keys.group(group + 1));
-    state = Objects.requireNonNullElse(store.stateAt(cursor, group), GroupState.EMPTY);
-    cursor.seek(Keys.of(group, Keys.LISTING));
+    int slot = store.slot(group);
+    cursor = store.cursor(Keys.slot(slot), Keys.slot(slot + 1));
+    state = Objects.requireNonNullElse(store.stateAt(cursor, slot), GroupState.EMPTY);
+    cursor.seek(Keys.of(slot, Keys.LISTING));
   }
 
   public GroupState state() {
@@ -33,15 +35,38 @@ public final class GroupImage implements AutoCloseable {
     return rows;
   }
 
-  /** Adds rows to a group that was dropped to make room for the copy. */
-  public static void addToCopy(RecordStore store, List<Disk.Row> rows, Runnable whenWritten) {
-    var steps = rows.stream().map(row -> RecordStore.put(row.key(), row.value())).toList();
+  /** Deletes what there is of an unfinished copy. */
+  public static void clearCopy(RecordStore store, int group) {
+    store.disk().write(RecordStore.wipe(Keys.besides(store.slot(group))), () -> {});
+  }
+
+  public static void addToCopy(
+      RecordStore store, int group, List<Disk.Row> rows, Runnable whenWritten) {
+    int spare = Keys.besides(store.slot(group));
+    var steps =
+        rows.stream()
+            .map(row -> RecordStore.put(Keys.movedTo(spare, row.key()), row.value()))
+            .toList();
     store.disk().write(steps, whenWritten);
   }
 
-  /** Makes the rows added so far the group's listings. */
+  /**
+   * Makes the rows added so far the group's listings and deletes the earlier ones, in one batch.
+   * Nothing else may be written to the group until that is durable.
+   */
   public static void finishCopy(RecordStore store, int group, GroupState state, Runnable durable) {
-    store.disk().writeAndSync(RecordStore.begin(group, state), durable);
+    int earlier = store.slot(group);
+    int spare = Keys.besides(earlier);
+    var steps = new ArrayList<>(RecordStore.wipe(earlier));
+    steps.addAll(RecordStore.begin(spare, state));
+    store
+        .disk()
+        .writeAndSync(
+            steps,
+            () -> {
+              store.use(spare);
+              durable.run();
+            });
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.evenkeel.store;
 import io.evenkeel.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ public final class GroupLog {
 
   private final RecordStore store;
   private final int group;
+  private final int slot;
   private final Loop loop;
   private final Observer observer;
   private final PendingEdits pending = new PendingEdits();
@@ -43,6 +45,7 @@ public final class GroupLog {
   private long tailBytes;
   private int truncations;
   private @Nullable Stop stop;
+  private Flaw flaw = Flaw.NONE;
   private boolean applying;
   private boolean closed;
   private LogPoint nextStart;
@@ -54,7 +57,8 @@ public final class GroupLog {
     this.loop = loop;
     this.observer = observer;
     this.state = state;
-    receipts = new Receipts(store, group, loop);
+    slot = store.slot(group);
+    receipts = new Receipts(store, slot, loop);
     start = state.applied();
     recent = new RecentEdits(start.position());
     nextStart = start;
@@ -64,7 +68,7 @@ public final class GroupLog {
 
   /** Reads the group from the store, where no write to it may be under way. */
   public static GroupLog open(RecordStore store, int group, Loop loop, Observer observer) {
-    GroupState state = store.read(Keys.of(group, Keys.STATE), RecordStore.STATE);
+    GroupState state = store.read(Keys.of(store.slot(group), Keys.STATE), RecordStore.STATE);
     if (state == null) {
       return empty(store, group, loop, observer);
     }
@@ -78,19 +82,20 @@ public final class GroupLog {
   public static GroupLog empty(RecordStore store, int group, Loop loop, Observer observer) {
     store.drop(group, () -> {});
     var log = new GroupLog(store, group, loop, observer, GroupState.EMPTY);
-    store.disk().write(RecordStore.begin(group, GroupState.EMPTY), log.onLoop(observer::opened));
+    store.disk().write(RecordStore.begin(log.slot, GroupState.EMPTY), log.onLoop(observer::opened));
     return log;
   }
 
   private void load() {
-    LogPoint stored = store.read(Keys.of(group, Keys.LOG_START), RecordStore.POINT);
+    LogPoint stored = store.read(Keys.of(slot, Keys.LOG_START), RecordStore.POINT);
     if (stored == null || stored.position() > applied()) {
       throw store.condemn("group " + group + " lacks the start of its log");
     }
     start = stored;
+    flaw = store.flaw(slot);
     receipts.load();
-    byte[] from = Keys.entry(group, applied() + 1);
-    try (Disk.Cursor cursor = store.disk().cursor(Disk.Table.LOG, from, Keys.group(group + 1))) {
+    byte[] from = Keys.entry(slot, applied() + 1);
+    try (Disk.Cursor cursor = store.disk().cursor(Disk.Table.LOG, from, Keys.slot(slot + 1))) {
       for (Disk.Row row; (row = cursor.next()) != null; ) {
         Entry entry = store.decode(RecordStore.ENTRY, row.value());
         if (entry.position() != last().position() + 1) {
@@ -105,6 +110,44 @@ public final class GroupLog {
   /** Any thread may ask. */
   public GroupState state() {
     return state;
+  }
+
+  public Flaw flaw() {
+    return flaw;
+  }
+
+  /** Notes for good that the listings cannot be trusted. They stay until a copy replaces them. */
+  public void doubt() {
+    flaw = Flaw.DOUBTED;
+    store.disk().writeAndSync(List.of(RecordStore.mark(slot, flaw)), () -> {});
+  }
+
+  /** Writes a step of a {@link GroupRepair}, unless the log has been closed. */
+  public void repair(List<Disk.Step> steps, Runnable whenDurable) {
+    if (!closed) {
+      store.disk().writeAndSync(steps, onLoop(whenDurable));
+    }
+  }
+
+  /** The entries that are not applied. */
+  public List<Entry> unapplied() {
+    return tail.stream().map(LiveEntry::entry).toList();
+  }
+
+  /** The servers that own a listing or tombstone, or will when the whole log is applied. */
+  public List<Integer> owners() {
+    var owners = new TreeSet<Integer>();
+    state.shares().values().forEach(shares -> owners.addAll(shares.keySet()));
+    for (Entry entry : unapplied()) {
+      for (Edit edit : entry.edits()) {
+        switch (edit) {
+          case Edit.Write write -> owners.add(write.listing().owner().server());
+          case Edit.Reown move -> owners.add(move.owner().server());
+          case Edit.Forget _ -> {}
+        }
+      }
+    }
+    return List.copyOf(owners);
   }
 
   /** The position before the first entry that can still be read. */
@@ -160,7 +203,7 @@ public final class GroupLog {
     if (position > applied()) {
       return tail.get((int) (position - applied() - 1));
     }
-    byte[] bytes = store.disk().get(Disk.Table.LOG, Keys.entry(group, position));
+    byte[] bytes = store.disk().get(Disk.Table.LOG, Keys.entry(slot, position));
     if (bytes == null) {
       throw lacks(position);
     }
@@ -221,10 +264,10 @@ public final class GroupLog {
   }
 
   private List<Disk.Step> batchFor(Entry entry, boolean replaces) {
-    byte[] key = Keys.entry(group, entry.position());
+    byte[] key = Keys.entry(slot, entry.position());
     var put = new Disk.Step.Put(Disk.Table.LOG, key, RecordStore.ENTRY.encode(entry));
     return replaces
-        ? List.of(new Disk.Step.DeleteRange(Disk.Table.LOG, key, Keys.group(group + 1)), put)
+        ? List.of(new Disk.Step.DeleteRange(Disk.Table.LOG, key, Keys.slot(slot + 1)), put)
         : List.of(put);
   }
 
@@ -249,7 +292,7 @@ public final class GroupLog {
 
   /** Starts to apply the committed entries that need no later map than this version. */
   public void apply(long mapVersion) {
-    if (applying || closed || committed == applied()) {
+    if (applying || closed || committed == applied() || flaw != Flaw.NONE) {
       return;
     }
     var entries = new ArrayList<LiveEntry>();
@@ -268,7 +311,7 @@ public final class GroupLog {
     if (!entries.isEmpty()) {
       applying = true;
       bytesAfterNextStart += bytes;
-      var application = new Application(store, group, state, entries);
+      var application = new Application(store, slot, state, entries);
       // Knowing that an epoch has committed spares a recovery the wait for old leases.
       boolean sync = entries.getLast().entry().point().epoch() != state.applied().epoch();
       store
@@ -321,8 +364,8 @@ public final class GroupLog {
     bytesAfterNextStart = 0;
     var dropped =
         new Disk.Step.DeleteRange(
-            Disk.Table.LOG, Keys.group(group), Keys.entry(group, start.position() + 1));
-    var mark = RecordStore.put(Keys.of(group, Keys.LOG_START), RecordStore.POINT.encode(start));
+            Disk.Table.LOG, Keys.slot(slot), Keys.entry(slot, start.position() + 1));
+    var mark = RecordStore.put(Keys.of(slot, Keys.LOG_START), RecordStore.POINT.encode(start));
     store.disk().write(List.of(dropped, mark), () -> {});
   }
 

@@ -7,7 +7,7 @@ import java.util.Arrays;
 
 /**
  * One of several equal parts of a group, as the store showed it when this was opened. Members at
- * the same position hold the same rows, byte for byte, but for the receipts.
+ * the same position hold the same rows, byte for byte, but for the receipts and the slot.
  */
 public final class GroupSlice {
   /**
@@ -34,7 +34,7 @@ public final class GroupSlice {
   public record Digest(long hash, long weight) {}
 
   private final RecordStore store;
-  private final int group;
+  private final int slot;
   private final GroupState state;
   private final Part part;
   private final Disk.Cursor cursor;
@@ -44,10 +44,10 @@ public final class GroupSlice {
   /** Opens it without reading the disk. The store must show exactly that state. */
   public GroupSlice(RecordStore store, int group, GroupState state, Part part) {
     this.store = store;
-    this.group = group;
+    slot = store.slot(group);
     this.state = state;
     this.part = part;
-    cursor = store.cursor(Keys.group(group), Keys.of(group, Keys.RECEIPT));
+    cursor = store.cursor(Keys.slot(slot), Keys.of(slot, Keys.RECEIPT));
   }
 
   /**
@@ -57,9 +57,9 @@ public final class GroupSlice {
     try (cursor) {
       hash.putByteArray(RecordStore.STATE.encode(state));
       for (Marks.Counter index : state.marks().counters()) {
-        read(Keys.of(group, Keys.LISTING, index.indexId()), part.firstHash, part.lastHash);
-        read(Keys.of(group, Keys.TOMBSTONE, index.indexId()), 0, index.nextSeqNo());
-        read(Keys.of(group, Keys.LASTING_TOMBSTONE, index.indexId()), 0, index.nextSeqNo());
+        read(Keys.of(slot, Keys.LISTING, index.indexId()), part.firstHash, part.lastHash);
+        read(Keys.of(slot, Keys.TOMBSTONE, index.indexId()), 0, index.nextSeqNo());
+        read(Keys.of(slot, Keys.LASTING_TOMBSTONE, index.indexId()), 0, index.nextSeqNo());
       }
       return new Digest(hash.getAsLong(), weight);
     }
@@ -79,7 +79,7 @@ public final class GroupSlice {
       if (order > 0 || (order == 0 && !isLast)) {
         return;
       }
-      hash.putByteArray(row.key()).putByteArray(row.value());
+      hash.putByteArray(Keys.movedTo(Keys.groupIn(slot), row.key())).putByteArray(row.value());
       if (Keys.kindOf(row.key()) == Keys.LISTING) {
         Listing listing = store.decode(RecordStore.LISTING, row.value());
         weight += 1 + listing.seqNo() + listing.owner().generation();

@@ -5,8 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 
 /**
- * The layout of keys. Each starts with its group, so a group is one range of each table. Numbers
- * are big-endian, so byte order is their unsigned order.
+ * The layout of keys. Each starts with a <em>slot</em>, which is one range of each table. A group
+ * has two, so that a new copy can be made beside the one that it replaces: the group's own number,
+ * and that with one more bit set. Numbers are big-endian, so byte order is their unsigned order.
  */
 final class Keys {
   static final byte STATE = 0;
@@ -15,18 +16,34 @@ final class Keys {
   static final byte TOMBSTONE = 3;
   static final byte LASTING_TOMBSTONE = 4;
   static final byte RECEIPT = 5;
+  static final byte FLAW = 6;
+
+  private static final int SECOND_SLOT = 1 << 30;
 
   /** After every group. */
   static final byte[] STAMP = {(byte) 0xFF};
 
   private Keys() {}
 
-  static byte[] group(int group) {
-    return ByteBuffer.allocate(4).putInt(group).array();
+  static byte[] slot(int slot) {
+    return ByteBuffer.allocate(4).putInt(slot).array();
   }
 
-  static int groupOf(byte[] key) {
+  static int slotOf(byte[] key) {
     return ByteBuffer.wrap(key).getInt();
+  }
+
+  static int groupIn(int slot) {
+    return slot & ~SECOND_SLOT;
+  }
+
+  /** The other slot of the same group. */
+  static int besides(int slot) {
+    return slot ^ SECOND_SLOT;
+  }
+
+  static byte[] movedTo(int slot, byte[] key) {
+    return ByteBuffer.wrap(key.clone()).putInt(slot).array();
   }
 
   static int kindOf(byte[] key) {
@@ -37,25 +54,25 @@ final class Keys {
     return ByteBuffer.allocate(prefix.length + Long.BYTES).put(prefix).putLong(number).array();
   }
 
-  static byte[] of(int group, int kind, long... numbers) {
-    return start(group, kind, 0, numbers).array();
+  static byte[] of(int slot, int kind, long... numbers) {
+    return start(slot, kind, 0, numbers).array();
   }
 
-  static byte[] listing(int group, long indexId, long hash, String id) {
+  static byte[] listing(int slot, long indexId, long hash, String id) {
     byte[] text = id.getBytes(UTF_8);
-    return start(group, LISTING, text.length, indexId, hash).put(text).array();
+    return start(slot, LISTING, text.length, indexId, hash).put(text).array();
   }
 
-  static byte[] tombstone(int group, Listing listing) {
+  static byte[] tombstone(int slot, Listing listing) {
     return of(
-        group,
+        slot,
         listing.external() ? LASTING_TOMBSTONE : TOMBSTONE,
         listing.indexId(),
         listing.seqNo());
   }
 
-  static byte[] receipt(int group, RequestId request) {
-    return of(group, RECEIPT, request.router(), request.number());
+  static byte[] receipt(int slot, RequestId request) {
+    return of(slot, RECEIPT, request.router(), request.number());
   }
 
   /** The number at that place after the kind. */
@@ -63,12 +80,12 @@ final class Keys {
     return ByteBuffer.wrap(key).getLong(5 + 8 * place);
   }
 
-  static byte[] entry(int group, long position) {
-    return ByteBuffer.allocate(12).putInt(group).putLong(position).array();
+  static byte[] entry(int slot, long position) {
+    return ByteBuffer.allocate(12).putInt(slot).putLong(position).array();
   }
 
-  private static ByteBuffer start(int group, int kind, int spare, long... numbers) {
-    var key = ByteBuffer.allocate(5 + 8 * numbers.length + spare).putInt(group).put((byte) kind);
+  private static ByteBuffer start(int slot, int kind, int spare, long... numbers) {
+    var key = ByteBuffer.allocate(5 + 8 * numbers.length + spare).putInt(slot).put((byte) kind);
     for (long number : numbers) {
       key.putLong(number);
     }

@@ -4,7 +4,6 @@ import io.evenkeel.wire.Codec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +15,9 @@ import org.slf4j.LoggerFactory;
  */
 final class Migration {
   static final int FROM = 1;
+
+  /** It lacks some kinds of row, and so needs only a new stamp. */
+  static final int COMPATIBLE = 2;
 
   /** The format in the stamp of a store that is half rewritten, which no earlier release opens. */
   static final int UNDER_WAY = -2;
@@ -85,12 +87,12 @@ final class Migration {
    */
   void run(byte[] from) {
     LOG.info("Rewriting the record store from format {} to {}", FROM, RecordStore.FORMAT);
-    int first = Keys.groupOf(from);
+    int first = Keys.slotOf(from);
     for (int group : store.groups()) {
       if (group >= first) {
-        rewriteLog(group == first ? from : Keys.group(group), Keys.group(group + 1));
+        rewriteLog(group == first ? from : Keys.slot(group), Keys.slot(group + 1));
         rewriteRecords(group);
-        write(UNDER_WAY, Keys.group(group + 1));
+        write(UNDER_WAY, Keys.slot(group + 1));
       }
     }
     write(RecordStore.FORMAT, new byte[0]);
@@ -132,12 +134,7 @@ final class Migration {
 
   private void write(int format, byte[] migratedBelow) {
     batch.add(RecordStore.stamp(format, clusterId, migratedBelow));
-    var durable = new CompletableFuture<Void>();
-    store.disk().writeAndSync(List.copyOf(batch), () -> durable.complete(null));
+    store.writeNow(List.copyOf(batch));
     batch.clear();
-    if (CompletableFuture.anyOf(durable, store.failure()).join()
-        instanceof StoreException failure) {
-      throw failure;
-    }
   }
 }

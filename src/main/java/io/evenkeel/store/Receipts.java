@@ -17,7 +17,7 @@ final class Receipts {
   private static final int FORGOTTEN_AT_ONCE = 8000;
 
   private final RecordStore store;
-  private final int group;
+  private final int slot;
   private final Clock clock;
   private final Map<RequestId, Receipt> logged = new HashMap<>();
   private final ArrayDeque<Kept> stored = new ArrayDeque<>();
@@ -28,14 +28,14 @@ final class Receipts {
    */
   private final Map<Long, Kept> highest = new HashMap<>();
 
-  Receipts(RecordStore store, int group, Clock clock) {
+  Receipts(RecordStore store, int slot, Clock clock) {
     this.store = store;
-    this.group = group;
+    this.slot = slot;
     this.clock = clock;
   }
 
   void load() {
-    try (var cursor = store.cursor(Keys.of(group, Keys.RECEIPT), Keys.group(group + 1))) {
+    try (var cursor = store.cursor(Keys.of(slot, Keys.RECEIPT), Keys.of(slot, Keys.RECEIPT + 1))) {
       for (Disk.Row row; (row = cursor.next()) != null; ) {
         var request = new RequestId(Keys.number(row.key(), 0), Keys.number(row.key(), 1));
         keep(request);
@@ -57,7 +57,7 @@ final class Receipts {
     Kept bound = highest.get(request.router());
     return receipt != null || bound == null || request.number() > bound.request.number()
         ? receipt
-        : store.read(Keys.receipt(group, request), RecordStore.RECEIPT);
+        : store.read(Keys.receipt(slot, request), RecordStore.RECEIPT);
   }
 
   void logged(Entry entry) {
@@ -89,7 +89,7 @@ final class Receipts {
     while (!stored.isEmpty()
         && clock.nowNanos() - stored.getFirst().sinceNanos > ageNanos
         && steps.size() < FORGOTTEN_AT_ONCE) {
-      steps.add(RecordStore.delete(Keys.receipt(group, stored.removeFirst().request)));
+      steps.add(RecordStore.delete(Keys.receipt(slot, stored.removeFirst().request)));
     }
     store.disk().write(steps, () -> {});
   }

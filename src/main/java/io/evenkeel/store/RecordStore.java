@@ -10,16 +10,19 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Groups, listings and logs, laid out on a {@link Disk}. Any thread may read. */
 public final class RecordStore implements RecordReader, AutoCloseable {
   /** Raised with any change to the keys or to the layout of a stored record. */
-  public static final int FORMAT = 2;
+  public static final int FORMAT = 3;
 
   static final Codec<Listing> LISTING = Codec.of(Listing.class);
   static final Codec<Entry> ENTRY = Codec.of(Entry.class);
@@ -27,7 +30,12 @@ public final class RecordStore implements RecordReader, AutoCloseable {
   static final Codec<Receipt> RECEIPT = Codec.of(Receipt.class);
   static final Codec<LogPoint> POINT = Codec.of(LogPoint.class);
 
+  private static final Codec<Flaw> FLAW = Codec.of(Flaw.class);
+
   private final Disk disk;
+
+  /** By group, the slot that has its state. A group with no entry uses its own number. */
+  private final Map<Integer, Integer> slots = new ConcurrentHashMap<>();
 
   /** Takes over the disk. It refuses one of another format or another cluster. */
   public RecordStore(Disk disk, String clusterId) {
@@ -37,6 +45,13 @@ public final class RecordStore implements RecordReader, AutoCloseable {
       disk.writeAndSync(List.of(stamp(FORMAT, clusterId, new byte[0])), () -> {});
     } else {
       check(new ByteReader(stamp), clusterId);
+    }
+    for (int slot : usedSlots()) {
+      if (disk.get(Disk.Table.RECORDS, Keys.of(slot, Keys.STATE)) != null) {
+        use(slot);
+      } else {
+        disk.write(wipe(slot), () -> {});
+      }
     }
   }
 
@@ -57,17 +72,19 @@ public final class RecordStore implements RecordReader, AutoCloseable {
 
   private void check(ByteReader stamp, String clusterId) {
     int format = stamp.readInt();
-    if (format != FORMAT && format != Migration.FROM && format != Migration.UNDER_WAY) {
+    boolean rewritten = format == Migration.FROM || format == Migration.UNDER_WAY;
+    if (format != FORMAT && format != Migration.COMPATIBLE && !rewritten) {
       throw refusal(
-          "has format " + format + ", and this release reads only formats 1 and " + FORMAT);
+          "has format " + format + ", and this release reads only formats 1 to " + FORMAT);
     }
     String owner = stamp.readString();
     if (!owner.equals(clusterId)) {
       throw refusal("belongs to cluster " + owner + ", not to " + clusterId);
     }
-    if (format != FORMAT) {
-      new Migration(this, clusterId)
-          .run(stamp.remaining() == 0 ? Keys.group(0) : stamp.readBytes());
+    if (format == Migration.COMPATIBLE) {
+      writeNow(List.of(stamp(FORMAT, clusterId, new byte[0])));
+    } else if (rewritten) {
+      new Migration(this, clusterId).run(stamp.remaining() == 0 ? Keys.slot(0) : stamp.readBytes());
     }
   }
 
@@ -89,14 +106,15 @@ public final class RecordStore implements RecordReader, AutoCloseable {
 
   @Override
   public @Nullable Listing get(int group, long indexId, long hash, String id) {
-    return read(Keys.listing(group, indexId, hash, id), LISTING);
+    return read(Keys.listing(slot(group), indexId, hash, id), LISTING);
   }
 
   @Override
   public Scan scanFrom(int group, long indexId, long firstHash) {
-    Disk.Cursor cursor = cursor(Keys.group(group), Keys.of(group, Keys.LISTING, indexId + 1));
-    GroupState state = stateAt(cursor, group);
-    cursor.seek(Keys.of(group, Keys.LISTING, indexId, firstHash));
+    int slot = slot(group);
+    Disk.Cursor cursor = cursor(Keys.slot(slot), Keys.of(slot, Keys.LISTING, indexId + 1));
+    GroupState state = stateAt(cursor, slot);
+    cursor.seek(Keys.of(slot, Keys.LISTING, indexId, firstHash));
     return new Scan() {
       @Override
       public LogPoint point() {
@@ -129,9 +147,10 @@ public final class RecordStore implements RecordReader, AutoCloseable {
   public NavigableMap<Long, String> tombstones(
       int group, long indexId, boolean lasting, long from, int limit) {
     int kind = lasting ? Keys.LASTING_TOMBSTONE : Keys.TOMBSTONE;
+    int slot = slot(group);
     var ids = new TreeMap<Long, String>();
     try (Disk.Cursor cursor =
-        cursor(Keys.of(group, kind, indexId, from), Keys.of(group, kind, indexId + 1))) {
+        cursor(Keys.of(slot, kind, indexId, from), Keys.of(slot, kind, indexId + 1))) {
       for (Disk.Row row; ids.size() < limit && (row = cursor.next()) != null; ) {
         ids.put(Keys.number(row.key(), 1), new String(row.value(), UTF_8));
       }
@@ -141,19 +160,53 @@ public final class RecordStore implements RecordReader, AutoCloseable {
 
   /** The groups of which anything is stored. */
   public List<Integer> groups() {
-    var groups = new ArrayList<Integer>();
-    try (Disk.Cursor cursor = cursor(Keys.group(0), Keys.STAMP)) {
+    return usedSlots().stream().map(Keys::groupIn).distinct().sorted().toList();
+  }
+
+  private List<Integer> usedSlots() {
+    var used = new ArrayList<Integer>();
+    try (Disk.Cursor cursor = cursor(Keys.slot(0), Keys.STAMP)) {
       for (Disk.Row row; (row = cursor.next()) != null; ) {
-        groups.add(Keys.groupOf(row.key()));
-        cursor.seek(Keys.group(groups.getLast() + 1));
+        used.add(Keys.slotOf(row.key()));
+        cursor.seek(Keys.slot(used.getLast() + 1));
       }
     }
-    return groups;
+    return used;
+  }
+
+  /** Where the group's rows are. */
+  int slot(int group) {
+    return slots.getOrDefault(group, group);
+  }
+
+  /** Sends the readers of the slot's group there. */
+  void use(int slot) {
+    slots.put(Keys.groupIn(slot), slot);
   }
 
   /** Deletes everything of a group. */
   public void drop(int group, Runnable whenGone) {
-    disk.write(wipe(group), whenGone);
+    disk.write(
+        Stream.of(group, Keys.besides(group)).flatMap(slot -> wipe(slot).stream()).toList(),
+        whenGone);
+  }
+
+  Flaw flaw(int slot) {
+    return Objects.requireNonNullElse(read(Keys.of(slot, Keys.FLAW), FLAW), Flaw.NONE);
+  }
+
+  static Disk.Step mark(int slot, Flaw flaw) {
+    byte[] key = Keys.of(slot, Keys.FLAW);
+    return flaw == Flaw.NONE ? delete(key) : put(key, FLAW.encode(flaw));
+  }
+
+  /** Blocks until the batch is durable. */
+  void writeNow(List<Disk.Step> batch) {
+    var durable = new CompletableFuture<Void>();
+    disk.writeAndSync(batch, () -> durable.complete(null));
+    if (CompletableFuture.anyOf(durable, failure()).join() instanceof StoreException failure) {
+      throw failure;
+    }
   }
 
   /** Fails the store as damaged, so that the next run starts without it. Returns what to throw. */
@@ -193,9 +246,9 @@ public final class RecordStore implements RecordReader, AutoCloseable {
   }
 
   /** Reads a group's state from a cursor at its start. A half-made copy has none. */
-  @Nullable GroupState stateAt(Disk.Cursor cursor, int group) {
+  @Nullable GroupState stateAt(Disk.Cursor cursor, int slot) {
     Disk.Row row = cursor.next();
-    boolean found = row != null && Arrays.equals(row.key(), Keys.of(group, Keys.STATE));
+    boolean found = row != null && Arrays.equals(row.key(), Keys.of(slot, Keys.STATE));
     return row != null && found ? decode(STATE, row.value()) : null;
   }
 
@@ -208,17 +261,17 @@ public final class RecordStore implements RecordReader, AutoCloseable {
     return new Disk.Step.Delete(Disk.Table.RECORDS, key);
   }
 
-  static List<Disk.Step> wipe(int group) {
+  static List<Disk.Step> wipe(int slot) {
     return Stream.of(Disk.Table.values())
         .<Disk.Step>map(
-            table -> new Disk.Step.DeleteRange(table, Keys.group(group), Keys.group(group + 1)))
+            table -> new Disk.Step.DeleteRange(table, Keys.slot(slot), Keys.slot(slot + 1)))
         .toList();
   }
 
   /** The steps that make a group's listings count as being in that state, with an empty log. */
-  static List<Disk.Step> begin(int group, GroupState state) {
+  static List<Disk.Step> begin(int slot, GroupState state) {
     return List.of(
-        put(Keys.of(group, Keys.STATE), STATE.encode(state)),
-        put(Keys.of(group, Keys.LOG_START), POINT.encode(state.applied())));
+        put(Keys.of(slot, Keys.STATE), STATE.encode(state)),
+        put(Keys.of(slot, Keys.LOG_START), POINT.encode(state.applied())));
   }
 }

@@ -26,7 +26,7 @@ class FormatTest {
 
   @Test
   void theLayoutOfStoredRecordsIsPinned() {
-    assertThat(RecordStore.FORMAT).isEqualTo(2);
+    assertThat(RecordStore.FORMAT).isEqualTo(3);
     assertThat(RecordStore.ENTRY.describe())
         .isEqualTo(
             "Entry(point: LogPoint(epoch: Long, position: Long), marks: Marks(mapVersion: "
@@ -68,6 +68,7 @@ class FormatTest {
         .isEqualTo("0000000304" + "0000000000000007" + "0000000000000004");
     assertThat(hex(Keys.receipt(3, new RequestId(1, 2))))
         .isEqualTo("0000000305" + "0000000000000001" + "0000000000000002");
+    assertThat(hex(Keys.of(Keys.besides(3), Keys.FLAW))).isEqualTo("4000000306");
     assertThat(hex(Keys.entry(3, 8))).isEqualTo("00000003" + "0000000000000008");
     assertThat(Hashes.of("job-1")).isEqualTo(3317794744853640908L);
   }

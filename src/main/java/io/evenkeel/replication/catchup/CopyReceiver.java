@@ -12,7 +12,7 @@ import io.evenkeel.store.GroupImage;
 import io.evenkeel.store.GroupState;
 import org.jspecify.annotations.Nullable;
 
-/** Replaces a member's data with the leader's copy. */
+/** Takes the leader's copy beside a member's own, and puts it in that one's place once whole. */
 public final class CopyReceiver {
   private final Member member;
   private final Host host;
@@ -23,6 +23,10 @@ public final class CopyReceiver {
   private int next;
   private int written;
   private boolean active;
+
+  /** Whether the last piece is being written, after which there is no way back. */
+  private boolean finishing;
+
   private long heardNanos;
 
   /** It runs the task whenever it has given the member another log. */
@@ -32,7 +36,7 @@ public final class CopyReceiver {
     host = member.host;
   }
 
-  /** Whether the group's data is half replaced. */
+  /** Whether a copy is coming, so that the member's own log stands still. */
   public boolean active() {
     return active;
   }
@@ -58,7 +62,7 @@ public final class CopyReceiver {
    * A joiner that is pledged may be in sync without knowing it, so a stray piece cannot wipe it.
    */
   private boolean mayBegin() {
-    return member.pledge() == null;
+    return member.pledge() == null && !finishing;
   }
 
   private boolean mapCovers(@Nullable GroupState end) {
@@ -71,17 +75,18 @@ public final class CopyReceiver {
     next = 0;
     written = 0;
     active = true;
-    member.suspend();
-    host.store.drop(member.id, () -> {});
+    GroupImage.clearCopy(host.store, member.id);
   }
 
   private void write(CopyPiece piece) {
     Runnable done = () -> host.loop.execute(() -> written(piece));
     GroupState end = piece.end();
     if (end != null) {
+      finishing = true;
+      member.suspend();
       GroupImage.finishCopy(host.store, member.id, end, done);
     } else {
-      GroupImage.addToCopy(host.store, piece.rows(), done);
+      GroupImage.addToCopy(host.store, member.id, piece.rows(), done);
     }
   }
 
@@ -92,6 +97,7 @@ public final class CopyReceiver {
     written++;
     if (piece.end() != null) {
       active = false;
+      finishing = false;
       member.use(true);
       onNewLog.run();
     }
@@ -113,12 +119,11 @@ public final class CopyReceiver {
     }
   }
 
-  /** Gives up on a half-made copy, which leaves the group empty here. */
+  /** Gives up on a half-made copy, which leaves the group as it was here. */
   public void abandon() {
-    if (active) {
+    if (active && !finishing) {
       close();
-      member.use(false);
-      onNewLog.run();
+      GroupImage.clearCopy(host.store, member.id);
     }
   }
 

@@ -3,13 +3,15 @@ package io.evenkeel.replication.catchup;
 import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.map.Group;
-import io.evenkeel.map.ServerInfo;
+import io.evenkeel.map.Replica;
 import io.evenkeel.replication.PeerMessage.LogReport;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
+import io.evenkeel.store.Flaw;
 import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.LogPoint;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,8 +21,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Restarts a group in which no in-sync replica is still running. Any one disk may be old or empty,
- * so it waits to hear from every holder. The best log then forms a set of one, which the others
- * join as usual.
+ * so it waits to hear from {@linkplain io.evenkeel.map.ClusterMap#awaitedBy every holder}. The best
+ * sound log then forms a set of one, which the others join as usual. If no log is sound, those with
+ * holes mend each other. Only an operator's word that the holders are lost lets a group go on from
+ * a copy that is known to lack something.
  */
 public final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
@@ -34,6 +38,7 @@ public final class Recovery {
   private final Member member;
   private final Host host;
   private final Map<Integer, Heard> heard = new TreeMap<>();
+  private final Mending mending;
   private final long startedNanos;
   private long reportedNanos;
   private long ineligibleNanos;
@@ -46,9 +51,20 @@ public final class Recovery {
   public Recovery(Member member) {
     this.member = member;
     host = member.host;
+    mending = new Mending(member);
     startedNanos = host.now();
     ineligibleNanos = host.now();
     reportedNanos = host.now() - Timing.HEARTBEAT;
+  }
+
+  /** Answers for a server that has nothing of the group. */
+  public static void reportNothing(Host host, LogReport asked) {
+    if (asked.wantsAnswer()) {
+      LogPoint none = LogPoint.ORIGIN;
+      host.send(
+          asked.from().server(),
+          new LogReport(asked.group(), asked.epoch(), host.self, none, none, Flaw.NONE, false));
+    }
   }
 
   public void receive(LogReport report) {
@@ -60,8 +76,8 @@ public final class Recovery {
   public void tick() {
     Group group = member.group();
     if (host.ended(host.self)
-        || !group.involves(host.self.server())
-        || !group.inSync().stream().allMatch(host::ended)) {
+        || !group.inSync().stream().allMatch(host::ended)
+        || !(group.involves(host.self.server()) || holdersAreLost(group))) {
       heard.clear();
       ineligibleNanos = host.now();
       return;
@@ -72,7 +88,11 @@ public final class Recovery {
     }
     report(group);
     heard.values().removeIf(each -> outdated(each, group));
-    if (!mayLead(group)) {
+    boolean heardAll = heard.keySet().containsAll(host.map.awaitedBy(group));
+    if (heardAll && member.log().flaw() != Flaw.NONE) {
+      mend(group);
+    }
+    if (!heardAll || !mayLead(group)) {
       ineligibleNanos = host.now();
     } else if (host.now() - ineligibleNanos >= TURN * turn(group)) {
 
@@ -82,19 +102,30 @@ public final class Recovery {
         member.fence.outwaitLeasesFrom(holder ? startedNanos : endedNanos);
       }
       String why = "recovering from the log here, which ends at " + member.log().last().position();
-      member.proposer.change(group, host.self.server(), List.of(host.self), true, why);
+      member.proposer.recover(group, member.log().owners(), why);
     }
+  }
+
+  private boolean holdersAreLost(Group group) {
+    return host.map.holdersLeft(group).isEmpty();
   }
 
   private void report(Group group) {
     GroupLog log = member.log();
+    boolean toAll = holdersAreLost(group);
     var report =
         new LogReport(
-            group.id(), group.epoch(), host.self, log.last(), log.state().applied().epoch());
+            group.id(),
+            group.epoch(),
+            host.self,
+            log.last(),
+            log.state().applied(),
+            log.flaw(),
+            toAll);
     receive(report);
-    if (host.now() - reportedNanos >= Timing.HEARTBEAT) {
+    if (host.now() - reportedNanos >= (toAll ? REPORT_LIFE / 3 : Timing.HEARTBEAT)) {
       reportedNanos = host.now();
-      Stream.concat(awaited(group).stream(), group.members().stream())
+      Stream.concat(host.map.awaitedBy(group).stream(), group.members().stream())
           .distinct()
           .filter(server -> server != host.self.server())
           .forEach(server -> host.send(server, report));
@@ -106,12 +137,12 @@ public final class Recovery {
    * lease of a removed member, and that promise was forgotten with the runs that made it.
    */
   private boolean removalsTookEffect(Group group) {
-    if (present(group.holders().stream()).size() < group.holders().size()) {
+    if (host.map.holdersLeft(group).size() < group.holders().size()) {
       return false; // A holder that was declared lost is not asked, and may be running.
     }
     return group.holdersEpoch() == 1
         || heard.values().stream()
-            .anyMatch(each -> each.report.appliedEpoch() >= group.holdersEpoch());
+            .anyMatch(each -> each.report.applied().epoch() >= group.holdersEpoch());
   }
 
   private boolean outdated(Heard each, Group group) {
@@ -124,55 +155,96 @@ public final class Recovery {
    * Whether the map would let the server into the set. One that it would not is no holder, so its
    * log has nothing acknowledged that the holders lack.
    */
-  private static boolean mayEnter(Group group, int server) {
-    return group.members().contains(server) || group.holders().contains(server);
+  private boolean mayEnter(Group group, int server) {
+    return group.members().contains(server)
+        || group.holders().contains(server)
+        || holdersAreLost(group);
   }
 
-  /** The servers of the last set that could acknowledge writes, and of any later one. */
-  private List<Integer> awaited(Group group) {
-    return present(Stream.concat(group.holders().stream(), group.inSyncServers().stream()));
+  private Stream<LogReport> candidates(Group group) {
+    return heard.values().stream()
+        .map(Heard::report)
+        .filter(report -> mayEnter(group, report.from().server()));
   }
 
-  private List<Integer> present(Stream<Integer> servers) {
-    return servers
-        .distinct()
-        .filter(server -> host.map.server(server).state() != ServerInfo.State.GONE)
-        .toList();
+  /** The end of the best sound log. */
+  private LogPoint best(Group group) {
+    return candidates(group)
+        .filter(report -> report.flaw() == Flaw.NONE)
+        .map(LogReport::last)
+        .max(Comparator.naturalOrder())
+        .orElse(LogPoint.ORIGIN);
   }
 
   private boolean mayLead(Group group) {
-    List<Integer> awaited = awaited(group);
-    List<Integer> needed = awaited.isEmpty() ? present(group.members().stream()) : awaited;
     LogPoint own = member.log().last();
-    return heard.keySet().containsAll(needed)
+    return hasSoundCopy(group)
+        && member.log().flaw() == Flaw.NONE
         && mayEnter(group, host.self.server())
-        && heard.values().stream()
-            .map(Heard::report)
-            .filter(report -> mayEnter(group, report.from().server()))
-            .allMatch(report -> report.last().compareTo(own) <= 0)
+        && own.equals(best(group))
         && own.epoch() <= group.epoch()
-        && !allLost(group, awaited)
         && member.searchable() >= member.log().applied();
   }
 
-  /** Empty disks do not pass for an empty group. Only an operator may give its listings up. */
-  private boolean allLost(Group group, List<Integer> awaited) {
-    boolean lost =
-        !host.map.indexes().isEmpty()
-            && !awaited.isEmpty()
-            && awaited.stream().allMatch(this::reportsNothing);
-    if (lost && warnedEpoch != group.epoch()) {
+  /**
+   * Whether the best sound log will do. Empty disks do not pass for an empty group, and a log is
+   * known to be old if it lacks what a flawed one has applied.
+   */
+  private boolean hasSoundCopy(Group group) {
+    LogPoint best = best(group);
+    List<Integer> awaited = host.map.awaitedBy(group);
+    boolean found =
+        (mayGiveUp(group) || awaited.stream().anyMatch(this::vouches))
+            && candidates(group).anyMatch(report -> report.flaw() == Flaw.NONE)
+            && candidates(group).allMatch(report -> report.applied().compareTo(best) <= 0);
+    if (!found && !mayGiveUp(group) && warnedEpoch != group.epoch()) {
       warnedEpoch = group.epoch();
       LOG.error(
-          "Group {} is down: {} came back without its data. Restore a disk, or declare them lost",
+          "Group {} is down: {} came back without its data, or with damage. If this lasts, restore"
+              + " a disk, or declare them lost",
           group.id(),
           awaited.stream().map(host::name).toList());
     }
-    return lost;
+    return found;
   }
 
-  private boolean reportsNothing(int server) {
-    return requireNonNull(heard.get(server)).report.last().position() == 0;
+  private boolean mayGiveUp(Group group) {
+    return holdersAreLost(group) || host.map.indexes().isEmpty();
+  }
+
+  private boolean vouches(int server) {
+    LogReport report = requireNonNull(heard.get(server)).report;
+    return report.flaw() == Flaw.NONE && report.last().position() > 0;
+  }
+
+  private void mend(Group group) {
+    if (hasSoundCopy(group)) {
+      return;
+    }
+    LogPoint own = member.log().state().applied();
+    List<Replica> sources =
+        heard.values().stream()
+            .map(Heard::report)
+            .filter(each -> !each.from().equals(host.self) && each.flaw() != Flaw.DOUBTED)
+            .filter(each -> each.applied().compareTo(own) <= 0 && own.compareTo(each.last()) <= 0)
+            .map(LogReport::from)
+            .toList();
+    if (mending.takeFrom(sources) && mayGiveUp(group) && isBestFlawed(group)) {
+      mending.giveUpTheRest();
+    }
+  }
+
+  /** Only one copy gives up, because two with the same log must have the same listings. */
+  private boolean isBestFlawed(Group group) {
+    return candidates(group)
+        .filter(report -> report.flaw() != Flaw.NONE)
+        .max(
+            Comparator.comparing(LogReport::last)
+                .thenComparing(LogReport::flaw, Comparator.reverseOrder())
+                .thenComparing(LogReport::applied)
+                .thenComparingInt(report -> report.from().server()))
+        .filter(report -> report.from().equals(host.self))
+        .isPresent();
   }
 
   /** How many members with an equal log come before this one. */
@@ -180,7 +252,11 @@ public final class Recovery {
     return group.members().stream()
         .takeWhile(server -> server != host.self.server())
         .map(heard::get)
-        .filter(each -> each != null && each.report.last().equals(member.log().last()))
+        .filter(
+            each ->
+                each != null
+                    && each.report.flaw() == Flaw.NONE
+                    && each.report.last().equals(member.log().last()))
         .count();
   }
 }

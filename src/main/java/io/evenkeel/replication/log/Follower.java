@@ -8,6 +8,7 @@ import io.evenkeel.replication.PeerMessage.Progress;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
 import io.evenkeel.store.Entry;
+import io.evenkeel.store.Flaw;
 import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.IndexProgress;
 import io.evenkeel.store.LiveEntry;
@@ -35,7 +36,9 @@ public final class Follower {
   public void receive(Append append) {
     GroupLog log = member.log();
     long position = append.previous().position();
-    if (position > log.last().position()) {
+    if (log.flaw() != Flaw.NONE) {
+      complain(append, Mismatch.NOWHERE);
+    } else if (position > log.last().position()) {
       complain(append, log.last().position());
     } else if (position < log.applied()) {
       skipApplied(append);

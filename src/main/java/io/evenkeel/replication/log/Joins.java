@@ -118,10 +118,10 @@ final class Joins {
         && group.members().contains(joiner.server())) {
       var inSync = new ArrayList<>(group.inSync());
       inSync.add(joiner);
-      member.proposer.change(group, group.leader(), inSync, false, name + " has caught up");
+      member.proposer.change(group, group.leader(), inSync, name + " has caught up");
     } else if (host.now() - pledgedNanos > Timing.PLEDGE_LIFE) {
       // Only a new epoch ends a pledge, because a proposal may still be on its way.
-      member.proposer.change(group, group.leader(), group.inSync(), false, name + " cannot join");
+      member.proposer.change(group, group.leader(), group.inSync(), name + " cannot join");
     }
   }
 
@@ -138,10 +138,10 @@ final class Joins {
         group.inSync().stream().filter(replica -> !group.mayRetire(replica.server())).toList();
     if (staying.size() < group.inSync().size()) {
       int leader = Evictions.leaderOf(group, staying);
-      member.proposer.change(group, leader, staying, false, "retiring a former member");
+      member.proposer.change(group, leader, staying, "retiring a former member");
     } else if (first != null && !first.equals(host.self) && host.neighbours.inTouch(first)) {
       String why = "handing the lead to " + host.name(first.server());
-      member.proposer.change(group, first.server(), staying, false, why);
+      member.proposer.change(group, first.server(), staying, why);
     }
   }
 }

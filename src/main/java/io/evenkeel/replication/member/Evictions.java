@@ -38,7 +38,7 @@ public final class Evictions {
     if (kept.size() * 2 > group.inSync().size()
         || !faults(peers, minoritySilenceNanos(peers)).isEmpty()) {
       String why = "evicting " + String.join(" and ", faults.values());
-      member.proposer.change(group, leaderOf(group, kept), kept, false, why);
+      member.proposer.change(group, leaderOf(group, kept), kept, why);
     }
     return true;
   }
@@ -54,7 +54,7 @@ public final class Evictions {
       // A set cannot be empty. Ending the run makes the group recover from its other holders.
       throw host.store.condemn("its copy of group " + group.id() + " is wrong");
     }
-    member.proposer.change(group, leaderOf(group, others), others, false, "leaving, to be copied");
+    member.proposer.change(group, leaderOf(group, others), others, "leaving, to be copied");
   }
 
   /** The others may be a majority that is alive, and must get there first however patient it is. */

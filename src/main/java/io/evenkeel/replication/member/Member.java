@@ -106,9 +106,10 @@ public final class Member implements GroupLog.Observer {
     return unsound;
   }
 
-  /** Stops it answering. Its copy is discarded once the map shows it out of the set. */
+  /** Stops it answering. Its copy is replaced once the map shows it out of the set. */
   public void distrust() {
     unsound = true;
+    log.doubt();
     publish();
   }
 
@@ -173,8 +174,6 @@ public final class Member implements GroupLog.Observer {
     }
     if (unsound && !next.inSync().contains(host.self)) {
       unsound = false;
-      suspend();
-      use(false);
     }
     if (standing == null && inSync() && Math.max(searchable(), 0) < releases.released()) {
       // A refresh may have passed this member over while it was only pledged.

@@ -24,8 +24,16 @@ public final class Proposer {
   }
 
   /** Proposes an in-sync set for the group's next epoch. */
-  public void change(Group group, int leader, List<Replica> inSync, boolean recovery, String why) {
-    var command = new Command.ChangeGroup(group.id(), group.epoch(), leader, inSync, recovery);
+  public void change(Group group, int leader, List<Replica> inSync, String why) {
+    propose(group, new Command.ChangeGroup(group.id(), group.epoch(), leader, inSync, false), why);
+  }
+
+  /** Proposes that the group go on from the log here, whose listings name those owners. */
+  public void recover(Group group, List<Integer> owners, String why) {
+    propose(group, new Command.Recover(group.id(), group.epoch(), host.self, owners), why);
+  }
+
+  private void propose(Group group, Command command, String why) {
     if (!command.equals(last)) {
       LOG.info("Group {} at epoch {}: {}", group.id(), group.epoch(), why);
     }

@@ -4,8 +4,10 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.PeerMessage.GroupMessage;
+import io.evenkeel.replication.PeerMessage.LogReport;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.catchup.CopyBudget;
+import io.evenkeel.replication.catchup.Recovery;
 import io.evenkeel.replication.log.Leader;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
@@ -25,9 +27,6 @@ import org.slf4j.LoggerFactory;
 final class Groups {
   private static final Logger LOG = LoggerFactory.getLogger(Groups.class);
 
-  /** A map can be old just after a start, so data that it disowns is kept this long. */
-  private static final long DISCARD_DELAY = 30 * Timing.SECOND;
-
   /** While all is well, a group with nothing under way is looked at this seldom. */
   private static final long QUIET_ROUND = Timing.SECOND;
 
@@ -41,7 +40,6 @@ final class Groups {
   /** Groups that an earlier run left on the disk, and that this one has not opened. */
   private final Set<Integer> unopened = new TreeSet<>();
 
-  private final Map<Integer, Long> unwantedSince = new HashMap<>();
   private final StallWatch indexWatch;
   private long roundNanos;
   private long renewedNanos;
@@ -77,6 +75,8 @@ final class Groups {
     Roles held = roles.get(message.group());
     if (held != null) {
       held.receive(message);
+    } else if (message instanceof LogReport report && host.map.laidOut()) {
+      Recovery.reportNothing(host, report);
     }
   }
 
@@ -149,7 +149,6 @@ final class Groups {
     mapChanged = false;
     boolean quiet = !troubled;
     for (Roles each : roles.values()) {
-      Member member = each.member;
       if (each.busy()) {
         quiet = false;
       } else if (!round) {
@@ -159,22 +158,11 @@ final class Groups {
         continue;
       }
       each.tick();
-      if (!unwanted(member)) {
-        unwantedSince.remove(member.id);
-      } else if (host.now() - unwantedSince.computeIfAbsent(member.id, _ -> host.now())
-          > DISCARD_DELAY) {
+      if (each.mayDiscard()) {
         discard(each);
       }
     }
     return quiet;
-  }
-
-  /** Even an old copy is kept until the group has all of its members again. */
-  private boolean unwanted(Member member) {
-    Group group = member.group();
-    return !group.involves(host.self.server())
-        && group.epoch() >= member.log().last().epoch()
-        && group.inSyncServers().containsAll(group.members());
   }
 
   private void discard(Roles held) {
@@ -182,7 +170,6 @@ final class Groups {
     LOG.info("Deleting group {}, which other servers hold now", member.id);
     members.remove(member.id);
     roles.remove(member.id);
-    unwantedSince.remove(member.id);
     held.close();
     host.store.drop(member.id, () -> host.loop.execute(member::opened));
   }

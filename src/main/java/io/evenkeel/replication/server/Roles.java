@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>the <em>leader</em>, when the map names this run as such;
  *   <li>a <em>follower</em>, in sync or joining, which takes the leader's entries;
- *   <li><em>receiving a copy</em>, during which it has no log and answers nothing.
+ *   <li><em>receiving a copy</em>, during which its log stands still and it answers nothing.
  * </ul>
  */
 final class Roles {
@@ -44,6 +44,7 @@ final class Roles {
   private final Evictions evictions;
   private final Recovery recovery;
   private final CopyReceiver copy;
+  private final Discard discard;
   private final StallWatch syncs;
   private final Runnable advance = this::advance;
   private volatile @Nullable Leader leader;
@@ -57,8 +58,16 @@ final class Roles {
     syncs = new StallWatch(host.loop, Timing.STALL);
     evictions = new Evictions(member, peer -> leader != null && leader.waitsFor(peer));
     recovery = new Recovery(member);
+    discard = new Discard(member);
     follower = new Follower(member);
-    copy = new CopyReceiver(member, () -> follower = new Follower(member));
+    copy = new CopyReceiver(member, this::copied);
+  }
+
+  private void copied() {
+    follower = new Follower(member);
+    if (member.shouldLead()) {
+      adopt(member.group());
+    }
   }
 
   /** Any thread may ask. */
@@ -79,6 +88,9 @@ final class Roles {
       }
     } else if (leader == null) {
       copy.abandon();
+      if (copy.active()) {
+        return;
+      }
       member.startLeading();
       leader = new Leader(member, copies);
       leader.beginEpoch();
@@ -201,6 +213,11 @@ final class Roles {
     if (leader != null && leader.established()) {
       leader.moves().tick();
     }
+  }
+
+  /** Whether the group's members have just confirmed that they do not need the copy here. */
+  boolean mayDiscard() {
+    return discard.isDue() && !copy.active();
   }
 
   /** Whether this server's disk has held the group up for too long. */

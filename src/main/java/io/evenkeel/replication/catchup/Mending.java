@@ -1,0 +1,163 @@
+package io.evenkeel.replication.catchup;
+
+import io.evenkeel.map.Replica;
+import io.evenkeel.replication.PeerMessage.ReadPage;
+import io.evenkeel.replication.Timing;
+import io.evenkeel.replication.WriteErrors;
+import io.evenkeel.replication.member.Host;
+import io.evenkeel.replication.member.Member;
+import io.evenkeel.store.Disk;
+import io.evenkeel.store.Flaw;
+import io.evenkeel.store.GroupLog;
+import io.evenkeel.store.GroupRepair;
+import io.evenkeel.store.LogPoint;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fills the holes in a member's copy from other copies, which may have holes of their own. It is
+ * for a group that is down with no sound copy, since any other has a leader to send a whole one.
+ */
+public final class Mending {
+  private static final Logger LOG = LoggerFactory.getLogger(Mending.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  /** How many times a source may fail to give its pages before the copy can do without them. */
+  private static final int TRIES = 10;
+
+  private final Member member;
+  private final Host host;
+
+  // These are about one log, which a copy can replace at any time.
+  private final Map<Replica, Integer> triesLeft = new HashMap<>();
+  private GroupLog log;
+  private boolean busy;
+  private long failedNanos;
+
+  Mending(Member member) {
+    this.member = member;
+    host = member.host;
+    log = member.log();
+    failedNanos = host.now() - Timing.SECOND;
+  }
+
+  /** Answers another member's mending. The member is null if nothing of the group is here. */
+  public static CompletableFuture<GroupRepair.Page> read(@Nullable Member member, ReadPage ask) {
+    if (member == null
+        || ask.toBoot() != member.host.self.bootId()
+        || member.inSync()
+        || !shows(member.log(), ask.point())) {
+      throw WriteErrors.unreadable(ask.group());
+    }
+    Host host = member.host;
+    GroupLog log = member.log();
+    long applied = log.applied();
+    var repair = new GroupRepair(host.store, member.id, log);
+    long bytes = host.parts.limits().copyPieceBytes();
+    return CompletableFuture.supplyAsync(
+            () -> repair.page(ask.point().position(), ask.from(), bytes), host.parts.readers())
+        .thenApplyAsync(
+            page -> {
+              if (!log.equals(member.log()) || log.committed() != applied) {
+                throw WriteErrors.unreadable(ask.group());
+              }
+              return page;
+            },
+            host.loop);
+  }
+
+  private static boolean shows(GroupLog log, LogPoint point) {
+    return log.flaw() != Flaw.DOUBTED
+        && log.applied() <= point.position()
+        && point.position() <= log.last().position()
+        && log.pointAt(point.position()).equals(point);
+  }
+
+  /** Goes on with the work, and says whether those sources have nothing more to give. */
+  boolean takeFrom(List<Replica> sources) {
+    if (!log.equals(member.log())) {
+      log = member.log();
+      busy = false;
+      triesLeft.clear();
+    }
+    Replica source =
+        sources.stream()
+            .filter(each -> log.flaw() == Flaw.HOLES && triesLeft.getOrDefault(each, TRIES) > 0)
+            .findFirst()
+            .orElse(null);
+    if (source != null && !busy && host.now() - failedNanos >= Timing.SECOND) {
+      LOG.info("Mending group {} from {}", member.id, host.name(source.server()));
+      busy = true;
+      triesLeft.put(source, triesLeft.getOrDefault(source, TRIES) - 1);
+      new Pass(log).ask(source, GroupRepair.FIRST_PAGE);
+    }
+    return source == null && !busy;
+  }
+
+  /** Makes the copy count as sound with the listings that it has. */
+  void giveUpTheRest() {
+    LOG.error("Group {} goes on from a damaged copy, and may lack listings", member.id);
+    busy = true;
+    var pass = new Pass(log);
+    pass.finish(pass.repair::giveUpTheRest);
+  }
+
+  /** One run of work on one log. It ends unnoticed if that log is replaced. */
+  private final class Pass {
+    private final GroupLog mended;
+    private final GroupRepair repair;
+
+    Pass(GroupLog mended) {
+      this.mended = mended;
+      repair = new GroupRepair(host.store, member.id, mended);
+    }
+
+    void ask(Replica source, byte[] from) {
+      var request = new ReadPage(member.id, source.bootId(), mended.state().applied(), from);
+      var _ =
+          host.parts
+              .calls()
+              .call(host.map.server(source.server()).address(), request, TIMEOUT)
+              .whenCompleteAsync((page, _) -> answered(source, page), host.loop);
+    }
+
+    private void answered(Replica source, GroupRepair.@Nullable Page page) {
+      if (page != null) {
+        host.offLoop(
+            () -> repair.fill(page.listings()),
+            steps -> mended.repair(steps, () -> filled(source, page.next())));
+      } else if (mended.equals(log)) {
+        busy = false;
+        failedNanos = host.now();
+      }
+    }
+
+    private void filled(Replica source, byte @Nullable [] next) {
+      if (next != null) {
+        ask(source, next);
+      } else {
+        triesLeft.put(source, 0);
+        finish(repair::endIfWhole);
+      }
+    }
+
+    void finish(Supplier<List<Disk.Step>> ending) {
+      host.offLoop(ending, steps -> mended.repair(steps, () -> finished(!steps.isEmpty())));
+    }
+
+    private void finished(boolean changed) {
+      busy = false;
+      if (changed) {
+        member.suspend();
+        member.use(true);
+      }
+    }
+  }
+}
