@@ -9,6 +9,7 @@ import io.evenkeel.map.CoordinatorCalls;
 import io.evenkeel.map.CoordinatorCalls.Standing;
 import io.evenkeel.map.MapFeed;
 import io.evenkeel.map.MapState;
+import io.evenkeel.map.Probe;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
@@ -74,6 +75,7 @@ public final class Coordinator {
     }
     var coordinator = new Coordinator(cluster, index, tuning, disk, loop, network, calls);
     network.listen(RaftPacket.class, loop, (_, packet) -> coordinator.receive(packet));
+    network.listen(Probe.Offer.class, loop, (from, _) -> coordinator.offered(from));
     calls.serve(CoordinatorCalls.Submit.class, loop, coordinator::submit);
     calls.serve(CoordinatorCalls.Excuse.class, loop, coordinator::excuse);
     calls.serve(CoordinatorCalls.Inquire.class, loop, _ -> completedFuture(coordinator.standing()));
@@ -95,7 +97,10 @@ public final class Coordinator {
   public Standing standing() {
     boolean working = membership.isWorking();
     String detail = !working ? membership.activity() : leads() ? "leads" : "follows";
-    return new Standing(Member.name(index), working, detail);
+    Leadership duties = leadership();
+    boolean awaits = duties != null && duties.awaitsMap();
+    return new Standing(
+        Member.name(index), working, awaits ? "leads, and waits for a server's map" : detail);
   }
 
   private boolean inTouch() {
@@ -141,7 +146,7 @@ public final class Coordinator {
       return;
     }
     if (operation instanceof Operation.Batch(List<Command> commands)
-        && commands.stream().anyMatch(Command.Adopt.class::isInstance)) {
+        && commands.stream().anyMatch(Command.Merge.class::isInstance)) {
       excuses.mended();
     }
     ClusterMap before = feed.map();
@@ -157,6 +162,13 @@ public final class Coordinator {
       if (!map.laidOut()) {
         parts.loop().execute(duties::plan);
       }
+    }
+  }
+
+  private void offered(Address from) {
+    Leadership duties = leadership();
+    if (duties != null) {
+      duties.offered(from);
     }
   }
 

@@ -40,6 +40,16 @@ final class Excuses {
     }
   }
 
+  boolean has(int index) {
+    return excused.contains(index);
+  }
+
+  /** The others have gone on, and whichever of them needed an excuse has had it too. */
+  void forget() {
+    excused.clear();
+    members.clear();
+  }
+
   /** Those that a survey with no leader need not wait for. */
   Set<Integer> use() {
     mayHaveLostWrites |= !excused.isEmpty();

@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls;
+import io.evenkeel.map.Lineage;
+import io.evenkeel.map.MapMerger;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
@@ -27,6 +29,7 @@ final class Leadership {
   private Census census = new Census(ClusterMap.EMPTY);
   private boolean planning;
   private boolean salvaging;
+  private boolean weighingOffer;
 
   Leadership(RaftRunner.Parts parts, RaftRunner runner, Calls calls, Excuses excuses) {
     this.runner = runner;
@@ -50,13 +53,18 @@ final class Leadership {
 
   /** Until the servers have been asked, a new version could contradict one that they hold. */
   private boolean mayBeBehindServers() {
-    return salvaging || excuses.mayHaveLostWrites();
+    return salvaging || excuses.mayHaveLostWrites() || awaitsMap();
+  }
+
+  /** Whether every coordinator's store was lost, and no server has offered its map yet. */
+  boolean awaitsMap() {
+    return runner.map().lineage().equals(Lineage.AWAITED);
   }
 
   void tick() {
     if (mayBeBehindServers()) {
-      if (!salvaging) {
-        adopt(Salvage.newest(runner.map(), calls));
+      if (!salvaging && !awaitsMap()) {
+        adopt(Salvage.newest(runner.map(), calls).thenApplyAsync(this::unlessForeign, loop));
       }
       return;
     }
@@ -79,23 +87,55 @@ final class Leadership {
   void heard(Address from, long version) {
     if (version > runner.map().version() && !mayBeBehindServers()) {
       LOG.warn("{} has map version {}, which the coordinators' disks lack.", from, version);
-      adopt(Salvage.from(from, calls).thenComposeAsync(map -> Salvage.newest(map, calls), loop));
+      adopt(Salvage.from(from, calls));
     }
+  }
+
+  /**
+   * A server waits for a map that covers its own. A cluster that is being founded takes none, or a
+   * folder left from an earlier one would take it over.
+   */
+  void offered(Address from) {
+    if (weighingOffer || !(runner.map().laidOut() || awaitsMap())) {
+      return;
+    }
+    weighingOffer = true;
+    Replies.onLoop(
+        Salvage.from(from, calls).thenComposeAsync(found -> weigh(from, found), loop),
+        loop,
+        _ -> weighingOffer = false);
+  }
+
+  private CompletableFuture<CoordinatorCalls.Reply> weigh(Address from, ClusterMap found) {
+    ClusterMap map = runner.map();
+    if (!found.laidOut() || MapMerger.covers(map, found)) {
+      return completedFuture(new CoordinatorCalls.Done(List.of()));
+    }
+    LOG.warn("Adding what {} knows of the map, which the coordinators' disks lack.", from);
+    return merge(found);
+  }
+
+  private CompletableFuture<CoordinatorCalls.Reply> merge(ClusterMap found) {
+    return MapMerger.conflict(runner.map(), found) == null
+        ? sequencer.submit(List.of(new Command.Merge(found)))
+        : completedFuture(new CoordinatorCalls.Done(List.of()));
+  }
+
+  private ClusterMap unlessForeign(ClusterMap found) {
+    return MapMerger.conflict(runner.map(), found) == null ? found : runner.map();
   }
 
   private void adopt(CompletableFuture<ClusterMap> found) {
     salvaging = true;
-    Replies.onLoop(
-        found.thenComposeAsync(map -> sequencer.submit(List.of(new Command.Adopt(map))), loop),
-        loop,
-        _ -> salvaging = false);
+    Replies.onLoop(found.thenComposeAsync(this::merge, loop), loop, _ -> salvaging = false);
   }
 
   /** Most versions only raise generations, which no probe or plan depends on. */
   private Census census() {
     ClusterMap map = runner.map();
     if (!map.groupsChangedSince(census.map()).isEmpty()
-        || !map.serversChangedSince(census.map()).isEmpty()) {
+        || !map.serversChangedSince(census.map()).isEmpty()
+        || !map.laidOut()) {
       census = new Census(map);
     }
     return census;

@@ -4,6 +4,7 @@ import io.evenkeel.coordinator.Stored.Checkpoint;
 import io.evenkeel.coordinator.Stored.Entry;
 import io.evenkeel.coordinator.Stored.Identity;
 import io.evenkeel.coordinator.Stored.Vote;
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapState;
 import io.microraft.model.impl.log.DefaultSnapshotEntryOrBuilder;
 import io.microraft.model.impl.persistence.DefaultRaftEndpointPersistentStateOrBuilder;
@@ -29,6 +30,8 @@ final class LogStore implements RaftStore {
 
   // Invariant: consecutive, starting right after the checkpoint, and of the same history as it.
   private final List<Entry> entries = new ArrayList<>();
+
+  private Survey.Origin origin = new Survey.Origin(0, false);
 
   private LogStore(RecordFile file, Identity identity, List<Stored> records) {
     this.file = file;
@@ -153,6 +156,14 @@ final class LogStore implements RaftStore {
       }
     }
     return rosters;
+  }
+
+  Survey.Origin origin(int groupSize) {
+    if (!origin.laidOut()) {
+      ClusterMap map = replayAll(groupSize).map();
+      origin = new Survey.Origin(map.lineage().founding(), map.laidOut());
+    }
+    return origin;
   }
 
   /** The state that the whole log gives, as if all of it were committed. */

@@ -10,6 +10,7 @@ import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.coordinator.Survey.Admit;
 import io.evenkeel.coordinator.Survey.Lead;
 import io.evenkeel.coordinator.Survey.Report;
+import io.evenkeel.map.MapState;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import io.microraft.MembershipChangeMode;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +41,10 @@ final class Membership {
 
   /** Puts a refounded log above any that the old group's lost members could bring back. */
   private static final int REFOUNDING_TERM_GAP = 100_000;
+
+  private static final String FOREIGN =
+      "keeps its store and waits, because that of %s is of another cluster, which --new-cluster"
+          + " made from the same settings; stop those on the wrong folders";
 
   private final ClusterConfig cluster;
   private final int index;
@@ -147,12 +153,22 @@ final class Membership {
 
   private void act(Surveyor.Findings findings) {
     Lead lead = findings.lead();
-    if (lead != null) {
-      join(lead, requireNonNull(findings.reports().get(lead.leader())));
-    } else {
+    Report leaders = lead == null ? null : findings.reports().get(lead.leader());
+    if (lead == null || leaders == null) {
       judge(findings);
-      loop.schedule(PAUSE, this::step);
+    } else if (isForeign(leaders, Survey.Holding::differsFrom)) {
+      stopRaft();
+      announce(FOREIGN.formatted(Member.name(lead.leader())));
+    } else {
+      join(lead, leaders);
+      return;
     }
+    loop.schedule(PAUSE, this::step);
+  }
+
+  private boolean isForeign(Report report, BiPredicate<Survey.Holding, Survey.Holding> test) {
+    Survey.Holding own = seat.holding();
+    return own != null && report.holding() != null && test.test(own, report.holding());
   }
 
   private void join(Lead lead, Report leaders) {
@@ -179,6 +195,7 @@ final class Membership {
       if (runner == null || !unlisted || !seat.store().founders().equals(lead.founders())) {
         seat.startFresh(newMember(), lead.founders(), List.of());
         unlisted = true;
+        excuses.forget();
       }
       ask(lead, seat.store().self(), ADD_LEARNER);
     }
@@ -211,9 +228,18 @@ final class Membership {
       return;
     }
     var reports = new TreeMap<>(findings.reports());
+    for (var other : findings.reports().entrySet()) {
+      if (isForeign(other.getValue(), Survey.Holding::refuses)) {
+        reports.remove(other.getKey());
+        if (!excuses.has(other.getKey())) {
+          announce(FOREIGN.formatted(Member.name(other.getKey())));
+          return;
+        }
+      }
+    }
     reports.put(index, new Report(seat.holding(), null));
     catchUpWithTerm(Verdict.highestTerm(reports));
-    switch (Verdict.of(index, reports, excuses.use())) {
+    switch (Verdict.of(index, cluster.coordinators().size(), reports, excuses.use())) {
       case Verdict.Wait(String reason) ->
           announce(runner == null || reports.size() > 1 ? reason : "cannot reach the others");
       case Verdict.Resume(int highestTerm, Position floor) -> resume(highestTerm, floor);
@@ -245,8 +271,12 @@ final class Membership {
   }
 
   private void refound(int term) {
-    announce("is starting a new Raft group from its own log");
-    var inherit = new Operation.Inherit(seat.store().replayAll(cluster.groupSize()));
+    announce("is starting a new Raft group from what it holds");
+    var inherit =
+        new Operation.Inherit(
+            seat.holding() == null
+                ? MapState.Snapshot.AWAITED
+                : seat.store().replayAll(cluster.groupSize()));
     Member self = newMember();
     unlisted = false;
     seat.startFresh(

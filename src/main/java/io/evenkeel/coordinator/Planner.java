@@ -81,8 +81,12 @@ final class Planner {
   private List<Command> layOut(ClusterMap map) {
     List<Integer> up =
         map.servers().stream().filter(s -> s.state() == State.UP).map(ServerInfo::id).toList();
-    return up.size() >= cluster.initialServers() && map.machinesOf(up) >= 2
-        ? List.of(Layout.initial(map, cluster.groups(), cluster.groupSize(), random))
-        : List.of();
+    if (up.size() < cluster.initialServers() || map.machinesOf(up) < 2) {
+      return List.of();
+    }
+    return List.of(
+        map.lineage().founding() == 0
+            ? new Command.Found(random.nextLong() | 1)
+            : Layout.initial(map, cluster.groups(), cluster.groupSize(), random));
   }
 }

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -14,17 +15,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The store's format: a magic number and a format version, then records, each after its length and
- * its CRC-32C. Reading stops at the first record that is cut short or fails its check. If no sound
- * record follows, that is a torn tail, and what comes before is an old disk at worst, which every
- * start allows for. Otherwise the file is damaged, and counts as empty: it could lack any number of
- * committed entries.
+ * The store's format: a magic number, a format version and their CRC-32C, then records, each after
+ * its length and its CRC-32C. Reading stops at the first record that is cut short or fails its
+ * check. If no sound record follows, that is a torn tail, and what comes before is an old disk at
+ * worst, which every start allows for. Otherwise the file is damaged, and counts as empty: it could
+ * lack any number of committed entries.
  */
 final class RecordFile {
-  static final int FORMAT = 4;
+  static final int FORMAT = 5;
 
   /** It lacks some commands. Its one optional index has the same bytes as a list of none or one. */
   private static final int OLDEST_FORMAT = 3;
+
+  /** Up to this one, the header has no checksum. */
+  private static final int LAST_UNCHECKED_FORMAT = 4;
 
   static final Codec<Stored> CODEC = Codec.of(Stored.class);
 
@@ -45,19 +49,21 @@ final class RecordFile {
   List<Stored> read() {
     var in = ByteBuffer.wrap(disk.read());
     var records = new ArrayList<Stored>();
-    if (in.hasRemaining()) {
-      checkHeader(in);
+    if (!in.hasRemaining()) {
+      return records;
+    }
+    OptionalInt format = readHeader(in);
+    if (format.isEmpty()) {
+      return damagedAt(0);
     }
     int good = in.position();
     for (byte[] payload;
         (payload = payloadAt(in, good)) != null;
         good += HEADER_BYTES + payload.length) {
-      records.add(CODEC.decode(payload));
+      records.add(CODEC.decode(payload, format.getAsInt()));
     }
     if (IntStream.range(good, in.limit()).anyMatch(at -> payloadAt(in, at) != null)) {
-      LOG.error(
-          "{} is damaged at byte {}. It counts as empty, until a leader replaces it", disk, good);
-      return List.of();
+      return damagedAt(good);
     }
     if (good < in.limit()) {
       LOG.warn("Ignoring the last {} bytes of {}, which are cut short", in.limit() - good, disk);
@@ -77,17 +83,38 @@ final class RecordFile {
     return checksum(payload) == in.getInt(at + Integer.BYTES) ? payload : null;
   }
 
-  private void checkHeader(ByteBuffer in) {
-    if (in.remaining() < HEADER_BYTES || in.getInt() != MAGIC) {
-      throw new IllegalStateException(
-          disk + " is not a coordinator's store. Move it away to rejoin from the others.");
+  private List<Stored> damagedAt(int at) {
+    LOG.error("{} is damaged at byte {}. It counts as empty, until a leader replaces it", disk, at);
+    return List.of();
+  }
+
+  /** The format, unless the header is damaged. */
+  private OptionalInt readHeader(ByteBuffer in) {
+    if (in.remaining() < HEADER_BYTES + Integer.BYTES || in.getInt() != MAGIC) {
+      return OptionalInt.empty();
     }
     int format = in.getInt();
-    if (format < OLDEST_FORMAT || format > FORMAT) {
+    if (format >= OLDEST_FORMAT && format <= LAST_UNCHECKED_FORMAT) {
+      return OptionalInt.of(format);
+    }
+    if (in.getInt() != checksum(header(MAGIC, format))) {
+      return OptionalInt.empty();
+    }
+    if (format != FORMAT) {
       throw new IllegalStateException(
           "%s has format %d, and this release reads only formats %d to %d."
               .formatted(disk, format, OLDEST_FORMAT, FORMAT));
     }
+    return OptionalInt.of(format);
+  }
+
+  /** How a file starts, in this format and every later one. */
+  static byte[] fileHeader(int format) {
+    byte[] header = header(MAGIC, format);
+    return ByteBuffer.allocate(HEADER_BYTES + Integer.BYTES)
+        .put(header)
+        .putInt(checksum(header))
+        .array();
   }
 
   void append(List<? extends Stored> records) {
@@ -120,7 +147,7 @@ final class RecordFile {
 
   void replace(List<Stored> records) {
     var out = new ByteArrayOutputStream();
-    out.writeBytes(header(MAGIC, FORMAT));
+    out.writeBytes(fileHeader(FORMAT));
     records.forEach(record -> frame(out, record));
     suspect = true;
     disk.replace(out.toByteArray());

@@ -11,7 +11,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Recovers the newest map from the servers, when the coordinators may have lost it. */
+/**
+ * Recovers the newest map from the servers, when the coordinators may have lost it. A server that
+ * does not answer in time offers its map later, and takes no other until that has been merged.
+ */
 final class Salvage {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(10);

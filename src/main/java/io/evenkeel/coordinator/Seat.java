@@ -46,7 +46,12 @@ final class Seat {
     if (!store.needsRewrite()) {
       store.flush();
     }
-    return new Survey.Holding(store.self(), store.term(), store.last(), store.roster());
+    return new Survey.Holding(
+        store.self(),
+        store.term(),
+        store.last(),
+        store.roster(),
+        store.origin(parts.cluster().groupSize()));
   }
 
   void start(Position floor) {

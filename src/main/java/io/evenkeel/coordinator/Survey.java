@@ -14,8 +14,23 @@ record Survey() implements Request<Survey.Report> {
    */
   record Report(@Nullable Holding holding, @Nullable Lead lead) {}
 
-  /** A store's owner, its term, the end of its log and the newest roster in it. */
-  record Holding(Member member, int term, Position last, Roster roster) {}
+  /** A store's owner, its term, the end of its log, and the newest roster and map in it. */
+  record Holding(Member member, int term, Position last, Roster roster, Origin origin) {
+    /**
+     * Whether the other's log must not replace this one. One that has no layout yet may be an old
+     * disk of this cluster, but is then behind.
+     */
+    boolean refuses(Holding other) {
+      return differsFrom(other) && (other.origin.laidOut || !other.last.isBelow(last));
+    }
+
+    boolean differsFrom(Holding other) {
+      return origin.laidOut && origin.founding != other.origin.founding;
+    }
+  }
+
+  /** A founding is committed before the layout is logged, so a log with a layout is sure of it. */
+  record Origin(long founding, boolean laidOut) {}
 
   /** A working leader's committed roster, and the one that its log starts from. */
   record Lead(int leader, Roster roster, Roster founders) {}

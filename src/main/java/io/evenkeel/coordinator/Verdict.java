@@ -18,7 +18,9 @@ sealed interface Verdict {
   /** Run Raft on the store as it is, above the term, and hear no candidate below the floor. */
   record Resume(int highestTerm, Position floor) implements Verdict {}
 
-  /** No quorum of the roster is left, and this store has the best log: start a group from it. */
+  /**
+   * No quorum of the roster is left, and no store has a better log: start a group from this one.
+   */
   record Refound(int highestTerm) implements Verdict {}
 
   /**
@@ -27,11 +29,12 @@ sealed interface Verdict {
    * <p>Any one disk may have lost a committed entry, but then another member of the newest roster
    * has it. So every one of them must report, and only the best log may lead.
    */
-  static Verdict of(int self, Map<Integer, Report> reports, Set<Integer> excused) {
+  static Verdict of(
+      int self, int coordinators, Map<Integer, Report> reports, Set<Integer> excused) {
     List<Holding> holdings = holdings(reports);
     Holding best = holdings.stream().max(rank()).orElse(null);
     if (best == null) {
-      return new Wait("has no store, and is waiting for a leader to join");
+      return withoutStores(self, reports.size() == coordinators, excused.size() == coordinators);
     }
     List<Member> unheard =
         best.roster().members().stream()
@@ -62,6 +65,18 @@ sealed interface Verdict {
 
   private static List<Holding> holdings(Map<Integer, Report> reports) {
     return reports.values().stream().map(Report::holding).filter(Objects::nonNull).toList();
+  }
+
+  /** Empty folders may be volumes that are not mounted, so only an operator gives the stores up. */
+  private static Verdict withoutStores(int self, boolean allReported, boolean allExcused) {
+    if (allReported && allExcused && self == 0) {
+      return new Refound(0);
+    }
+    return new Wait(
+        allReported && !allExcused
+            ? "has no store, and nor has any other; restore a disk, or use declare-lost for each"
+                + " coordinator to take the map from the servers"
+            : "has no store, and is waiting for a leader to join");
   }
 
   private static Verdict withoutQuorum(

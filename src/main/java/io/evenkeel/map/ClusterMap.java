@@ -1,7 +1,9 @@
 package io.evenkeel.map;
 
+import io.evenkeel.wire.Since;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -12,13 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param groups by id; empty until the first servers have all registered, and fixed in number then
  * @param indexes in order of id. Two versions share the list unless an index has changed
  * @param pinnedWords the words that an operator wants tracked
+ * @param lineage a {@code map.log} before format 5 has none
  */
 public record ClusterMap(
     long version,
     List<ServerInfo> servers,
     List<Group> groups,
     List<IndexInfo> indexes,
-    List<String> pinnedWords) {
+    List<String> pinnedWords,
+    @Since(5) Lineage lineage) {
 
   /** The map of a cluster in which nothing has happened, and of a node that has heard nothing. */
   public static final ClusterMap EMPTY =
@@ -29,6 +33,21 @@ public record ClusterMap(
     groups = GroupList.copyOf(groups);
     indexes = List.copyOf(indexes);
     pinnedWords = List.copyOf(pinnedWords);
+    lineage = Objects.requireNonNullElse(lineage, Lineage.NONE);
+  }
+
+  /** A map with no past, for planning and for simulations. */
+  public ClusterMap(
+      long version,
+      List<ServerInfo> servers,
+      List<Group> groups,
+      List<IndexInfo> indexes,
+      List<String> pinnedWords) {
+    this(version, servers, groups, indexes, pinnedWords, Lineage.NONE);
+  }
+
+  public ClusterMap withVersion(long newVersion) {
+    return new ClusterMap(newVersion, servers, groups, indexes, pinnedWords, lineage);
   }
 
   /** Whether the groups exist yet. */

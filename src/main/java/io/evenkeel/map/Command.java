@@ -115,9 +115,18 @@ public sealed interface Command {
   /** The leading coordinator's first layout, by group id. The first member of each leads it. */
   record LayOut(List<List<Integer>> members) implements Command {}
 
+  /** Gives a new cluster its {@linkplain Lineage founding}. It is committed before the layout. */
+  record Found(long founding) implements Command {}
+
   /**
-   * Mends a map that may have gone back in time: takes this one, which a server still had, if it is
-   * newer, and skips far enough ahead that no version is used twice.
+   * Mends a map that may have gone back in time: adds what a server's map has and it lacks, and
+   * skips far enough ahead that no version is used twice. It does nothing if the two conflict.
+   */
+  record Merge(ClusterMap map) implements Command {}
+
+  /**
+   * Takes that map if its version is higher, and skips ahead. Logs of formats 3 and 4 hold it, and
+   * must replay as they ran.
    */
   record Adopt(ClusterMap map) implements Command {}
 }

@@ -13,6 +13,7 @@ final class Draft {
   private final TreeMap<Integer, Group> groups = new TreeMap<>();
   List<IndexInfo> indexes;
   List<String> pinnedWords;
+  private long founding;
 
   Draft(ClusterMap base) {
     this.base = base;
@@ -48,6 +49,14 @@ final class Draft {
     return (int) ids.stream().map(id -> server(id).machine()).distinct().count();
   }
 
+  void found(long drawn) {
+    Rejection.unless(
+        base.lineage().founding() == 0 && founding == 0 && groupCount() == 0,
+        Outcome.Reason.CONFLICT,
+        "the cluster is founded already");
+    founding = drawn;
+  }
+
   void put(ServerInfo server) {
     if (server.id() == serverCount() || !server.equals(server(server.id()))) {
       servers.put(server.id(), server);
@@ -70,7 +79,7 @@ final class Draft {
   @Nullable MapDelta delta() {
     boolean indexChanged = !indexes.equals(base.indexes());
     boolean pinsChanged = !pinnedWords.equals(base.pinnedWords());
-    if (servers.isEmpty() && groups.isEmpty() && !indexChanged && !pinsChanged) {
+    if (servers.isEmpty() && groups.isEmpty() && !indexChanged && !pinsChanged && founding == 0) {
       return null;
     }
     var changed = new ArrayList<Group>();
@@ -93,6 +102,7 @@ final class Draft {
             .map(IndexInfo::id)
             .filter(id -> indexes.stream().noneMatch(index -> index.id() == id))
             .toList(),
-        pinsChanged ? pinnedWords : null);
+        pinsChanged ? pinnedWords : null,
+        founding);
   }
 }

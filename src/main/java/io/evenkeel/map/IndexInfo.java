@@ -20,6 +20,10 @@ public record IndexInfo(
     return versions;
   }
 
+  IndexInfo named(String next) {
+    return new IndexInfo(id, next, definition, mappingVersion + 1, createdMillis);
+  }
+
   IndexInfo definedAs(String next) {
     return new IndexInfo(id, name, next, mappingVersion + 1, createdMillis);
   }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param advanced a bit for each group, set if its only change is that its generation rose by one
  * @param indexes those that are new or changed
  * @param pinnedWords the new list, or null if it is unchanged
+ * @param founding 0 unless this version draws it
  */
 public record MapDelta(
     long version,
@@ -21,7 +22,8 @@ public record MapDelta(
     byte[] advanced,
     List<IndexInfo> indexes,
     List<Long> deletedIndexes,
-    @Nullable List<String> pinnedWords) {
+    @Nullable List<String> pinnedWords,
+    long founding) {
 
   /** The map of this version, given the one before. */
   public ClusterMap applyTo(ClusterMap before) {
@@ -33,7 +35,20 @@ public record MapDelta(
         SharedList.copyOf(before.servers()).with(servers, ServerInfo::id),
         GroupList.copyOf(before.groups()).with(groups, BitSet.valueOf(advanced)),
         indexesAfter(before.indexes()),
-        pinnedWords == null ? before.pinnedWords() : pinnedWords);
+        pinnedWords == null ? before.pinnedWords() : pinnedWords,
+        lineageAfter(before));
+  }
+
+  private Lineage lineageAfter(ClusterMap before) {
+    Lineage lineage =
+        founding == 0 ? before.lineage() : new Lineage(founding, before.lineage().deleted());
+    return deletedIndexes.isEmpty()
+        ? lineage
+        : lineage.with(
+            before.indexes().stream()
+                .filter(index -> deletedIndexes.contains(index.id()))
+                .map(Lineage.Deleted::of)
+                .toList());
   }
 
   private List<IndexInfo> indexesAfter(List<IndexInfo> before) {

@@ -1,5 +1,7 @@
 package io.evenkeel.map;
 
+import static java.util.Objects.requireNonNull;
+
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Loop;
@@ -9,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a server's or router's copy of the map current, and passes it on. New versions are pushed
@@ -34,8 +37,17 @@ public final class MapFollower extends MapHistory {
   private volatile long nextPullNanos;
   private boolean referred;
 
-  private MapFollower(ClusterConfig cluster, List<Address> seeds, Loop loop, Network network) {
+  /** Only a server has one. A router holds nothing that a map could erase. */
+  private final @Nullable MapGuard guard;
+
+  private MapFollower(
+      ClusterConfig cluster,
+      List<Address> seeds,
+      @Nullable ClusterMap kept,
+      Loop loop,
+      Network network) {
     super(loop);
+    guard = kept == null ? null : new MapGuard(kept, this::current);
     this.loop = loop;
     this.network = network;
     feed = new MapFeed(loop, network);
@@ -53,16 +65,22 @@ public final class MapFollower extends MapHistory {
   /**
    * Starts a server's follower. In a large cluster it first waits for a random time, up to 5 s at
    * 2,000 servers, so that servers which start together do not all dial the coordinators together.
+   *
+   * @param kept what the server's disk knows of the map. No map is taken that lacks any of that
    */
-  public static MapFollower forServer(ClusterConfig cluster, Loop loop, Network network) {
+  public static MapFollower forServer(
+      ClusterConfig cluster, ClusterMap kept, Loop loop, Network network) {
     long spreadNanos = STARTING_GAP.toNanos() * (cluster.initialServers() - STARTING_TOGETHER);
-    if (spreadNanos <= 0) {
-      return start(cluster, loop, network);
-    }
-    var follower = new MapFollower(cluster, List.of(), loop, network);
+    var follower = new MapFollower(cluster, List.of(), kept, loop, network);
+    Runnable begin =
+        () -> {
+          follower.watch();
+          requireNonNull(follower.guard).startOffers(cluster.coordinators(), loop, network);
+        };
     loop.execute(
-        () ->
-            loop.schedule(Duration.ofNanos(loop.random().nextLong(spreadNanos)), follower::watch));
+        spreadNanos <= 0
+            ? begin
+            : () -> loop.schedule(Duration.ofNanos(loop.random().nextLong(spreadNanos)), begin));
     return follower;
   }
 
@@ -80,7 +98,7 @@ public final class MapFollower extends MapHistory {
    */
   public static MapFollower start(
       ClusterConfig cluster, List<Address> seeds, Loop loop, Network network) {
-    var follower = new MapFollower(cluster, seeds, loop, network);
+    var follower = new MapFollower(cluster, seeds, null, loop, network);
 
     loop.execute(follower::watch);
     return follower;
@@ -103,6 +121,11 @@ public final class MapFollower extends MapHistory {
     }
   }
 
+  /** The current map, or until there is one, what a server's disk has kept. */
+  ClusterMap known() {
+    return guard == null ? current() : guard.known();
+  }
+
   /** Chooses upstreams afresh, because the map now says where this node belongs. */
   void findPlace() {
     upstreams.forget();
@@ -117,7 +140,12 @@ public final class MapFollower extends MapHistory {
   private void watch() {
     renew();
     started.complete(null);
-    loop.schedule(current().version() == 0 ? FIRST_MAP_RETRY : MapFeed.WATCH_PERIOD, this::watch);
+    boolean eager = current().version() == 0 && !refuses();
+    loop.schedule(eager ? FIRST_MAP_RETRY : MapFeed.WATCH_PERIOD, this::watch);
+  }
+
+  private boolean refuses() {
+    return guard != null && guard.refuses();
   }
 
   private void renew() {
@@ -135,15 +163,18 @@ public final class MapFollower extends MapHistory {
       }
       case MapMessage.Deltas(long version, List<MapDelta> deltas) -> {
         upstreams.heard(from);
-        deltas.forEach(this::apply);
-        heard(from, version);
+        if (current().version() < known().version()) {
+          takeWhole(fromTheStart(deltas));
+        } else {
+          deltas.forEach(this::apply);
+        }
+        if (!refuses()) {
+          heard(from, version);
+        }
       }
       case MapMessage.Whole(ClusterMap map) -> {
         upstreams.heard(from);
-        if (map.version() > current().version()) {
-          feed.replace(map);
-          take(map);
-        }
+        takeWhole(map);
       }
       case MapMessage.AskThere(Address other) -> {
         upstreams.busy(from);
@@ -162,6 +193,22 @@ public final class MapFollower extends MapHistory {
             referred = false;
             network.send(other, new MapMessage.Pull(current().version(), false));
           });
+    }
+  }
+
+  /** The map of a young cluster comes as steps, of which only the last can cover a kept one. */
+  private static ClusterMap fromTheStart(List<MapDelta> deltas) {
+    ClusterMap map = ClusterMap.EMPTY;
+    for (MapDelta delta : deltas) {
+      map = delta.version() == map.version() + 1 ? delta.applyTo(map) : map;
+    }
+    return map;
+  }
+
+  private void takeWhole(ClusterMap map) {
+    if (map.version() > current().version() && (guard == null || guard.admits(map))) {
+      feed.replace(map);
+      take(map);
     }
   }
 

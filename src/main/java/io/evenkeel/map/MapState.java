@@ -25,6 +25,10 @@ public final class MapState {
       List<Long> recentRequests) {
     public static final Snapshot EMPTY = of(ClusterMap.EMPTY);
 
+    /** The state of coordinators that have lost every store. */
+    public static final Snapshot AWAITED =
+        of(new ClusterMap(0, List.of(), List.of(), List.of(), List.of(), Lineage.AWAITED));
+
     /** The state in which nothing but the map is known. */
     public static Snapshot of(ClusterMap map) {
       return new Snapshot(map, List.of(), Map.of(), List.of());
@@ -73,7 +77,10 @@ public final class MapState {
     long versionBefore = map.version();
     for (Command command : batch) {
       if (command instanceof Command.Adopt(ClusterMap found)) {
-        adopt(found);
+        skipAheadWith(found.version() > map.version() ? found : map);
+      } else if (command instanceof Command.Merge(ClusterMap found)
+          && MapMerger.conflict(map, found) == null) {
+        skipAheadWith(MapMerger.merge(map, found));
       }
     }
     boolean adopted = map.version() != versionBefore;
@@ -118,7 +125,8 @@ public final class MapState {
         case Command.UpdateIndex update -> index.update(update);
         case Command.DeleteIndex delete -> index.delete(delete);
         case Command.PinWords pin -> index.pin(pin);
-        case Command.Adopt _ -> {}
+        case Command.Found(long founding) -> draft.found(founding);
+        case Command.Adopt _, Command.Merge _ -> {}
         case Command.AsOf(long version, Command.Order order) -> {
           boolean current = version == map.version() && draft.delta() == null;
           Rejection.unless(current, Outcome.Reason.OUTDATED, "the map has changed");
@@ -131,15 +139,8 @@ public final class MapState {
     }
   }
 
-  private void adopt(ClusterMap found) {
-    ClusterMap newest = found.version() > map.version() ? found : map;
-    map =
-        new ClusterMap(
-            newest.version() + ADOPTION_GAP,
-            newest.servers(),
-            newest.groups(),
-            newest.indexes(),
-            newest.pinnedWords());
+  private void skipAheadWith(ClusterMap newest) {
+    map = newest.withVersion(newest.version() + ADOPTION_GAP);
     map.groups().forEach(group -> membersChangedAt.put(group.id(), map.version()));
     map.servers().stream()
         .filter(server -> server.state() == ServerInfo.State.DRAINING)

@@ -1,5 +1,6 @@
 package io.evenkeel.map;
 
+import io.evenkeel.runtime.Message;
 import io.evenkeel.runtime.Request;
 
 /**
@@ -11,7 +12,10 @@ public record Probe(boolean forwardable) implements Request<Probe.Reply> {
   /** The run that answered, and its version of the map. */
   public record Reply(long bootId, long mapVersion) {}
 
-  /** Asks for a server's whole map, when that is newer than the coordinators' own. */
+  /** Tells a coordinator that the sender knows a map which the coordinators' may not cover. */
+  public record Offer() implements Message {}
+
+  /** Asks for a server's whole map, when it may have what the coordinators' lacks. */
   public record Fetch() implements Request<ClusterMap> {
     @Override
     public boolean bulky() {

@@ -59,8 +59,8 @@ public final class Registration {
     calls.serve(
         Probe.class,
         loop,
-        _ -> completedFuture(new Probe.Reply(self.bootId(), maps.current().version())));
-    calls.serve(Probe.Fetch.class, loop, _ -> completedFuture(maps.current()));
+        _ -> completedFuture(new Probe.Reply(self.bootId(), maps.known().version())));
+    calls.serve(Probe.Fetch.class, loop, _ -> completedFuture(maps.known()));
     var registration = new Registration(self, holdsGroups, maps, coordinators, loop);
     var _ = maps.started().thenRun(registration::begin);
     return registration.registered;

@@ -7,6 +7,7 @@ import io.evenkeel.fanout.Relay;
 import io.evenkeel.fanout.ShareServer;
 import io.evenkeel.forward.ForwardingNetwork;
 import io.evenkeel.index.ServerIndexes;
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.MapFollower;
 import io.evenkeel.map.Registration;
@@ -27,6 +28,7 @@ import io.evenkeel.runtime.Workers;
 import io.evenkeel.statistics.Publisher;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
+import io.evenkeel.store.KeptMap;
 import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.RecordStore;
 import io.evenkeel.store.StoreException;
@@ -39,7 +41,6 @@ import io.evenkeel.vitals.Resources;
 import io.evenkeel.vitals.VitalsMeter;
 import io.evenkeel.wire.Codec;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -62,6 +63,7 @@ public final class ServerNode implements AutoCloseable {
   private final NodeConfig node;
   private final Deque<Runnable> closers = new ArrayDeque<>();
   private final RecordStore store;
+  private final ClusterMap kept;
   private final ForwardingNetwork network;
   private final ThreadLoop loop;
   private final Calls calls;
@@ -75,11 +77,11 @@ public final class ServerNode implements AutoCloseable {
   private ServerNode(ClusterConfig cluster, NodeConfig node) throws IOException {
     this.cluster = cluster;
     this.node = node;
-    Files.createDirectories(node.data());
     store = RecordStore.open(node.data().resolve("records"), cluster.clusterId());
     closers.push(store::close);
     store.failure().thenAccept(failure::complete);
     try {
+      kept = new KeptMap(store).read(node.name());
       NettyNetwork direct = NettyNetwork.open(cluster.clusterId(), node);
       closers.push(direct::close);
       network = new ForwardingNetwork(direct);
@@ -89,7 +91,7 @@ public final class ServerNode implements AutoCloseable {
     }
     loop = loop("replication");
     calls = new Calls(network, loop);
-    maps = MapFollower.forServer(cluster, loop, network);
+    maps = MapFollower.forServer(cluster, kept, loop, network);
     coordinators = new RemoteCoordinators(cluster, maps, loop, calls);
   }
 
@@ -105,7 +107,12 @@ public final class ServerNode implements AutoCloseable {
             node.zone(),
             Replica.bootId(Seat.of(node), new SecureRandom().nextInt()));
     Registration.start(
-            self, server.holdsGroups(), server.maps, server.coordinators, server.loop, server.calls)
+            self,
+            server.kept.version() > 0,
+            server.maps,
+            server.coordinators,
+            server.loop,
+            server.calls)
         .thenAcceptAsync(server::join)
         .exceptionally(ServerNode::fatal);
     return server;
@@ -119,15 +126,6 @@ public final class ServerNode implements AutoCloseable {
   /** Completes when the record store fails. */
   public CompletableFuture<StoreException> failure() {
     return failure;
-  }
-
-  private boolean holdsGroups() {
-    try {
-      return !store.groups().isEmpty();
-    } catch (StoreException damage) {
-      failure.complete(damage);
-      return true;
-    }
   }
 
   private synchronized void join(Replica self) {

@@ -23,6 +23,8 @@ final class Keys {
   /** After every group. */
   static final byte[] STAMP = {(byte) 0xFF};
 
+  static final byte[] KEPT_MAP = {(byte) 0xFF, 1};
+
   private Keys() {}
 
   static byte[] slot(int slot) {

@@ -1,7 +1,7 @@
 package io.evenkeel.store;
 
+import io.evenkeel.runtime.DurableFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,7 +71,7 @@ public final class RocksDisk implements Disk {
     var folder = new RocksFolder(path);
     try {
       RocksSettings.loadLibrary();
-      Files.createDirectories(path);
+      DurableFiles.createFolder(path);
       try {
         return new RocksDisk(folder);
       } catch (RocksDBException e) {

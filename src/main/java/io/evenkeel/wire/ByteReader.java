@@ -17,6 +17,9 @@ public final class ByteReader {
   private int position;
   private int depth;
 
+  /** Decides which components that are marked {@link Since} the bytes have. */
+  int format = Integer.MAX_VALUE;
+
   public ByteReader(byte[] bytes) {
     this(bytes, bytes.length);
   }

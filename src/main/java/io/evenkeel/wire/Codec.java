@@ -60,7 +60,13 @@ public final class Codec<T> {
 
   /** Reads a value that fills the array, or throws {@link MalformedException}. */
   public T decode(byte[] bytes) {
+    return decode(bytes, Integer.MAX_VALUE);
+  }
+
+  /** The same for bytes that were stored in that format. See {@link Since}. */
+  public T decode(byte[] bytes, int format) {
     var in = new ByteReader(bytes);
+    in.format = format;
     T value = read(in);
     if (in.remaining() > 0) {
       throw new MalformedException(in.remaining() + " bytes follow a " + type.getSimpleName());

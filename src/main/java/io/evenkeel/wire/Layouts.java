@@ -32,6 +32,10 @@ final class Layouts {
 
   static Layout of(AnnotatedType type) {
     Layout present = ofPresent(type);
+    Since since = type.getAnnotation(Since.class);
+    if (since != null) {
+      return new Added(present, since.value());
+    }
     return type.isAnnotationPresent(Nullable.class) ? new Maybe(present) : present;
   }
 
@@ -62,6 +66,23 @@ final class Layouts {
       return new OpenLayout(type);
     }
     throw new IllegalArgumentException(type.getName() + " has no layout");
+  }
+
+  private record Added(Layout present, int format) implements Layout {
+    @Override
+    public void write(ByteWriter out, @Nullable Object value) {
+      present.write(out, value);
+    }
+
+    @Override
+    public @Nullable Object read(ByteReader in) {
+      return in.format < format ? null : present.read(in);
+    }
+
+    @Override
+    public String describe(Set<Class<?>> seen) {
+      return present.describe(seen);
+    }
   }
 
   private record Maybe(Layout present) implements Layout {

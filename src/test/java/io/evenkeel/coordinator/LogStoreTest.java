@@ -36,7 +36,7 @@ class LogStoreTest {
   void anyTornOrDamagedByteLeavesAPrefixThatCanGrowAgain() {
     filled(disk);
     byte[] whole = disk.read();
-    for (int at = 8; at < whole.length; at++) {
+    for (int at = 0; at < whole.length; at++) {
       byte[] damaged = whole.clone();
       damaged[at] ^= 0x10;
       for (byte[] contents : List.of(damaged, Arrays.copyOf(whole, at))) {
@@ -57,7 +57,7 @@ class LogStoreTest {
     filled(disk);
     byte[] whole = disk.read();
     int lastRecord = 8 + RecordFile.CODEC.encode(entry(4, 1)).length;
-    for (int at = 8; at < whole.length - lastRecord; at++) {
+    for (int at = 0; at < whole.length - lastRecord; at++) {
       byte[] damaged = whole.clone();
       damaged[at] ^= 0x10;
       disk.replace(damaged);
@@ -82,7 +82,7 @@ class LogStoreTest {
     assertThatThrownBy(() -> LogStore.open(new RecordFile(disk), "cluster", 1))
         .hasMessageContaining("belongs to");
 
-    byte[] newer = ByteBuffer.wrap(disk.read()).putInt(4, 99).array();
+    byte[] newer = ByteBuffer.wrap(disk.read()).put(0, RecordFile.fileHeader(99)).array();
     disk.replace(newer);
     assertThatThrownBy(() -> open(disk)).hasMessageContaining("format 99");
     assertThat(disk.read()).isEqualTo(newer);
@@ -92,7 +92,7 @@ class LogStoreTest {
   void theRecordsChangeOnlyWithTheFormatNumber() {
     assertThat(RecordFile.FORMAT + ":" + Hashes.of(RecordFile.CODEC.describe()))
         .as(RecordFile.CODEC.describe())
-        .isEqualTo("4:5796420217691752843");
+        .isEqualTo("5:6475233253165631377");
   }
 
   private static LogStore filled(Disk disk) {

@@ -61,8 +61,25 @@ final class Rig {
   }
 
   Follower server(Command.RegisterServer self, boolean holdsGroups) {
+    return server(self, holdsGroups, ClusterMap.EMPTY);
+  }
+
+  /** Starts a new run of a server whose disk has kept that map. */
+  Follower restart(int i, ClusterMap kept) {
+    Command.RegisterServer first = Layout.exampleServer(i);
+    var self =
+        new Command.RegisterServer(
+            first.name(),
+            first.address(),
+            first.machine(),
+            first.zone(),
+            world.random().nextLong());
+    return server(self, true, kept);
+  }
+
+  private Follower server(Command.RegisterServer self, boolean holdsGroups, ClusterMap kept) {
     SimNode node = world.boot(self.address());
-    Follower server = follower(node, MapFollower.forServer(cluster, node, node));
+    Follower server = follower(node, MapFollower.forServer(cluster, kept, node, node));
     var _ =
         Registration.start(
             self,

@@ -2,10 +2,13 @@ package io.evenkeel.replication;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.map.Command;
 import io.evenkeel.replication.PeerMessage.CopyPiece;
+import io.evenkeel.store.KeptMap;
 import io.evenkeel.store.MemoryDisk;
+import io.evenkeel.store.RecordStore;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -157,5 +160,18 @@ class LastCopiesTest {
     rig.until(() -> !rig.get(missing).equals("unconfirmed"));
 
     assertThat(ids).filteredOn(id -> !rig.get(id).startsWith(id)).containsExactly(missing);
+  }
+
+  @Test
+  void aStoreKeepsTheMapOfItsLastWriteThroughAPowerLossAndKnowsItsServer() {
+    rig.kill(2);
+    rig.put("later", "text");
+    rig.losePower(0);
+
+    var kept = new KeptMap(new RecordStore(rig.disk(0).mount(rig.server(1).node()), "simulated"));
+
+    assertThat(kept.read("server-0").groups()).isEqualTo(rig.map().groups());
+    assertThat(kept.read("server-0").indexes()).isEqualTo(rig.map().indexes());
+    assertThatThrownBy(() -> kept.read("server-1")).hasMessageContaining("belongs to server-0");
   }
 }

@@ -12,9 +12,11 @@ import io.evenkeel.replication.log.Leader;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
 import io.evenkeel.replication.member.StallWatch;
+import io.evenkeel.store.KeptMap;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -32,6 +34,7 @@ final class Groups {
 
   private final Host host;
   private final CopyBudget copies;
+  private final KeptMap kept;
 
   // These two have the same keys, and any thread may read them.
   private final Map<Integer, Roles> roles = new ConcurrentHashMap<>();
@@ -48,6 +51,7 @@ final class Groups {
   Groups(Host host) {
     this.host = host;
     copies = new CopyBudget(host.loop, host.parts.limits().copyBytesPerSecond());
+    kept = new KeptMap(host.store);
     indexWatch = new StallWatch(host.loop, Timing.INDEX_STALL);
     roundNanos = host.now();
     renewedNanos = roundNanos;
@@ -90,10 +94,14 @@ final class Groups {
     }
     host.map = map;
     mapChanged = true;
+    List<Group> changed = map.groupsChangedSince(earlier);
+    if (map.laidOut() && concernsThisServer(earlier, map, changed)) {
+      kept.write(host.name(host.self.server()), map);
+    }
     if (!map.indexes().equals(earlier.indexes())) {
       leaders().values().forEach(Leader::definitionsChanged);
     }
-    for (Group group : map.groupsChangedSince(earlier)) {
+    for (Group group : changed) {
       boolean stored = unopened.remove(group.id());
       if (!members.containsKey(group.id()) && (stored || group.involves(host.self.server()))) {
         var opened = new Roles(host, copies, group, stored);
@@ -113,6 +121,15 @@ final class Groups {
       host.neighbours.beatAll();
     }
     roles.values().forEach(Roles::advance);
+  }
+
+  /** Whether what is written from here on could be lost or misread under the earlier map. */
+  private boolean concernsThisServer(ClusterMap earlier, ClusterMap map, List<Group> changed) {
+    return !earlier.laidOut()
+        || !map.indexes().equals(earlier.indexes())
+        || !map.pinnedWords().equals(earlier.pinnedWords())
+        || changed.stream()
+            .anyMatch(each -> members.containsKey(each.id()) || each.involves(host.self.server()));
   }
 
   private Set<Replica> neighbours(ClusterMap map) {

@@ -9,7 +9,9 @@ import io.evenkeel.map.ServerInfo;
 import io.evenkeel.replication.SimServer;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.sim.SimNode;
+import io.evenkeel.store.KeptMap;
 import io.evenkeel.store.MemoryDisk;
+import io.evenkeel.store.RecordStore;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +43,9 @@ final class ServerProcess {
     node = booted;
     run = null;
     bootId = cluster.random().nextLong();
-    maps = MapFollower.forServer(cluster.config, node, node.network());
+    ClusterMap kept =
+        new KeptMap(new RecordStore(disk.mount(node), "simulated")).read(address.host());
+    maps = MapFollower.forServer(cluster.config, kept, node, node.network());
     maps.subscribe(Runnable::run, cluster.maps::saw);
     var coordinators = new RemoteCoordinators(cluster.config, maps, node, node.calls());
     var self =

@@ -1,0 +1,39 @@
+package io.evenkeel.map;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What tells a later map from one that only has a higher version, as an old one soon has.
+ *
+ * @param founding drawn at random before the groups are laid out, so that two clusters made from
+ *     the same settings differ. It is 0 until then, and in a cluster that d0e3946 or 47c6f86 made
+ * @param deleted the indexes that were deleted, which a map that merely lacks them does not prove
+ */
+public record Lineage(long founding, List<Deleted> deleted) {
+  public static final Lineage NONE = new Lineage(0, List.of());
+
+  /** That of coordinators that have lost every store, and wait for a server's map. */
+  public static final Lineage AWAITED = new Lineage(2, List.of());
+
+  /** An id alone is not enough, since a map that went back in time can give it out again. */
+  public record Deleted(long id, long createdMillis) {
+    static Deleted of(IndexInfo index) {
+      return new Deleted(index.id(), index.createdMillis());
+    }
+  }
+
+  public Lineage {
+    deleted = List.copyOf(deleted);
+  }
+
+  boolean deletes(IndexInfo index) {
+    return deleted.contains(Deleted.of(index));
+  }
+
+  Lineage with(List<Deleted> more) {
+    return more.isEmpty()
+        ? this
+        : new Lineage(founding, Stream.concat(deleted.stream(), more.stream()).distinct().toList());
+  }
+}

@@ -1,0 +1,132 @@
+package io.evenkeel.map;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares and joins the coordinators' map and one that a server knows. They differ only if the
+ * coordinators lost changes, and may then both have changes that the other lacks.
+ *
+ * <p>Groups can be joined one by one. A group that is down restarts only when its holders have
+ * registered, and a server registers only in a map that covers its own. So the coordinators have
+ * every epoch in which a holder took a write before they give the group another.
+ */
+public final class MapMerger {
+  private MapMerger() {}
+
+  /** Whether a server that has acted on the known map can act on the other and lose nothing. */
+  public static boolean covers(ClusterMap map, ClusterMap known) {
+    return map.laidOut()
+        && conflict(map, known) == null
+        && map.version() >= known.version()
+        && map.servers().size() >= known.servers().size()
+        && known.groups().stream().allMatch(each -> map.group(each.id()).epoch() >= each.epoch())
+        && known.indexes().stream().allMatch(each -> covers(map, each))
+        && map.indexes().stream().noneMatch(known.lineage()::deletes);
+  }
+
+  private static boolean covers(ClusterMap map, IndexInfo known) {
+    IndexInfo listed = map.index(known.id());
+    return map.lineage().deletes(known)
+        || (listed != null
+            && (listed.equals(known) || listed.mappingVersion() > known.mappingVersion()));
+  }
+
+  /** Why the two cannot be joined, as the end of a sentence about the coordinators' map. */
+  public static @Nullable String conflict(ClusterMap map, ClusterMap known) {
+    if (!map.laidOut()) {
+      return null;
+    }
+    if (map.lineage().founding() != known.lineage().founding()
+        || (known.laidOut() && known.groups().size() != map.groups().size())) {
+      return "is that of another cluster, which --new-cluster made from the same settings";
+    }
+    for (int id = 0; id < Math.min(map.servers().size(), known.servers().size()); id++) {
+      if (!map.server(id).name().equals(known.server(id).name())) {
+        return "went back in time, and gave the number of %s to %s"
+            .formatted(known.server(id).name(), map.server(id).name());
+      }
+    }
+    for (IndexInfo index : known.indexes()) {
+      IndexInfo listed = map.index(index.id());
+      if (listed != null
+          && listed.createdMillis() != index.createdMillis()
+          && !map.lineage().deletes(index)) {
+        return "went back in time, and gave the id of index %s to a new index %s, which must be deleted"
+            .formatted(index.name(), listed.name());
+      }
+    }
+    return null;
+  }
+
+  /** A map that covers both, at the higher of their versions. They must not conflict. */
+  static ClusterMap merge(ClusterMap map, ClusterMap found) {
+    if (!map.laidOut() || !found.laidOut()) {
+      return (found.laidOut() ? found : map).withVersion(Math.max(map.version(), found.version()));
+    }
+    ClusterMap later = found.version() > map.version() ? found : map;
+    ClusterMap earlier = found.version() > map.version() ? map : found;
+    Lineage lineage = map.lineage().with(found.lineage().deleted());
+    return new ClusterMap(
+        later.version(),
+        IntStream.range(0, Math.max(later.servers().size(), earlier.servers().size()))
+            .mapToObj(id -> server(id, later, earlier))
+            .toList(),
+        later.groups().stream().map(each -> group(each, earlier.group(each.id()))).toList(),
+        indexes(map, found, lineage),
+        later.pinnedWords(),
+        lineage);
+  }
+
+  private static ServerInfo server(int id, ClusterMap later, ClusterMap earlier) {
+    boolean gone =
+        id < earlier.servers().size() && earlier.server(id).state() == ServerInfo.State.GONE;
+    return gone || id >= later.servers().size() ? earlier.server(id) : later.server(id);
+  }
+
+  /** An owner too many is dropped again by the group's leader. */
+  private static Group group(Group later, Group earlier) {
+    Group kept = earlier.epoch() > later.epoch() ? earlier : later;
+    if (earlier.epoch() == later.epoch()) {
+      kept =
+          kept.withOwners(
+              Stream.concat(later.owners().stream(), earlier.owners().stream())
+                  .distinct()
+                  .toList());
+    }
+    return kept.withGeneration(Math.max(later.generation(), earlier.generation()));
+  }
+
+  private static List<IndexInfo> indexes(ClusterMap map, ClusterMap found, Lineage lineage) {
+    var byId = new TreeMap<Long, IndexInfo>();
+    Stream.concat(map.indexes().stream(), found.indexes().stream())
+        .filter(index -> !lineage.deletes(index))
+        .forEach(index -> byId.merge(index.id(), index, MapMerger::definition));
+    // A write may have created a missing index again. The first of that name keeps it.
+    var byAge = new ArrayList<>(byId.values());
+    byAge.sort(Comparator.comparingLong(IndexInfo::createdMillis));
+    var names = new HashSet<String>();
+    for (IndexInfo index : byAge) {
+      if (!names.add(index.name())) {
+        byId.put(index.id(), index.named(index.name() + "-" + index.id()));
+      }
+    }
+    return List.copyOf(byId.values());
+  }
+
+  /** Of two definitions with one number, the server's is the one that listings were written to. */
+  private static IndexInfo definition(IndexInfo listed, IndexInfo found) {
+    if (listed.equals(found) || listed.mappingVersion() > found.mappingVersion()) {
+      return listed;
+    }
+    return listed.mappingVersion() < found.mappingVersion()
+        ? found
+        : found.definedAs(found.definition());
+  }
+}

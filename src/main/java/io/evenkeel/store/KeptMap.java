@@ -1,0 +1,74 @@
+package io.evenkeel.store;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.wire.Codec;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The map that a store's listings were written under, and the name of the server that wrote them.
+ * It shares the store's order of writes, so no entry outlives a crash without the map that it
+ * needs.
+ */
+public final class KeptMap {
+  record Kept(String server, ClusterMap map) {}
+
+  static final Codec<Kept> CODEC = Codec.of(Kept.class);
+
+  private final RecordStore store;
+  private final AtomicReference<@Nullable Kept> unwritten = new AtomicReference<>();
+
+  public KeptMap(RecordStore store) {
+    this.store = store;
+  }
+
+  /**
+   * What the store knows of the map, at the highest version that any of its logs names. A store
+   * from an earlier release knows only that version, and a new one nothing.
+   *
+   * @throws StoreException if the store is another server's
+   */
+  public ClusterMap read(String server) {
+    Kept kept = store.read(Keys.KEPT_MAP, CODEC);
+    if (kept != null && !kept.server.equals(server)) {
+      throw new StoreException(
+          "the record store belongs to %s, not to %s. Start it under that name, or use an empty folder"
+              .formatted(kept.server, server),
+          null);
+    }
+    ClusterMap map = kept == null ? ClusterMap.EMPTY : kept.map;
+    long version = map.version();
+    for (int group : store.groups()) {
+      version = Math.max(version, newestVersionIn(store.slot(group)));
+    }
+    return map.withVersion(version);
+  }
+
+  private long newestVersionIn(int slot) {
+    GroupState state = store.read(Keys.of(slot, Keys.STATE), RecordStore.STATE);
+    if (state == null) {
+      return 0;
+    }
+    long version = Math.max(1, state.marks().mapVersion());
+    byte[] from = Keys.entry(slot, state.applied().position() + 1);
+    try (Disk.Cursor log = store.disk().cursor(Disk.Table.LOG, from, Keys.slot(slot + 1))) {
+      for (Disk.Row row; (row = log.next()) != null; ) {
+        version =
+            Math.max(version, store.decode(RecordStore.ENTRY, row.value()).marks().mapVersion());
+      }
+    }
+    return version;
+  }
+
+  /** Stores this map or a later one, ahead of whatever is written after the call. */
+  public void write(String server, ClusterMap map) {
+    unwritten.set(new Kept(server, map));
+    store.disk().submit(this::batch, true, () -> {});
+  }
+
+  private List<Disk.Step> batch() {
+    Kept kept = unwritten.getAndSet(null);
+    return kept == null ? List.of() : List.of(RecordStore.put(Keys.KEPT_MAP, CODEC.encode(kept)));
+  }
+}

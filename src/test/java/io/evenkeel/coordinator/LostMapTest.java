@@ -1,0 +1,218 @@
+package io.evenkeel.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.Group;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.Outcome;
+import io.evenkeel.runtime.Address;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Coordinators whose map is older than the servers', is lost, or is another cluster's. */
+class LostMapTest {
+  private static final Duration LONG = Duration.ofSeconds(20);
+  private static final List<Integer> THREE = List.of(0, 1, 2);
+  private static final byte[] EMPTY = new byte[0];
+
+  private final Rig rig = new Rig(1, 3);
+  private List<Rig.Follower> servers = THREE.stream().map(rig::server).toList();
+  private Rig.Follower client = rig.client;
+  private long requests;
+
+  @BeforeEach
+  void layOut() {
+    rig.await("the layout", () -> rig.coordinators.map().laidOut());
+    create("first");
+  }
+
+  private void apply(Command command) {
+    assertThat(rig.await(client.coordinators().submit(command)))
+        .isInstanceOf(Outcome.Applied.class);
+    rig.world.runFor(Duration.ofSeconds(1));
+  }
+
+  private void create(String name) {
+    var expected = IndexInfo.mappingVersions(rig.leadersMap().indexes());
+    var index = new Command.ChangeIndexes.NewIndex(name, "{}", ++requests);
+    apply(new Command.ChangeIndexes(requests, expected, index, Map.of(), List.of()));
+  }
+
+  private List<byte[]> stores() {
+    return THREE.stream().map(i -> rig.coordinators.disk(i).read()).toList();
+  }
+
+  private void restart(int coordinator, byte[] store) {
+    rig.coordinators.kill(coordinator);
+    rig.coordinators.disk(coordinator).replace(store);
+    rig.coordinators.start(coordinator);
+  }
+
+  /** Stops every node, starts the coordinators on those stores, and returns the servers' map. */
+  private ClusterMap restore(List<byte[]> stores) {
+    ClusterMap kept = servers.getFirst().maps().current();
+    servers.forEach(server -> server.node().crash(false));
+    THREE.forEach(i -> restart(i, stores.get(i)));
+    client = rig.follower(new Address("router-0", 1), List.of());
+    return kept;
+  }
+
+  private void climbPast(ClusterMap kept) {
+    for (int i = 0; rig.leadersMap().version() <= kept.version() + 3; i++) {
+      apply(new Command.PinWords(List.of("word-" + i), List.of()));
+    }
+  }
+
+  /** Starts the servers, which must register in a map with those indexes. */
+  private void assertServersGoOnWith(ClusterMap kept, String... names) {
+    servers = THREE.stream().map(i -> rig.restart(i, kept)).toList();
+    rig.world.runFor(LONG);
+    for (Rig.Follower server : servers) {
+      assertThat(server.maps().current().indexes()).extracting(IndexInfo::name).contains(names);
+    }
+    assertThat(rig.leadersMap().indexes()).extracting(IndexInfo::name).containsOnly(names);
+    assertThat(rig.leadersMap().servers()).noneMatch(server -> kept.servers().contains(server));
+  }
+
+  @Test
+  void anOlderMapGetsBackItsIndexesAndEpochsHoweverFarItsVersionHasClimbed() {
+    List<byte[]> backup = stores();
+    create("later");
+    Group group = rig.leadersMap().group(0);
+    apply(new Command.ChangeGroup(0, group.epoch(), group.leader(), group.inSync(), false));
+    ClusterMap kept = restore(backup);
+    climbPast(kept);
+
+    assertServersGoOnWith(kept, "first", "later");
+    assertThat(rig.leadersMap().group(0).epoch()).isEqualTo(group.epoch() + 1);
+  }
+
+  @Test
+  void aDeletionCountsWhicheverSideKnowsOfIt() {
+    create("second");
+    create("third");
+    List<IndexInfo> indexes = rig.leadersMap().indexes();
+    List<byte[]> backup = stores();
+    apply(new Command.DeleteIndex(indexes.get(1).id()));
+    ClusterMap kept = restore(backup);
+    climbPast(kept);
+    apply(new Command.DeleteIndex(indexes.get(2).id()));
+
+    assertServersGoOnWith(kept, "first");
+  }
+
+  @Test
+  void anIndexThatWasCreatedAgainUnderTheOlderMapGivesItsNameBack() {
+    List<byte[]> backup = stores();
+    create("later");
+    ClusterMap kept = restore(backup);
+    climbPast(kept);
+    create("later");
+    long id = rig.leadersMap().indexes().getLast().id();
+
+    assertServersGoOnWith(kept, "first", "later", "later-" + id);
+    assertThat(rig.leadersMap().indexes()).containsAll(kept.indexes());
+  }
+
+  @Test
+  void anIndexWhoseIdWasGivenOutAgainIsNotTakenForTheNewOne() {
+    List<byte[]> backup = stores();
+    create("later");
+    ClusterMap kept = restore(backup);
+    create("other");
+    long id = kept.indexes().getLast().id();
+    assertThat(rig.leadersMap().indexes().getLast().id()).isEqualTo(id);
+    Rig.Follower waiting = rig.restart(0, kept);
+    rig.world.runFor(Duration.ofSeconds(3));
+    assertThat(waiting.maps().current()).isEqualTo(ClusterMap.EMPTY);
+
+    apply(new Command.DeleteIndex(id));
+
+    assertServersGoOnWith(kept, "first", "later");
+  }
+
+  @Test
+  void aRunningServerThatWasCutOffWhileAnOlderMapClimbedKeepsItsIndex() {
+    List<byte[]> backup = stores();
+    create("later");
+    ClusterMap kept = servers.getFirst().maps().current();
+    servers.forEach(server -> rig.world.isolate(server.node().self()));
+    THREE.forEach(i -> restart(i, backup.get(i)));
+    client = rig.follower(new Address("router-0", 1), List.of());
+    climbPast(kept);
+    rig.world.runFor(Duration.ofSeconds(40));
+    rig.world.heal();
+    rig.world.invariant(
+        () ->
+            assertThat(servers).allMatch(server -> server.maps().current().indexes().size() == 2));
+
+    rig.await("the merger", () -> rig.leadersMap().indexes().size() == 2);
+  }
+
+  @Test
+  void withEveryStoreLostTheMapComesFromTheServersDisksOnTheOperatorsWord() {
+    ClusterMap kept = restore(List.of(EMPTY, EMPTY, EMPTY));
+    rig.await(client.coordinators().declareLost(0));
+    rig.await(client.coordinators().declareLost(1));
+    rig.world.runFor(LONG);
+    assertThat(rig.coordinators.leader()).isEqualTo(-1);
+
+    rig.await(client.coordinators().declareLost(2));
+    rig.await("all to work", rig.coordinators::allWork);
+    THREE.forEach(rig::server);
+    rig.world.runFor(LONG);
+    assertThat(rig.leadersMap().servers()).as("empty servers found no cluster").isEmpty();
+
+    assertServersGoOnWith(kept, "first");
+    assertThat(rig.leadersMap().groups()).hasSameSizeAs(kept.groups());
+    assertThat(rig.coordinators.allWork()).isTrue();
+  }
+
+  private ClusterMap foundAgain(boolean withServers) {
+    ClusterMap kept = restore(List.of(EMPTY, EMPTY, EMPTY));
+    for (int i : THREE) {
+      Coordinator.create(rig.cluster, i, rig.coordinators.disk(i));
+      rig.coordinators.start(i);
+    }
+    rig.await("all to work", rig.coordinators::allWork);
+    if (withServers) {
+      servers = THREE.stream().map(rig::server).toList();
+      rig.await("the layout", () -> rig.coordinators.map().laidOut());
+    }
+    return kept;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aServerOfAnotherFoundingNeitherJoinsNorTakesOver(boolean laidOut) {
+    Rig.Follower leftover = rig.restart(0, foundAgain(laidOut));
+    rig.world.runFor(LONG);
+
+    assertThat(leftover.maps().current()).isEqualTo(ClusterMap.EMPTY);
+    assertThat(rig.leadersMap().indexes()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void storesOfTheFirstFoundingOutlastARollingReturnToThem(boolean laidOut) {
+    List<byte[]> real = stores();
+    foundAgain(laidOut);
+    IntStream.range(0, 20).forEach(i -> apply(new Command.PinWords(List.of("w" + i), List.of())));
+    servers.forEach(server -> server.node().crash(false));
+    client.node().crash(false);
+    for (int i : THREE) {
+      restart(i, real.get(i));
+      rig.world.runFor(LONG);
+    }
+
+    assertThat(rig.leadersMap().indexes()).extracting(IndexInfo::name).containsExactly("first");
+  }
+}
