@@ -69,6 +69,12 @@ public final class LocalCluster implements AutoCloseable {
     if (layout.servers() < 2 || layout.routers() < 1) {
       throw new CommandException("A cluster needs at least two servers and one router.");
     }
+    if (Files.exists(dir.resolve("nodes"))
+        && NodeFolder.allUnder(dir).stream().anyMatch(node -> Files.exists(node.data()))) {
+      throw new CommandException(
+          dir
+              + " holds nodes that 'up' did not make; use 'start' for those, or choose a new folder.");
+    }
     List<Address> coordinators =
         IntStream.range(0, COORDINATORS)
             .mapToObj(i -> new Address(host, layout.coordinatorPort(i)))
@@ -131,15 +137,30 @@ public final class LocalCluster implements AutoCloseable {
     return started.size();
   }
 
-  /** Raises the numbers of servers and routers. The new ones run after the next {@link #up}. */
+  /**
+   * Changes the numbers of servers and routers. The new ones run after the next {@link #up}. Only
+   * nodes that were never started can be taken away.
+   */
   public void grow(int servers, int routers) {
     Layout now = layout();
-    if (servers < now.servers() || routers < now.routers()) {
+    var next = new Layout(servers, routers, now.port());
+    if (servers < Math.min(now.servers(), settings.cluster().initialServers())
+        || routers < 1
+        || hasStarted("server-", servers, now.servers())
+        || hasStarted("router-", routers, now.routers())) {
       throw new CommandException(
           "The cluster in %s has %d servers and %d routers, and 'up' only adds nodes."
               .formatted(dir, now.servers(), now.routers()));
     }
-    SettingsFile.write(layoutFile(dir), new Layout(servers, routers, now.port()));
+    var added = new ArrayList<>(next.allPorts(COORDINATORS));
+    added.removeAll(now.allPorts(COORDINATORS));
+    NodeLaunch.requireFree(added);
+    SettingsFile.write(layoutFile(dir), next);
+  }
+
+  private boolean hasStarted(String kind, int from, int to) {
+    return IntStream.range(from, to)
+        .anyMatch(i -> Files.exists(NodeFolder.of(dir, kind + i).dir()));
   }
 
   /** Waits until every running router reports this health, green or yellow, or a better one. */

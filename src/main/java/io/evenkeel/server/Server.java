@@ -30,10 +30,21 @@ public final class Server implements AutoCloseable {
     this.node = node;
   }
 
-  /** Returns once it listens. It joins the cluster in the background. */
+  /**
+   * Returns once it listens, or has found its disk full or failing. It joins the cluster in the
+   * background.
+   */
   public static Server start(ClusterConfig cluster, NodeConfig node) throws IOException {
     var server = new Server(cluster, node);
-    server.startRun(FIRST_PAUSE);
+    try {
+      server.startRun(FIRST_PAUSE);
+    } catch (StoreException e) {
+      if (e.isRefusal()) {
+        throw e;
+      }
+      LOG.error("{} cannot start: {}", node.name(), e.getMessage());
+      server.restartSoon(FIRST_PAUSE);
+    }
     return server;
   }
 
@@ -51,9 +62,11 @@ public final class Server implements AutoCloseable {
     ServerNode started = ServerNode.start(cluster, node);
     run = started;
     started.joined().thenAccept(joined::complete);
-    started
-        .failure()
-        .thenRun(() -> Thread.ofPlatform().name("restart").start(() -> restart(pauseAfterFailure)));
+    started.failure().thenRun(() -> restartSoon(pauseAfterFailure));
+  }
+
+  private void restartSoon(Duration firstPause) {
+    Thread.ofPlatform().name("restart").start(() -> restart(firstPause));
   }
 
   private void restart(Duration firstPause) {

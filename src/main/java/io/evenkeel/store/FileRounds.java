@@ -28,14 +28,14 @@ final class FileRounds {
   private static final long BYTES_A_ROUND = 10 * BYTES_A_STEP;
 
   private final RocksDB db;
-  private final Path folder;
+  private final RocksFolder folder;
 
   /** The blob files that are left, or null between rounds. The table files come last. */
   private @Nullable Queue<Path> unchecked;
 
   private long aheadBytes = BYTES_A_ROUND;
 
-  FileRounds(RocksDB db, Path folder) {
+  FileRounds(RocksDB db, RocksFolder folder) {
     this.db = db;
     this.folder = folder;
   }
@@ -53,10 +53,14 @@ final class FileRounds {
       unchecked = new ArrayDeque<>(blobFiles());
     }
     if (!unchecked.isEmpty()) {
-      return check(unchecked.remove());
+      // A file that fails stays first, so that its round never ends as a sound one.
+      long bytes = check(unchecked.element());
+      unchecked.remove();
+      return bytes;
     }
     unchecked = null;
     db.verifyChecksum();
+    folder.forgetFailedRead();
     return BYTES_A_ROUND
         + db.getLiveFilesMetaData().stream().mapToLong(LiveFileMetaData::size).sum();
   }
@@ -76,7 +80,7 @@ final class FileRounds {
   private List<Path> blobFiles() throws RocksDBException {
     return db.getLiveFiles(/* flushMemtable= */ false).files.stream()
         .filter(name -> name.endsWith(".blob"))
-        .map(name -> folder.resolve(Path.of(name).getFileName()))
+        .map(name -> folder.path().resolve(Path.of(name).getFileName()))
         .toList();
   }
 }

@@ -32,10 +32,9 @@ public final class KeptMap {
   public ClusterMap read(String server) {
     Kept kept = store.read(Keys.KEPT_MAP, CODEC);
     if (kept != null && !kept.server.equals(server)) {
-      throw new StoreException(
+      throw StoreException.refusal(
           "the record store belongs to %s, not to %s. Start it under that name, or use an empty folder"
-              .formatted(kept.server, server),
-          null);
+              .formatted(kept.server, server));
     }
     ClusterMap map = kept == null ? ClusterMap.EMPTY : kept.map;
     long version = map.version();

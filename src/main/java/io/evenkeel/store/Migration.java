@@ -134,7 +134,7 @@ final class Migration {
 
   private void write(int format, byte[] migratedBelow) {
     batch.add(RecordStore.stamp(format, clusterId, migratedBelow));
-    store.writeNow(List.copyOf(batch));
+    store.disk().writeNow(List.copyOf(batch));
     batch.clear();
   }
 }

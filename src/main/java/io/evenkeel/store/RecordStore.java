@@ -30,7 +30,7 @@ public final class RecordStore implements RecordReader, AutoCloseable {
   static final Codec<Receipt> RECEIPT = Codec.of(Receipt.class);
   static final Codec<LogPoint> POINT = Codec.of(LogPoint.class);
 
-  private static final Codec<Flaw> FLAW = Codec.of(Flaw.class);
+  static final Codec<Flaw> FLAW = Codec.of(Flaw.class);
 
   private final Disk disk;
 
@@ -55,18 +55,15 @@ public final class RecordStore implements RecordReader, AutoCloseable {
     }
   }
 
-  /** Opens or creates a real store in the folder. */
+  /** Opens or creates a real store in the folder. Of a damaged one it keeps what can be read. */
   public static RecordStore open(Path folder, String clusterId) {
     RocksDisk disk = RocksDisk.open(folder);
     try {
+      Rescue.into(disk, folder, clusterId);
       return new RecordStore(disk, clusterId);
     } catch (StoreException e) {
       disk.close();
-      if (!disk.failure().isDone()) {
-        throw e;
-      }
-      // The very first read found damage, so the next opening replaces the store.
-      return new RecordStore(RocksDisk.open(folder), clusterId);
+      throw e;
     }
   }
 
@@ -82,7 +79,7 @@ public final class RecordStore implements RecordReader, AutoCloseable {
       throw refusal("belongs to cluster " + owner + ", not to " + clusterId);
     }
     if (format == Migration.COMPATIBLE) {
-      writeNow(List.of(stamp(FORMAT, clusterId, new byte[0])));
+      disk.writeNow(List.of(stamp(FORMAT, clusterId, new byte[0])));
     } else if (rewritten) {
       new Migration(this, clusterId).run(stamp.remaining() == 0 ? Keys.slot(0) : stamp.readBytes());
     }
@@ -92,16 +89,20 @@ public final class RecordStore implements RecordReader, AutoCloseable {
    * The row that says whose store this is and in which format, and how far a migration has come.
    */
   static Disk.Step stamp(int format, String clusterId, byte[] migratedBelow) {
+    return put(Keys.STAMP, stampOf(format, clusterId, migratedBelow));
+  }
+
+  static byte[] stampOf(int format, String clusterId, byte[] migratedBelow) {
     var out = new ByteWriter();
     out.writeInt(format);
     out.writeString(clusterId);
     out.writeBytes(migratedBelow);
-    return put(Keys.STAMP, out.toByteArray());
+    return out.toByteArray();
   }
 
   private StoreException refusal(String why) {
     disk.close();
-    return new StoreException("the record store " + why, null);
+    return StoreException.refusal("the record store " + why);
   }
 
   @Override
@@ -198,15 +199,6 @@ public final class RecordStore implements RecordReader, AutoCloseable {
   static Disk.Step mark(int slot, Flaw flaw) {
     byte[] key = Keys.of(slot, Keys.FLAW);
     return flaw == Flaw.NONE ? delete(key) : put(key, FLAW.encode(flaw));
-  }
-
-  /** Blocks until the batch is durable. */
-  void writeNow(List<Disk.Step> batch) {
-    var durable = new CompletableFuture<Void>();
-    disk.writeAndSync(batch, () -> durable.complete(null));
-    if (CompletableFuture.anyOf(durable, failure()).join() instanceof StoreException failure) {
-      throw failure;
-    }
   }
 
   /** Fails the store as damaged, so that the next run starts without it. Returns what to throw. */

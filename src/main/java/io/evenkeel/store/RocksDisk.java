@@ -2,6 +2,8 @@ package io.evenkeel.store;
 
 import io.evenkeel.runtime.DurableFiles;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,7 +53,7 @@ public final class RocksDisk implements Disk {
       mark.close();
       throw e;
     }
-    janitor = new RocksJanitor(db, tables, folder.path(), mark, this::failed);
+    janitor = new RocksJanitor(db, tables, folder, mark, this::failed, this::readFailed);
     writer = new RocksWriter(db, tables, mark, janitor, this::failed);
     // Opening has synced all that it replayed. An empty write brings the mark up to that.
     writer.add(List::of, true, () -> {});
@@ -65,7 +67,7 @@ public final class RocksDisk implements Disk {
 
   /**
    * Opens or creates the store. A damaged one is moved to a folder beside it, and an empty one
-   * takes its place, to be filled from the other servers.
+   * takes its place, for a {@link Rescue} to fill.
    */
   public static RocksDisk open(Path path) {
     var folder = new RocksFolder(path);
@@ -81,6 +83,8 @@ public final class RocksDisk implements Disk {
         folder.setAside(String.valueOf(e.getMessage()));
         return new RocksDisk(folder);
       }
+    } catch (AccessDeniedException | FileAlreadyExistsException e) {
+      throw StoreException.refusal("cannot open the record store in " + path + ": " + e);
     } catch (IOException | RocksDBException e) {
       throw new StoreException("cannot open the record store in " + path + ": " + e, e);
     }
@@ -142,7 +146,7 @@ public final class RocksDisk implements Disk {
     } finally {
       closing.unlockRead(stamp);
     }
-    throw failed(cause);
+    throw readFailed(cause);
   }
 
   /** Does now what is otherwise done every few seconds. */
@@ -155,25 +159,35 @@ public final class RocksDisk implements Disk {
     try {
       janitor.checkFiles();
     } catch (RocksDBException | IOException e) {
-      failed(e);
+      readFailed(e);
     }
   }
 
   @Override
   public StoreException condemn(String why) {
-    return fail(new StoreException("the record store is damaged: " + why, null), true);
+    return fail(new StoreException("the record store is damaged: " + why, null), true, true);
+  }
+
+  /** Only a run's first failure is counted, since others follow from it. */
+  private synchronized StoreException readFailed(Exception cause) {
+    return failure.isDone() || !folder.readFoundDamage(cause) ? failed(cause) : failed(cause, true);
   }
 
   private StoreException failed(Exception cause) {
-    return fail(
-        new StoreException("the record store failed: " + cause.getMessage(), cause),
-        RocksFolder.isDamage(cause));
+    return failed(cause, RocksFolder.isDamage(cause));
   }
 
-  private StoreException fail(StoreException problem, boolean damaged) {
+  private StoreException failed(Exception cause, boolean damaged) {
+    return fail(
+        new StoreException("the record store failed: " + cause.getMessage(), cause),
+        damaged,
+        false);
+  }
+
+  private StoreException fail(StoreException problem, boolean damaged, boolean condemned) {
     if (damaged) {
       try {
-        folder.markDamaged(String.valueOf(problem.getMessage()));
+        folder.markDamaged(String.valueOf(problem.getMessage()), condemned);
       } catch (IOException e) {
         problem.addSuppressed(e);
       }

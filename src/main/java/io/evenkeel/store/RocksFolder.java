@@ -1,16 +1,26 @@
 package io.evenkeel.store;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
+import io.evenkeel.runtime.DurableFiles;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -22,14 +32,46 @@ import org.slf4j.LoggerFactory;
 record RocksFolder(Path path) {
   private static final Logger LOG = LoggerFactory.getLogger(RocksFolder.class);
   private static final String DAMAGE_MARK = "DAMAGED";
+  private static final String CONDEMNED_MARK = "CONDEMNED";
+  private static final String FAILED_READ_MARK = "UNREADABLE";
+  private static final String UNRESCUED_MARK = "UNRESCUED";
+  private static final Pattern DATA_FILE = Pattern.compile("[0-9]+\\.(blob|sst)");
   private static final String CURRENT = "CURRENT";
   private static final Pattern MANIFEST = Pattern.compile("MANIFEST-([0-9]{1,18})\n");
 
   static boolean isDamage(Exception e) {
     Status status = e instanceof RocksDBException rocks ? rocks.getStatus() : null;
-    return status != null
-        && (status.getCode() == Status.Code.Corruption
-            || String.valueOf(e.getMessage()).contains("No such file"));
+    return status != null && status.getCode() == Status.Code.Corruption;
+  }
+
+  /**
+   * Judges a failed read. A missing file is damage, and so is a second failure with no sound round
+   * of the files in between, which is how a disk reports a bad sector.
+   */
+  boolean readFoundDamage(Exception failure) {
+    Matcher named = DATA_FILE.matcher(String.valueOf(failure.getMessage()));
+    if (isDamage(failure) || (named.find() && Files.notExists(path.resolve(named.group())))) {
+      return true;
+    }
+    try {
+      boolean again = Files.exists(path.resolve(FAILED_READ_MARK));
+      Files.writeString(path.resolve(FAILED_READ_MARK), "");
+      return again && files().stream().allMatch(Files::isReadable);
+    } catch (IOException e) {
+      failure.addSuppressed(e);
+      return false;
+    }
+  }
+
+  /** Notes that every file has been read. */
+  void forgetFailedRead() throws IOException {
+    Files.deleteIfExists(path.resolve(FAILED_READ_MARK));
+  }
+
+  private List<Path> files() throws IOException {
+    try (Stream<Path> all = Files.list(path)) {
+      return all.filter(Files::isRegularFile).toList();
+    }
   }
 
   static RocksDBException damage(String why) {
@@ -45,9 +87,28 @@ record RocksFolder(Path path) {
     if (Files.exists(path.resolve(DAMAGE_MARK))) {
       throw damage("a read found it damaged");
     }
-    OptionalLong synced = mark.read();
+    try {
+      checkFiles(mark);
+      checkReplay(settings, mark.read());
+    } catch (IOException | RocksDBException e) {
+      if (readFoundDamage(e)) {
+        throw damage(String.valueOf(e.getMessage()));
+      }
+      throw e;
+    }
+  }
+
+  /** Throws unless it is safe to let RocksDB read the manifest and the logs. */
+  void checkFiles(SyncMark mark) throws IOException, RocksDBException {
+    boolean marked = mark.read().isPresent();
+    if (marked && Files.notExists(path.resolve(CURRENT))) {
+      throw damage(CURRENT + " is missing");
+    }
     checkManifest(mark);
-    checkLogs(synced.isPresent());
+    checkLogs(marked);
+  }
+
+  private void checkReplay(RocksSettings settings, OptionalLong synced) throws RocksDBException {
     if (synced.isEmpty()) {
       return;
     }
@@ -101,19 +162,109 @@ record RocksFolder(Path path) {
     }
   }
 
-  /** Makes the next {@link #check} fail. */
-  void markDamaged(String why) throws IOException {
+  /**
+   * Makes the next {@link #check} fail.
+   *
+   * @param condemned whether the store holds something wrong that no checksum shows
+   */
+  void markDamaged(String why, boolean condemned) throws IOException {
+    if (condemned) {
+      DurableFiles.replace(path.resolve(CONDEMNED_MARK), "");
+    }
     Files.writeString(path.resolve(DAMAGE_MARK), why + "\n");
+  }
+
+  boolean isCondemned() {
+    return Files.exists(path.resolve(CONDEMNED_MARK));
   }
 
   void setAside(String why) throws IOException {
     Path aside;
     int number = 1;
     do {
-      aside = path.resolveSibling(path.getFileName() + ".damaged-" + number++);
+      aside = path.resolveSibling(asidePrefix() + number++);
     } while (Files.exists(aside));
-    LOG.error("The record store is damaged ({}). Moving it to {} and starting empty", why, aside);
-    Files.move(path, aside);
-    Files.createDirectories(path);
+    LOG.error(
+        "The record store is damaged ({}). Moving it to {}, starting empty, and reading back what is sound",
+        why,
+        aside);
+    DurableFiles.replace(path.resolve(UNRESCUED_MARK), "");
+    if (!renamedTo(aside)) {
+      moveFilesTo(aside, why);
+    }
+    DurableFiles.createFolder(path);
+  }
+
+  /** A mount point cannot be renamed, and a link must go on leading to its disk. */
+  private boolean renamedTo(Path aside) throws IOException {
+    if (Files.isSymbolicLink(path)) {
+      return false;
+    }
+    try {
+      Files.move(path, aside, StandardCopyOption.ATOMIC_MOVE);
+      return true;
+    } catch (FileSystemException _) {
+      return false;
+    }
+  }
+
+  /** The copy is whole before anything is deleted, and the folder is damaged until it is empty. */
+  private void moveFilesTo(Path aside, String why) throws IOException {
+    markDamaged(why, false);
+    Path draft = path.resolveSibling(path.getFileName() + ".moving");
+    IOUtils.rm(draft);
+    Files.createDirectories(draft);
+    for (Path file : files()) {
+      try (InputStream in = Files.newInputStream(file)) {
+        DurableFiles.write(draft.resolve(file.getFileName()), out -> copyReadable(in, out), true);
+      }
+    }
+    Files.move(draft, aside);
+    IOUtils.fsync(requireNonNull(aside.toAbsolutePath().getParent()), /* isDir= */ true);
+    for (Path file : files()) {
+      if (!file.endsWith(DAMAGE_MARK)) {
+        Files.delete(file);
+      }
+    }
+    Files.delete(path.resolve(DAMAGE_MARK));
+  }
+
+  private static void copyReadable(InputStream in, OutputStream out) throws IOException {
+    byte[] block = new byte[1 << 16];
+    while (true) {
+      int length;
+      try {
+        length = in.read(block);
+      } catch (IOException badSector) {
+        return;
+      }
+      if (length < 0) {
+        return;
+      }
+      out.write(block, 0, length);
+    }
+  }
+
+  /** The stores that were set aside and have yet to be read back, oldest first. */
+  List<RocksFolder> unrescued() throws IOException {
+    try (Stream<Path> beside = Files.list(requireNonNull(path.toAbsolutePath().getParent()))) {
+      return beside
+          .filter(each -> each.getFileName().toString().startsWith(asidePrefix()))
+          .filter(each -> Files.exists(each.resolve(UNRESCUED_MARK)))
+          .sorted(
+              Comparator.comparingInt((Path each) -> each.toString().length())
+                  .thenComparing(Comparator.naturalOrder()))
+          .map(RocksFolder::new)
+          .toList();
+    }
+  }
+
+  void markRescued() throws IOException {
+    Files.delete(path.resolve(UNRESCUED_MARK));
+    IOUtils.fsync(path, /* isDir= */ true);
+  }
+
+  private String asidePrefix() {
+    return path.getFileName() + ".damaged-";
   }
 }

@@ -2,7 +2,6 @@ package io.evenkeel.store;
 
 import io.evenkeel.runtime.Background;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -45,7 +44,6 @@ final class RocksJanitor implements AutoCloseable {
   private final RocksTables tables;
   private final ColumnFamilyHandle records;
   private final FileRounds rounds;
-  private final Consumer<Exception> onFailure;
   private final AtomicLong droppedBytes = new AtomicLong();
 
   /** One for each chore, so that checks never wait for a compaction. */
@@ -63,18 +61,26 @@ final class RocksJanitor implements AutoCloseable {
   private int toleratedOneIn = START_ONE_IN;
 
   RocksJanitor(
-      RocksDB db, RocksTables tables, Path folder, SyncMark mark, Consumer<Exception> onFailure) {
+      RocksDB db,
+      RocksTables tables,
+      RocksFolder folder,
+      SyncMark mark,
+      Consumer<Exception> onFailure,
+      Consumer<Exception> onFailedRead) {
     this.db = db;
     this.tables = tables;
-    this.onFailure = onFailure;
     records = tables.of(Disk.Table.RECORDS);
-    every(prompt, Duration.ofSeconds(1), mark::force);
-    every(background, Duration.ofSeconds(10), this::tidy);
+    every(prompt, Duration.ofSeconds(1), mark::force, onFailure);
+    every(background, Duration.ofSeconds(10), this::tidy, onFailure);
     rounds = new FileRounds(db, folder);
-    every(background, FileRounds.PERIOD, this::checkFiles);
+    every(background, FileRounds.PERIOD, this::checkFiles, onFailedRead);
   }
 
-  private void every(ScheduledExecutorService threads, Duration period, Chore chore) {
+  private void every(
+      ScheduledExecutorService threads,
+      Duration period,
+      Chore chore,
+      Consumer<Exception> onFailure) {
     Runnable task =
         () -> {
           try {

@@ -42,7 +42,8 @@ final class SyncMark implements AutoCloseable {
     file = FileChannel.open(folder.resolve(NAME), CREATE, READ, WRITE);
     if (!locks()) {
       file.close();
-      throw new IOException("a running server holds its lock");
+      throw StoreException.refusal(
+          "cannot open the record store in " + folder + ": a running server holds its lock");
     }
   }
 

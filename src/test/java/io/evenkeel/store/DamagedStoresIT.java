@@ -73,6 +73,23 @@ class DamagedStoresIT {
     assertAllAreFound();
   }
 
+  @Test
+  void aServerThatCannotOpenItsStoreAtFirstKeepsTrying() throws IOException {
+    NodeFolder server = local.node("server-0");
+    load("");
+    server.stop();
+    Path mark = server.data().resolve("records").resolve(SyncMark.NAME);
+    Files.delete(mark);
+    Files.createDirectory(mark); // Like a full disk, this fails every opening for now.
+
+    local.start("server-0");
+    Files.delete(mark);
+
+    local.up();
+    assertThat(server.log()).content().contains("cannot start");
+    assertAllAreFound();
+  }
+
   private void load(String padding) {
     String lines =
         IntStream.range(loaded, loaded + BULK)

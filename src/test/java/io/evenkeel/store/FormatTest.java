@@ -49,6 +49,13 @@ class FormatTest {
   }
 
   @Test
+  void theLayoutOfTheKeptMapIsPinned() {
+    assertThat(Hashes.of(KeptMap.CODEC.describe()))
+        .as(KeptMap.CODEC.describe())
+        .isEqualTo(-279466728844580079L);
+  }
+
+  @Test
   void theBytesOfAnEntryArePinned() {
     assertThat(hex(RecordStore.ENTRY.encode(ENTRY)))
         .isEqualTo(

@@ -58,11 +58,23 @@ public final class MemoryDisk {
 
   /** Makes the disk hold that listing behind its server's back, or else nothing for its id. */
   public void tamper(int group, Listing listing, boolean holds) {
-    byte[] key = Keys.listing(group, listing.indexId(), listing.hash(), listing.id());
+    byte[] key = Keys.listing(slotOf(group), listing.indexId(), listing.hash(), listing.id());
     var step =
         holds ? RecordStore.put(key, RecordStore.LISTING.encode(listing)) : RecordStore.delete(key);
     syncAll();
     List.of(visible, durable).forEach(tables -> apply(List.of(step), tables));
+  }
+
+  /** Leaves the disk as a rescue does that could not read the listing. */
+  public void punchHole(int group, Listing listing) {
+    tamper(group, listing, false);
+    var mark = RecordStore.mark(slotOf(group), Flaw.HOLES);
+    List.of(visible, durable).forEach(tables -> apply(List.of(mark), tables));
+  }
+
+  private int slotOf(int group) {
+    boolean inOwn = rows(visible, Disk.Table.RECORDS).containsKey(Keys.of(group, Keys.STATE));
+    return inOwn ? group : Keys.besides(group);
   }
 
   /** The longest that a sync takes. */

@@ -1,0 +1,87 @@
+package io.evenkeel.replication;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.map.Command;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.MemoryDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every member of a group has come back from a damaged store. */
+class MendingTest {
+  private static final List<Integer> ALL = List.of(0, 1, 2);
+
+  private static void damage(Rig rig, int server, String... ids) {
+    for (String id : ids) {
+      Listing listing = requireNonNull(rig.stored(server, id));
+      rig.disk(server).punchHole(0, listing);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aListingSurvivesIfAnyMemberCanStillReadIt(int seed) {
+    var rig = new Rig(3, 1, seed);
+    List<String> ids = rig.load("id", 100);
+    rig.delete("id4", new Condition.External(9, false));
+    rig.run(1);
+    // The power fails while the members differ in how much they have applied.
+    rig.put("id1", "id1 again");
+    rig.put("new", "text");
+    ALL.forEach(rig::losePower);
+    damage(rig, 0, "id1", "id2", "id4");
+    damage(rig, 1, "id2", "id3");
+    damage(rig, 2, "id3", "id1", "id4");
+    ALL.forEach(rig::start);
+    rig.settle();
+
+    assertThat(ids).filteredOn(id -> !rig.get(id).startsWith(id)).containsExactly("id4");
+    assertThat(requireNonNull(rig.stored(0, "id4")).version()).isEqualTo(9);
+    assertThat(List.of(rig.get("id1"), rig.get("new"))).containsExactly("id1 again", "text");
+  }
+
+  @Test
+  void aCopyWithHolesTakesNothingFromOneThatIsBehind() {
+    var rig = new Rig();
+    rig.put("a", "one");
+    MemoryDisk old = rig.disk(2).backup();
+    rig.put("a", "two");
+    rig.run(1);
+    ALL.forEach(rig::kill);
+    damage(rig, 0, "a");
+    damage(rig, 1, "a");
+    rig.disks.put(2, old);
+    ALL.forEach(rig::start);
+    rig.run(30);
+
+    assertThat(rig.get("a")).isEqualTo("unconfirmed");
+  }
+
+  @Test
+  void aListingThatNoMemberCanReadIsGivenUpOnlyOnTheOperatorsWord() {
+    var rig = new Rig();
+    List<String> ids = rig.load("id", 100);
+    rig.run(1);
+    ALL.forEach(rig::kill);
+    ALL.forEach(server -> damage(rig, server, "id0", "id1" + server));
+    ALL.forEach(rig::start);
+    rig.run(30);
+    assertThat(rig.get("id1")).isEqualTo("unconfirmed");
+
+    for (int server : ALL) {
+      rig.kill(server);
+      rig.coordinator.apply(new Command.DeclareLost(server));
+    }
+    ALL.forEach(server -> rig.disks.put(server + 3, rig.disk(server)));
+    ALL.forEach(server -> rig.start(server + 3));
+    rig.coordinator.apply(new Command.SetMembers(0, rig.group().members(), List.of(3, 4, 5)));
+    rig.settle();
+
+    assertThat(ids).filteredOn(id -> !rig.get(id).startsWith(id)).containsExactly("id0");
+    assertThat(rig.put("id0", "text").version()).isEqualTo(1);
+  }
+}

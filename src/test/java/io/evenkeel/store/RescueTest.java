@@ -1,0 +1,182 @@
+package io.evenkeel.store;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenkeel.wire.Hashes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a new store gets back from a damaged one. */
+class RescueTest {
+  private static final int LISTINGS = 500;
+  private static final long INDEX = 7;
+  private static final List<String> IDS =
+      IntStream.range(0, LISTINGS).mapToObj(i -> "<id-" + i + ">").toList();
+  private static final GroupState STATE =
+      new GroupState(
+          new LogPoint(1, 9),
+          new Marks(1, List.of(new Marks.Counter(INDEX, LISTINGS)), 0, 0),
+          0,
+          Map.of(INDEX, Map.of(0, (long) LISTINGS)));
+
+  @TempDir Path parent;
+  private Path folder;
+
+  /** Leaves groups 0 and 1 in a table and a blob file. The second is in its other slot. */
+  @BeforeEach
+  void fillAStore() {
+    folder = parent.resolve("records");
+    var random = new Random(1);
+    var steps = new ArrayList<Disk.Step>();
+    for (int slot : List.of(0, Keys.besides(1))) {
+      steps.addAll(RecordStore.begin(slot, STATE));
+      for (String id : IDS) {
+        byte[] source = new byte[400];
+        random.nextBytes(source);
+        var listing = new Listing(INDEX, Hashes.of(id), id, source, 1, false, 0, 1, 1, Owner.of(0));
+        steps.addAll(GroupRepair.rowsOf(slot, listing));
+      }
+    }
+    try (RecordStore store = open()) {
+      store.disk().writeNow(steps);
+    }
+    open().close();
+  }
+
+  private RecordStore open() {
+    return RecordStore.open(folder, "ours");
+  }
+
+  private Path file(String suffix) throws IOException {
+    try (Stream<Path> files = Files.list(folder)) {
+      return files.filter(file -> file.toString().endsWith(suffix)).sorted().toList().getLast();
+    }
+  }
+
+  /** Flips a bit a little after the first place where the file has that text. */
+  private static void flipAfter(Path file, String text, int distance) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[new String(bytes, ISO_8859_1).indexOf(text) + distance] ^= 1;
+    Files.write(file, bytes);
+  }
+
+  private static Set<String> ids(RecordStore store, int group) {
+    var ids = new HashSet<String>();
+    try (var scan = store.scan(group, INDEX)) {
+      for (Listing listing; (listing = scan.next()) != null; ) {
+        ids.add(listing.id());
+      }
+    }
+    return ids;
+  }
+
+  private void meetTheDamage() {
+    assertThatThrownBy(
+            () -> {
+              try (RecordStore store = open()) {
+                ids(store, 0);
+              }
+            })
+        .isInstanceOf(StoreException.class);
+  }
+
+  @Test
+  void badBitsInListingsCostThoseListingsAlone() throws IOException {
+    List<String> harmed = IDS.subList(0, 20);
+    for (String id : harmed) {
+      flipAfter(file(".blob"), id, 200);
+    }
+    meetTheDamage();
+
+    try (RecordStore store = open()) {
+      assertThat(ids(store, 0))
+          .hasSize(LISTINGS - harmed.size())
+          .doesNotContainAnyElementsOf(harmed);
+      assertThat(store.flaw(0)).isEqualTo(Flaw.HOLES);
+      assertThat(ids(store, 1)).hasSize(LISTINGS);
+      assertThat(store.flaw(store.slot(1))).isEqualTo(Flaw.NONE);
+    }
+  }
+
+  @Test
+  void aBadBlockOfKeysCostsThatBlockAlone() throws IOException {
+    Path table = file(".sst");
+    byte[] bytes = Files.readAllBytes(table);
+    bytes[bytes.length / 4] ^= 1;
+    Files.write(table, bytes);
+    meetTheDamage();
+
+    try (RecordStore store = open()) {
+      assertThat(ids(store, 0)).hasSizeBetween(LISTINGS - 150, LISTINGS - 1);
+      assertThat(store.flaw(0)).isEqualTo(Flaw.HOLES);
+      assertThat(ids(store, 1)).hasSize(LISTINGS);
+    }
+  }
+
+  @Test
+  void aStoreThatLostSyncedWritesOrWasCondemnedIsReadButDoubted() throws IOException {
+    try (RecordStore store = open()) {
+      store
+          .disk()
+          .writeNow(
+              List.of(RecordStore.put(Keys.of(9, Keys.RECEIPT), "synced".getBytes(ISO_8859_1))));
+    }
+    flipAfter(file(".log"), "synced", 0);
+    try (RecordStore store = open()) {
+      assertThat(ids(store, 0)).hasSize(LISTINGS);
+      assertThat(store.flaw(0)).isEqualTo(Flaw.DOUBTED);
+      store.disk().writeNow(List.of(RecordStore.mark(0, Flaw.NONE)));
+      var _ = store.condemn("it is wrong");
+    }
+    try (RecordStore store = open()) {
+      assertThat(ids(store, 0)).hasSize(LISTINGS);
+      assertThat(store.flaw(0)).isEqualTo(Flaw.DOUBTED);
+    }
+  }
+
+  @Test
+  void aFolderThatCannotBeRenamedIsEmptiedAndKeepsItsPlace() throws IOException {
+    Path volume = Files.move(folder, parent.resolve("volume"));
+    Files.createSymbolicLink(folder, volume);
+    flipAfter(file(".blob"), IDS.getFirst(), 200);
+    meetTheDamage();
+
+    try (RecordStore store = open()) {
+      assertThat(ids(store, 0)).hasSize(LISTINGS - 1);
+    }
+    assertThat(folder).isSymbolicLink();
+    assertThat(parent.resolve("records.damaged-1")).isNotEmptyDirectory();
+  }
+
+  @Test
+  void aReadThatFailsAgainAfterReopeningIsDamage() throws IOException {
+    Path blob = file(".blob");
+    Files.delete(blob);
+    Files.createDirectory(blob); // It opens, and every read of it is an I/O error.
+    for (int run = 0; run < 2; run++) {
+      assertThat(parent.resolve("records.damaged-1")).doesNotExist();
+      try (RocksDisk disk = RocksDisk.open(folder)) {
+        IntStream.range(0, 11).forEach(_ -> disk.checkFiles());
+        assertThat(disk.failure()).isDone();
+      }
+    }
+
+    open().close();
+
+    assertThat(parent.resolve("records.damaged-1")).isNotEmptyDirectory();
+  }
+}
