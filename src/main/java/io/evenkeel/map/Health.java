@@ -147,7 +147,7 @@ public record Health(
       return;
     }
     var awaited = new TreeSet<Integer>();
-    groups.forEach(group -> awaited.addAll(group.holders()));
+    groups.forEach(group -> awaited.addAll(map.awaitedBy(group)));
     awaited.removeIf(id -> map.server(id).state() != State.DOWN);
     out.add(
         count(groups.size())
