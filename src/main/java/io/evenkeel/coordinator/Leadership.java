@@ -12,12 +12,15 @@ import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One spell as the leader: orders commands, probes servers and plans members. */
 final class Leadership {
   private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+
+  private static final CoordinatorCalls.Reply NOTHING_DONE = new CoordinatorCalls.Done(List.of());
 
   private final RaftRunner runner;
   private final Loop loop;
@@ -64,7 +67,7 @@ final class Leadership {
   void tick() {
     if (mayBeBehindServers()) {
       if (!salvaging && !awaitsMap()) {
-        adopt(Salvage.newest(runner.map(), calls).thenApplyAsync(this::unlessForeign, loop));
+        adopt(Salvage.newest(runner.map(), calls), runner.map().version());
       }
       return;
     }
@@ -87,7 +90,7 @@ final class Leadership {
   void heard(Address from, long version) {
     if (version > runner.map().version() && !mayBeBehindServers()) {
       LOG.warn("{} has map version {}, which the coordinators' disks lack.", from, version);
-      adopt(Salvage.from(from, calls));
+      adopt(Salvage.from(from, calls), version);
     }
   }
 
@@ -108,26 +111,37 @@ final class Leadership {
 
   private CompletableFuture<CoordinatorCalls.Reply> weigh(Address from, ClusterMap found) {
     ClusterMap map = runner.map();
-    if (!found.laidOut() || MapMerger.covers(map, found)) {
-      return completedFuture(new CoordinatorCalls.Done(List.of()));
+    if (!found.laidOut()
+        || MapMerger.covers(map, found)
+        || MapMerger.conflict(map, found) != null) {
+      return completedFuture(NOTHING_DONE);
     }
     LOG.warn("Adding what {} knows of the map, which the coordinators' disks lack.", from);
-    return merge(found);
+    return sequencer.submit(List.of(new Command.Merge(found)));
   }
 
-  private CompletableFuture<CoordinatorCalls.Reply> merge(ClusterMap found) {
-    return MapMerger.conflict(runner.map(), found) == null
-        ? sequencer.submit(List.of(new Command.Merge(found)))
-        : completedFuture(new CoordinatorCalls.Done(List.of()));
-  }
-
-  private ClusterMap unlessForeign(ClusterMap found) {
-    return MapMerger.conflict(runner.map(), found) == null ? found : runner.map();
-  }
-
-  private void adopt(CompletableFuture<ClusterMap> found) {
+  /** Merges the map that is found, and in any case gets ahead of that version. */
+  private void adopt(CompletableFuture<ClusterMap> finding, long version) {
     salvaging = true;
-    Replies.onLoop(found.thenComposeAsync(this::merge, loop), loop, _ -> salvaging = false);
+    Replies.onLoop(
+        finding.handleAsync((found, _) -> merge(found, version), loop).thenCompose(reply -> reply),
+        loop,
+        _ -> salvaging = false);
+  }
+
+  /**
+   * A router gives no map, and another cluster's is of no use. A map that is not laid out stays
+   * behind even so, since a running server may yet be heard.
+   */
+  private CompletableFuture<CoordinatorCalls.Reply> merge(
+      @Nullable ClusterMap found, long version) {
+    ClusterMap map = runner.map();
+    if (found != null && MapMerger.conflict(map, found) == null) {
+      return sequencer.submit(List.of(new Command.Merge(found)));
+    }
+    return map.laidOut()
+        ? sequencer.submit(List.of(new Command.Merge(map.withVersion(version))))
+        : completedFuture(NOTHING_DONE);
   }
 
   /** Most versions only raise generations, which no probe or plan depends on. */

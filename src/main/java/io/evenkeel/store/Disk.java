@@ -63,15 +63,6 @@ public interface Disk extends AutoCloseable {
     submit(() -> batch, true, whenDurable);
   }
 
-  /** Blocks until the batch is durable, and throws if the disk fails first. */
-  default void writeNow(List<Step> batch) {
-    var durable = new CompletableFuture<Void>();
-    writeAndSync(batch, () -> durable.complete(null));
-    if (CompletableFuture.anyOf(durable, failure()).join() instanceof StoreException failure) {
-      throw failure;
-    }
-  }
-
   /** Fails the disk as damaged, because what it holds makes no sense. Returns what to throw. */
   StoreException condemn(String why);
 

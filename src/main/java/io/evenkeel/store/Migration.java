@@ -134,7 +134,7 @@ final class Migration {
 
   private void write(int format, byte[] migratedBelow) {
     batch.add(RecordStore.stamp(format, clusterId, migratedBelow));
-    store.disk().writeNow(List.copyOf(batch));
+    RecordStore.writeNow(store.disk(), List.copyOf(batch));
     batch.clear();
   }
 }

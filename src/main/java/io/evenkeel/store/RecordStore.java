@@ -79,7 +79,7 @@ public final class RecordStore implements RecordReader, AutoCloseable {
       throw refusal("belongs to cluster " + owner + ", not to " + clusterId);
     }
     if (format == Migration.COMPATIBLE) {
-      disk.writeNow(List.of(stamp(FORMAT, clusterId, new byte[0])));
+      writeNow(disk, List.of(stamp(FORMAT, clusterId, new byte[0])));
     } else if (rewritten) {
       new Migration(this, clusterId).run(stamp.remaining() == 0 ? Keys.slot(0) : stamp.readBytes());
     }
@@ -247,6 +247,15 @@ public final class RecordStore implements RecordReader, AutoCloseable {
   /** Encodes into a buffer that starts large enough, which saves copying as it grows. */
   static Disk.Step put(byte[] key, byte[] value) {
     return new Disk.Step.Put(Disk.Table.RECORDS, key, value);
+  }
+
+  /** Blocks until the batch is durable, and throws if the disk fails first. */
+  static void writeNow(Disk disk, List<Disk.Step> batch) {
+    var durable = new CompletableFuture<Void>();
+    disk.writeAndSync(batch, () -> durable.complete(null));
+    if (CompletableFuture.anyOf(durable, disk.failure()).join() instanceof StoreException failure) {
+      throw failure;
+    }
   }
 
   static Disk.Step delete(byte[] key) {

@@ -152,7 +152,7 @@ final class Rescue {
   }
 
   private void flush() {
-    disk.writeNow(List.copyOf(batch));
+    RecordStore.writeNow(disk, List.copyOf(batch));
     batch.clear();
     batchBytes = 0;
   }

@@ -215,4 +215,16 @@ class LostMapTest {
 
     assertThat(rig.leadersMap().indexes()).extracting(IndexInfo::name).containsExactly("first");
   }
+
+  @Test
+  void aRouterThatAloneHasALostVersionIsOvertaken() {
+    List<byte[]> backup = stores();
+    servers.forEach(server -> server.node().crash(false));
+    create("never-written");
+    IntStream.range(0, 20).forEach(i -> apply(new Command.PinWords(List.of("w" + i), List.of())));
+    THREE.forEach(i -> restart(i, backup.get(i)));
+    rig.world.runFor(LONG.multipliedBy(2));
+
+    assertThat(client.maps().current()).isEqualTo(rig.leadersMap());
+  }
 }

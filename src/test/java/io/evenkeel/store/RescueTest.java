@@ -52,7 +52,7 @@ class RescueTest {
       }
     }
     try (RecordStore store = open()) {
-      store.disk().writeNow(steps);
+      RecordStore.writeNow(store.disk(), steps);
     }
     open().close();
   }
@@ -130,16 +130,15 @@ class RescueTest {
   @Test
   void aStoreThatLostSyncedWritesOrWasCondemnedIsReadButDoubted() throws IOException {
     try (RecordStore store = open()) {
-      store
-          .disk()
-          .writeNow(
-              List.of(RecordStore.put(Keys.of(9, Keys.RECEIPT), "synced".getBytes(ISO_8859_1))));
+      RecordStore.writeNow(
+          store.disk(),
+          List.of(RecordStore.put(Keys.of(9, Keys.RECEIPT), "synced".getBytes(ISO_8859_1))));
     }
     flipAfter(file(".log"), "synced", 0);
     try (RecordStore store = open()) {
       assertThat(ids(store, 0)).hasSize(LISTINGS);
       assertThat(store.flaw(0)).isEqualTo(Flaw.DOUBTED);
-      store.disk().writeNow(List.of(RecordStore.mark(0, Flaw.NONE)));
+      RecordStore.writeNow(store.disk(), List.of(RecordStore.mark(0, Flaw.NONE)));
       var _ = store.condemn("it is wrong");
     }
     try (RecordStore store = open()) {
