@@ -5,7 +5,7 @@
 
   <groupId>io.evenkeel</groupId>
   <artifactId>evenkeel</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <name>Evenkeel</name>
   <description>A document-partitioned search index that keeps hot words level across servers.</description>
 

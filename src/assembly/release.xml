@@ -4,7 +4,7 @@
   <formats>
     <format>tar.gz</format>
   </formats>
-  <baseDirectory>evenkeel-${project.version}</baseDirectory>
+  <baseDirectory>evenkeel</baseDirectory>
   <files>
     <file>
       <source>${project.build.directory}/evenkeel.jar</source>
@@ -21,10 +21,12 @@
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>README.md</include>
+        <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>bin/find-java.sh</include>
         <include>conf/**</include>
         <include>docs/**</include>
+        <include>journal/**</include>
       </includes>
     </fileSet>
   </fileSets>

@@ -67,7 +67,7 @@ final class StatusCommand implements Runnable {
 
   private static String index(JsonNode status) {
     if (!status.hasNonNull("index")) {
-      return "none";
+      return status.path("servers").isEmpty() ? "unknown (this router knows no server)" : "none";
     }
     long served =
         status.path("servers").valueStream().mapToLong(s -> s.path("listings").asLong()).sum();
