@@ -39,7 +39,7 @@ public record Build(long listings, long total, int unready, @Nullable String fai
     return new Build(
         next.index.readServed(ServedListings::count),
         searched.index.readServed(ServedListings::count),
-        ready ? 0 : 1,
+        ready && !next.index.isFarBehind() ? 0 : 1,
         failure);
   }
 

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
@@ -28,6 +29,10 @@ final class Feed {
 
   final ServerIndex index;
   final long startedNanos;
+
+  /** Ends when its indexer has been started. Guarded by the {@link ServerIndexes}. */
+  CompletableFuture<?> started = CompletableFuture.completedFuture(null);
+
   private final long id;
   private final Clock clock;
   private final Map<Integer, Fed> groups = new ConcurrentHashMap<>();

@@ -6,6 +6,7 @@ import java.time.Duration;
 final class Lag {
   private static final long MOST_WORK_NANOS = Duration.ofMillis(350).toNanos();
   private static final long MOST_AGE_NANOS = Duration.ofMillis(750).toNanos();
+  private static final long FAR_BEHIND_NANOS = Duration.ofSeconds(3).toNanos();
   private static final double SMOOTHING_BYTES = 1 << 20;
 
   private volatile double nanosPerByte = 100;
@@ -20,6 +21,11 @@ final class Lag {
   /** Says whether the indexer may soon have to wait for a fold. */
   void foldsBehind(boolean behind) {
     foldsBehind = behind;
+  }
+
+  static boolean isFarBehind(Backlog backlog, long nowNanos) {
+    Backlog.Entry oldest = backlog.peek();
+    return oldest != null && nowNanos - oldest.arrivedNanos() > FAR_BEHIND_NANOS;
   }
 
   boolean keepsUp(Backlog backlog, long nowNanos) {

@@ -95,6 +95,10 @@ final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable 
     return lag.keepsUp(backlog, clock.nowNanos());
   }
 
+  boolean isFarBehind() {
+    return Lag.isFarBehind(backlog, clock.nowNanos());
+  }
+
   @Override
   public boolean isFailing() {
     return indexer.isFailing();

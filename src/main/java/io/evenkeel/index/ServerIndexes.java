@@ -1,8 +1,10 @@
 package io.evenkeel.index;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Headroom;
@@ -15,6 +17,7 @@ import io.evenkeel.store.RecordReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -59,7 +62,14 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
   private final Set<Integer> groups = new HashSet<>();
   private final Set<Edition> retiring = new HashSet<>();
   private final ExecutorService janitor =
-      Executors.newSingleThreadExecutor(Thread.ofVirtual().name("index-janitor").factory());
+      Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("index-janitor").factory());
+
+  /** The folders that are being deleted, once their indexers have stopped, which may take long. */
+  private final Map<Edition, CompletableFuture<?>> discards = new HashMap<>();
+
+  /** Ends when the folders that were out of date at the start are gone. */
+  private CompletableFuture<?> swept = completedFuture(null);
+
   private volatile Map<Edition, Feed> feeds = Map.of();
 
   /** Of those, the ones that the newest map has searches use, by index id. */
@@ -121,12 +131,29 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
   /** Blocks for the moment that an index which has just been created takes to be ready. */
   public void awaitNew(long indexId) {
     Feed feed = searched().get(indexId);
-    while (feed != null
-        && parts.clock().nowNanos() - feed.startedNanos < NEW_NANOS
-        && !firstIds.contains(indexId)
-        && !feed.isReady()) {
+    while (feed != null && isNew(indexId, feed) && !feed.isReady()) {
       LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
     }
+  }
+
+  private boolean isNew(long indexId, Feed feed) {
+    return parts.clock().nowNanos() - feed.startedNanos < NEW_NANOS && !firstIds.contains(indexId);
+  }
+
+  /** What this server is taken to answer for, and cannot. Searches wait for a new index. */
+  Unsearchable unsearchable() {
+    ClusterMap map = parts.maps().current();
+    List<Group> own = map.groups().stream().filter(each -> map.serves(parts.self(), each)).toList();
+    List<Unsearchable.Copy> copies = new ArrayList<>();
+    searched.forEach(
+        (indexId, feed) -> {
+          for (Group group : own) {
+            if (feed.searchablePosition(group.id()) == NOT_READY && !isNew(indexId, feed)) {
+              copies.add(new Unsearchable.Copy(parts.self(), indexId, group.id()));
+            }
+          }
+        });
+    return new Unsearchable(copies);
   }
 
   /** Reads the listings of an index that this server serves. Their segments must not escape. */
@@ -220,7 +247,7 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
   private long leastPosition(int group, boolean ofAll) {
     long least = Long.MAX_VALUE;
     for (Feed feed : feeds.values()) {
-      long position = feed.searchablePosition(group);
+      long position = ofAll || holdsWrites(feed) ? feed.searchablePosition(group) : NOT_READY;
       least =
           position != NOT_READY || (ofAll && searched.containsValue(feed))
               ? Math.min(least, position)
@@ -246,7 +273,14 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
 
   @Override
   public boolean keepsUp() {
-    return feeds.values().stream().allMatch(feed -> feed.index.keepsUp());
+    return feeds.values().stream().allMatch(feed -> feed.index.keepsUp() || !holdsWrites(feed));
+  }
+
+  /**
+   * An edition that is not searched may slow writes, which are of every index, but not stop them.
+   */
+  private boolean holdsWrites(Feed feed) {
+    return !feed.index.isFarBehind() || searched.containsValue(feed);
   }
 
   @Override
@@ -287,6 +321,9 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
       return;
     }
     List<Edition> wanted = map.indexes().isEmpty() ? List.of(NO_INDEX) : Edition.all(map);
+    if (followed == null) {
+      swept = after(swept, () -> sweep(Set.copyOf(wanted)));
+    }
     Map<Edition, Feed> before = feeds;
     Map<Edition, Feed> all = new HashMap<>(before);
     wanted.forEach(edition -> all.computeIfAbsent(edition, this::begin));
@@ -308,7 +345,6 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
         });
     if (followed == null) {
       firstIds = searched.keySet();
-      janitor.execute(() -> sweep(Set.copyOf(wanted)));
     }
     followed = map.indexes();
     progressed();
@@ -321,8 +357,8 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
     var feed = new Feed(edition, parts);
     groups.forEach(feed::reset);
     feed.index.onProgress(this::progressed);
-    // In the janitor's order, so that no folder is deleted under it.
-    janitor.execute(feed.index::start);
+    // Only once nothing can delete its folder under it.
+    feed.started = after(discards.getOrDefault(edition, swept), feed.index::start);
     return feed;
   }
 
@@ -341,9 +377,24 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
       Feed feed = requireNonNull(rest.remove(edition));
       feeds = Map.copyOf(rest);
       retiring.remove(edition);
-      janitor.execute(() -> discard(edition, feed));
+      discards.values().removeIf(CompletableFuture::isDone);
+      discards.put(edition, after(feed.started, () -> discard(edition, feed)));
       progressed();
     }
+  }
+
+  private CompletableFuture<?> after(CompletableFuture<?> earlier, Runnable task) {
+    var ended = new CompletableFuture<Void>();
+    janitor.execute(
+        () -> {
+          try {
+            earlier.join();
+            task.run();
+          } finally {
+            ended.complete(null);
+          }
+        });
+    return ended;
   }
 
   private void discard(Edition edition, Feed feed) {

@@ -124,6 +124,16 @@ public record Health(
                 .formatted(count(small), wanted));
   }
 
+  /** This health, but red if servers are in sync and yet cannot search some indexes whole. */
+  public Health withPartialIndexes(List<String> names) {
+    return names.isEmpty()
+        ? this
+        : with(
+            Status.RED,
+            "Searches of %s are partial until the servers have indexed their listings. If this lasts, the servers' logs say why."
+                .formatted(names));
+  }
+
   private Health with(Status best, String problem) {
     var all = new ArrayList<>(problems);
     all.add(problem);

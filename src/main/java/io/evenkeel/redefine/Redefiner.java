@@ -1,5 +1,6 @@
 package io.evenkeel.redefine;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.index.Build;
@@ -110,7 +111,7 @@ public final class Redefiner {
 
     Watch(RedefinitionTask task) {
       this.task = task;
-      edition = new Edition(task.index().id(), task.redefinition().number());
+      edition = requireNonNull(Edition.next(task.index()));
     }
   }
 
@@ -148,14 +149,20 @@ public final class Redefiner {
       RedefinitionTask task = RedefinitionTask.of(index);
       Watch known = task == null ? null : gone.remove(task.id());
       if (task != null && task.isRunning()) {
-        Watch watch = known == null ? new Watch(task) : known;
+        Watch watch =
+            known != null && known.edition.equals(Edition.next(index)) ? known : new Watch(task);
         watches.put(task.id(), watch);
         advance(watch);
       } else if (task != null) {
         parts.board().post(task.ended());
       }
     }
-    gone.values().forEach(watch -> parts.board().post(watch.task.vanished(parts.time().millis())));
+    gone.values()
+        .forEach(
+            watch ->
+                parts
+                    .board()
+                    .post(watch.task.superseded(parts.maps().current(), parts.time().millis())));
   }
 
   private void advance(Watch watch) {

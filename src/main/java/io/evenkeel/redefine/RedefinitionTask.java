@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.index.Build;
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.Editions;
 import io.evenkeel.schema.Redefinition;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
@@ -23,6 +25,16 @@ public record RedefinitionTask(IndexInfo index, Redefinition redefinition) {
   public static @Nullable RedefinitionTask of(IndexInfo index) {
     Redefinition latest = Schema.parse(index.definition()).redefinition();
     return latest == null ? null : new RedefinitionTask(index, latest);
+  }
+
+  /** This one as a newer map has it, or null if that has lost it. */
+  public @Nullable RedefinitionTask in(ClusterMap map) {
+    IndexInfo newer = map.index(index.id());
+    Redefinition found =
+        newer == null
+            ? null
+            : Editions.find(Schema.parse(newer.definition()), redefinition.number());
+    return newer == null || found == null ? null : new RedefinitionTask(newer, found);
   }
 
   public String id() {
@@ -77,13 +89,19 @@ public record RedefinitionTask(IndexInfo index, Redefinition redefinition) {
         end.millis(), cancelled, StrictJson.newObject().put("indexed", end.listings()), result);
   }
 
-  /** The end of one that the map no longer has. */
-  TaskState vanished(long nowMillis) {
-    return state(nowMillis, false, StrictJson.newObject(), error(vanished()));
+  /** The end of one that is not the latest in the map. */
+  TaskState superseded(ClusterMap map, long nowMillis) {
+    RedefinitionTask found = in(map);
+    return found != null && !found.isRunning()
+        ? found.ended()
+        : state(nowMillis, false, StrictJson.newObject(), error(vanished()));
   }
 
   public ApiException vanished() {
-    return failure("the index [" + index.name() + "] has been deleted or redefined again");
+    return failure(
+        "the index ["
+            + index.name()
+            + "] has been deleted, or redefined so often since that this outcome is unknown");
   }
 
   private static ApiException failure(String reason) {

@@ -1,6 +1,7 @@
 package io.evenkeel.rest;
 
 import io.evenkeel.config.ClusterConfig;
+import io.evenkeel.index.Unsearchable;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls.Standing;
@@ -61,6 +62,7 @@ public final class Coordination {
   private final CoordinatorClient coordinators;
   private final Supplier<CompletableFuture<List<Standing>>> standings;
   private final SharedCall<RollCall> rollCalls;
+  private final SharedCall<Unsearchable> unsearchable;
   private final CatchUp catchUp;
   private volatile boolean warmingUp;
   private final AtomicInteger failedChecks = new AtomicInteger();
@@ -80,6 +82,7 @@ public final class Coordination {
     this.coordinators = coordinators;
     this.standings = standings;
     rollCalls = new SharedCall<>(() -> RollCall.take(tree, maps));
+    unsearchable = new SharedCall<>(() -> Unsearchable.gather(tree));
     catchUp = new CatchUp(maps, coordinators, this::isCoordinated, rollCalls::get);
   }
 
@@ -93,6 +96,7 @@ public final class Coordination {
    */
   public Checkup checkup() {
     CompletableFuture<RollCall> asked = rollCalls.get();
+    CompletableFuture<Unsearchable> unready = unsearchable.get();
     if (health(maps.current(), List.of()).status() == Health.Status.GREEN) {
       askCoordinators().join();
     }
@@ -100,7 +104,10 @@ public final class Coordination {
     boolean current = catchUp.reaches(roll.mapVersion()).join();
     ClusterMap map = maps.current();
     // Word from a server counts only for the run that the servers' own map names.
-    return new Checkup(map, health(map, (current ? roll : new RollCall(Set.of(), 0)).absent(map)));
+    List<ServerInfo> silent = (current ? roll : new RollCall(Set.of(), 0)).absent(map);
+    List<String> partial =
+        unready.join().partialIndexes(map, silent.stream().map(ServerInfo::id).toList());
+    return new Checkup(map, health(map, silent).withPartialIndexes(partial));
   }
 
   /** Blocks until a checkup meets the condition or the time is up, and returns the last one. */

@@ -3,6 +3,7 @@ package io.evenkeel.schema;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.schema.analysis.Analyzers;
 import io.evenkeel.schema.json.Options;
@@ -11,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a definition from one edition to the next. While that is being built, the definition holds
@@ -19,6 +22,9 @@ import java.util.TreeSet;
 public final class Editions {
   /** What an edition has to itself. The rest of a definition, such as its aliases, goes on. */
   private static final List<String> OWN = List.of("settings", "mappings", "added", "edition");
+
+  /** So many may follow a redefinition before whoever waits for it has looked. */
+  private static final int MOST_EARLIER = 8;
 
   private Editions() {}
 
@@ -39,6 +45,7 @@ public final class Editions {
             mappings, Objects.requireNonNullElse(options.get("mappings"), StrictJson.newObject()));
     MappingOverlay.replace(next.withObjectProperty("mappings"), mappings);
     options.finish();
+    remember(definition);
     Analyzers.check(Schema.analysisOf(next));
     if (!request.isEmpty() && indexing(next).equals(indexing(definition))) {
       definition.setAll(next);
@@ -47,6 +54,37 @@ public final class Editions {
     }
     definition.set("next", next.put("edition", mappingVersion));
     return with(definition, new Redefinition(mappingVersion, nowMillis, null));
+  }
+
+  private static void remember(ObjectNode definition) {
+    if (definition.has("redefinition")) {
+      ArrayNode earlier = definition.withArrayProperty("earlier");
+      if (earlier.add(definition.get("redefinition")).size() > MOST_EARLIER) {
+        earlier.remove(0);
+      }
+    }
+  }
+
+  /** The redefinition of that number, if it is the latest or one of the few before it. */
+  public static @Nullable Redefinition find(Schema schema, int number) {
+    return Stream.concat(Stream.ofNullable(schema.redefinition()), schema.earlierRedefinitions())
+        .filter(each -> each.number() == number)
+        .findAny()
+        .orElse(null);
+  }
+
+  /**
+   * Adds mappings that a user has stated. Stored listings may have values for a new field, so an
+   * edition that gains one while it is being built is begun again.
+   */
+  public static String withMappings(Schema schema, JsonNode mappings, int mappingVersion) {
+    String grown = schema.withMappings(mappings, mappingVersion);
+    ObjectNode definition = Schema.parse(grown).definition();
+    if (definition.at("/next/added").equals(schema.definition().at("/next/added"))) {
+      return grown;
+    }
+    definition.withObjectProperty("next").put("edition", mappingVersion).remove("added");
+    return Schema.checked(definition.toString());
   }
 
   /** Switches to the edition that is being built, or drops it. */
@@ -74,8 +112,7 @@ public final class Editions {
     JsonNode mappings = definition.get("mappings").deepCopy();
     dropSearchAnalyzers(mappings);
     List<String> names = new ArrayList<>(List.of("default", "standard"));
-    names.addAll(mappings.findValuesAsText("analyzer"));
-    names.addAll(mappings.findValuesAsText("normalizer"));
+    addChainNames(mappings, names);
     JsonNode analysis = definition.path("settings").path("analysis");
     List<JsonNode> parts = new ArrayList<>(List.of(mappings));
     for (String name : new TreeSet<>(names)) {
@@ -89,6 +126,14 @@ public final class Editions {
       }
     }
     return parts;
+  }
+
+  /** A field may itself be called {@code analyzer}. */
+  private static void addChainNames(JsonNode mapping, List<String> names) {
+    Stream.of(mapping.path("analyzer"), mapping.path("normalizer"))
+        .filter(JsonNode::isValueNode)
+        .forEach(name -> names.add(name.asText()));
+    mapping.forEach(child -> addChainNames(child, names));
   }
 
   private static void dropSearchAnalyzers(JsonNode mapping) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Adds mappings to mappings, in place, with dotted names spread into objects. A field that exists
@@ -23,6 +24,21 @@ final class MappingMerge {
 
   static final Set<String> CHANGEABLE =
       Set.of("dynamic", "_meta", "date_detection", "search_analyzer");
+
+  /** The options that decide how a field is read, with what they are when left out. */
+  private static final Map<String, String> DEFAULTS =
+      Map.of(
+          "analyzer", "default",
+          "normalizer", "null",
+          "format", "null",
+          "null_value", "null",
+          "copy_to", "[]",
+          "ignore_above", String.valueOf(Integer.MAX_VALUE),
+          "ignore_malformed", "false",
+          "coerce", "true",
+          "index", "true",
+          "doc_values", "true");
+
   private static final Set<String> RESERVED =
       Set.of(
           "_id",
@@ -51,6 +67,9 @@ final class MappingMerge {
             update, path.isEmpty() ? "mappings" : "mapping of " + path, MappingParser.ERROR);
     if (existed) {
       checkUnchanged(target, update, path);
+      if (!update.has("search_analyzer")) {
+        target.remove("search_analyzer");
+      }
     }
     for (String key : options.remaining()) {
       if (key.equals("properties") || key.equals("fields")) {
@@ -58,7 +77,7 @@ final class MappingMerge {
         for (String name : children.remaining()) {
           mergeChild(target, key, name, children.require(name), path);
         }
-      } else {
+      } else if (!existed || CHANGEABLE.contains(key) || key.equals("type")) {
         target.set(
             key, key.equals("dynamic") ? TextNode.valueOf(options.text(key)) : update.get(key));
       }
@@ -131,14 +150,24 @@ final class MappingMerge {
           "mapper [%s] cannot be changed from type [%s] to [%s], except by [_redefine]"
               .formatted(path, typeOf(existing), typeOf(update)));
     }
-    for (Map.Entry<String, JsonNode> option : update.properties()) {
-      String key = option.getKey();
-      boolean structure = key.equals("type") || key.equals("properties") || key.equals("fields");
-      if (!structure && !CHANGEABLE.contains(key) && !option.getValue().equals(existing.get(key))) {
+    var keys = new TreeSet<>(DEFAULTS.keySet());
+    update.fieldNames().forEachRemaining(keys::add);
+    keys.removeAll(CHANGEABLE);
+    keys.removeAll(Set.of("type", "properties", "fields"));
+    for (String key : keys) {
+      if (!valueOf(existing, key).equals(valueOf(update, key))) {
         throw ApiException.badRequest(
-            "Cannot update parameter [" + key + "] of mapper [" + path + "]");
+            "Cannot update parameter [%s] of mapper [%s] from [%s] to [%s], except by [_redefine]"
+                .formatted(key, path, valueOf(existing, key), valueOf(update, key)));
       }
     }
+  }
+
+  private static String valueOf(JsonNode mapping, String key) {
+    JsonNode value = mapping.path(key);
+    return value.isMissingNode()
+        ? DEFAULTS.getOrDefault(key, "null")
+        : value.isValueNode() ? value.asText() : value.toString();
   }
 
   static String typeOf(JsonNode mapping) {

@@ -51,10 +51,9 @@ final class MappingOverlay {
   static void follow(
       ObjectNode target, JsonNode before, JsonNode after, String path, Consumer<String> added) {
     for (String key : MappingMerge.CHANGEABLE) {
-      if (after.has(key)
-          && !after.get(key).equals(before.get(key))
+      if (!after.path(key).equals(before.path(key))
           && MappingMerge.typeOf(target).equals(MappingMerge.typeOf(after))) {
-        target.set(key, after.get(key));
+        var _ = after.has(key) ? target.<ObjectNode>set(key, after.get(key)) : target.remove(key);
       }
     }
     String key = isObject(target) ? "properties" : "fields";

@@ -7,6 +7,7 @@ import io.evenkeel.wire.ByteReader;
 import io.evenkeel.wire.Hashes;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A listing's distinct placement words: the terms of its text, and each keyword as {@code
@@ -22,6 +23,12 @@ public final class PlacementWords {
   private final int space;
   private final long[] hashes;
 
+  /** The field whose words come last among the hashes. */
+  private final int largest;
+
+  /** For each hash, its word's field and place in that, once some spelling has been asked for. */
+  private volatile long @Nullable [] places;
+
   PlacementWords(List<FieldTokens> fields, int space) {
     this.fields = fields;
     this.space = space;
@@ -31,6 +38,7 @@ public final class PlacementWords {
       all += fields.get(i).terms();
       largest = fields.get(i).terms() > fields.get(largest).terms() ? i : largest;
     }
+    this.largest = largest;
     long[] found = new long[all];
     int size = 0;
     if (all > 0) {
@@ -80,17 +88,32 @@ public final class PlacementWords {
     return hashes;
   }
 
-  /** The word with the hash at that index, in UTF-8. It takes as long as finding them all. */
+  /**
+   * The word with the hash at that index, in UTF-8. The first takes as long as finding them all.
+   */
   public byte[] spelling(int index) {
-    for (FieldTokens field : fields) {
-      for (var in = wordsOf(field); in.remaining() > 0; ) {
-        int start = in.position();
-        if (WordKeys.of(space, hashOfNext(field, in)) == hashes[index]) {
-          in.seek(start);
-          return next(field, in);
-        }
+    long[] known = places;
+    if (known == null) {
+      known = findPlaces();
+      places = known;
+    }
+    FieldTokens field = fields.get((int) (known[index] >>> Integer.SIZE));
+    ByteReader in = wordsOf(field);
+    in.seek((int) known[index]);
+    return next(field, in);
+  }
+
+  private long[] findPlaces() {
+    long[] found = new long[hashes.length];
+    int size = 0;
+    for (int i = 1; i <= fields.size(); i++) {
+      int number = (largest + i) % fields.size();
+      FieldTokens field = fields.get(number);
+      for (var in = wordsOf(field); in.remaining() > 0 && size < found.length; ) {
+        found[size] = (long) number << Integer.SIZE | in.position();
+        size += WordKeys.of(space, hashOfNext(field, in)) == hashes[size] ? 1 : 0;
       }
     }
-    throw new IllegalStateException("a word is in none of its listing's fields");
+    return found;
   }
 }

@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An index's latest change of edition, as its definition records it.
  *
- * @param number the mapping version that began it, which is also the number of the edition that it
- *     builds
+ * @param number the mapping version that began it, which is also the number of the first edition
+ *     that it builds
  * @param end null while that edition is being built
  */
 public record Redefinition(int number, long startedMillis, @Nullable End end) {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An index's parsed definition. */
@@ -178,6 +179,10 @@ public final class Schema {
         : StrictJson.newObject();
   }
 
+  public Iterable<String> aliasNames() {
+    return definition.path("aliases")::fieldNames;
+  }
+
   /** What an alias is shown with, or a missing node. It must not be changed. */
   public JsonNode aliasOptions(String name) {
     return definition.path("aliases").path(name);
@@ -226,6 +231,13 @@ public final class Schema {
   /** The latest, if there has been one. */
   public @Nullable Redefinition redefinition() {
     return redefinition;
+  }
+
+  Stream<Redefinition> earlierRedefinitions() {
+    return definition
+        .path("earlier")
+        .valueStream()
+        .map(each -> StrictJson.MAPPER.convertValue(each, Redefinition.class));
   }
 
   int mostNestedObjects() {

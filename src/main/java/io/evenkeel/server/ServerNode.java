@@ -7,6 +7,7 @@ import io.evenkeel.fanout.Relay;
 import io.evenkeel.fanout.ShareServer;
 import io.evenkeel.forward.ForwardingNetwork;
 import io.evenkeel.index.ServerIndexes;
+import io.evenkeel.index.Unsearchable;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.MapFollower;
@@ -168,6 +169,7 @@ public final class ServerNode implements AutoCloseable {
                 pool("reads", 4),
                 headroom,
                 ReplicationParts.Limits.DEFAULT));
+    Unsearchable.serve(tree, index);
     serveSearches(self.server(), tree, index, replication);
     Redefiner.start(
         new Redefiner.Parts(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Health;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
@@ -11,7 +12,9 @@ import io.evenkeel.schema.Editions;
 import io.evenkeel.schema.Redefinition;
 import io.evenkeel.schema.json.StrictJson;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -102,6 +105,77 @@ class EditionsOnAServerTest {
     assertThat(server.indexes().oldestWritableMapping(server.info())).isZero();
     begin();
     assertThat(server.indexes().oldestWritableMapping(server.info())).isEqualTo(2);
+  }
+
+  /** Stops the indexer that next scans index 1, until the result is completed. */
+  private CompletableFuture<Void> stickAfter(Runnable cause) {
+    var stuck = new CompletableFuture<Void>();
+    var freed = new CompletableFuture<Void>();
+    server.beforeScan =
+        indexId -> {
+          if (indexId == 1 && stuck.complete(null)) {
+            freed.join();
+          }
+        };
+    cause.run();
+    stuck.join();
+    return freed;
+  }
+
+  @Test
+  void aNewIndexStartsWhileACancelledEditionHasYetToStop() {
+    CompletableFuture<Void> freed = stickAfter(this::begin);
+    try {
+      var cancelled = new Redefinition.End(Redefinition.Outcome.CANCELLED, 0, 0, "");
+      publish(Editions.end(server.schema(), cancelled, 3));
+
+      server.addIndex(IndexedServer.indexInfo(2, "{}"));
+
+      server.refresh();
+      assertThat(server.search(IndexedServer.OWN, PAID).total()).isZero();
+    } finally {
+      freed.complete(null);
+    }
+  }
+
+  @Test
+  void anEditionThatIsBuiltFarBehindHoldsUpNoWriteAndIsNotSwitchedTo() {
+    begin();
+    awaitBuild(build -> build.unready() == 0);
+    int group = IndexedServer.groupOf("b");
+    Feed next = server.indexes().feed(NEXT);
+    CompletableFuture<Void> freed =
+        stickAfter(() -> next.reset((group + 1) % IndexedServer.GROUPS));
+    try {
+      pay("b", "13");
+      long written = server.index().searchablePosition(group);
+
+      server.skip(Duration.ofSeconds(4));
+
+      assertThat(server.indexes().readyPosition(group)).isEqualTo(written);
+      IndexedServer.await(server.indexes()::keepsUp);
+      assertThat(server.indexes().build(NEXT).unready()).isOne();
+    } finally {
+      freed.complete(null);
+    }
+  }
+
+  @Test
+  void anIndexIsPartialWhileNoServerThatAnswersHasIndexedSomeGroup() {
+    CompletableFuture<Void> freed = stickAfter(() -> server.indexes().reset(2));
+    try {
+      Unsearchable own = server.indexes().unsearchable();
+
+      assertThat(own.partialIndexes(server.current(), List.of(1))).isEmpty();
+      List<String> partial = own.partialIndexes(server.current(), List.of(1, 2));
+      assertThat(partial).containsExactly("jobs");
+      assertThat(Health.of(server.current(), 3).withPartialIndexes(partial).status())
+          .isEqualTo(Health.Status.RED);
+    } finally {
+      freed.complete(null);
+    }
+    server.refresh();
+    assertThat(server.indexes().unsearchable()).isEqualTo(Unsearchable.NONE);
   }
 
   @Test

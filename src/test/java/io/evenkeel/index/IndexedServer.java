@@ -36,6 +36,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,6 +47,9 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   static final List<Integer> SERVERS = List.of(0, 1, 2);
 
   static final List<Share> OWN = sharesOf(List.of(0));
+
+  /** Runs on an indexer's thread, with the id of its index. */
+  volatile LongConsumer beforeScan = _ -> {};
 
   private final Path folder;
   private final Map<String, Listing> listings = new HashMap<>();
@@ -313,9 +317,12 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
   }
 
   @Override
-  public synchronized Scan scanFrom(int group, long indexId, long firstHash) {
-    wholeScans++;
-    return scanOf(group, indexId, _ -> true);
+  public Scan scanFrom(int group, long indexId, long firstHash) {
+    beforeScan.accept(indexId);
+    synchronized (this) {
+      wholeScans++;
+      return scanOf(group, indexId, _ -> true);
+    }
   }
 
   @Override

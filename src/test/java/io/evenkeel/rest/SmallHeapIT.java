@@ -158,7 +158,11 @@ class SmallHeapIT {
     Request large = searchWide("'size':0," + bySkill.formatted("'include':'[12].'", distinct));
     assertThat(atOnce(200, large)).isSubsetOf(200, 429);
     assertThat(atOnce(1, searchWide(distinct))).containsOnly(200);
-    assertThat(atOnce(1, searchWide("'aggs':{'a':{'terms':{'field':'link','shard_size':10,'exclude':['a']}}}")))
+    assertThat(
+            atOnce(
+                1,
+                searchWide(
+                    "'aggs':{'a':{'terms':{'field':'link','shard_size':10,'exclude':['a']}}}")))
         .containsOnly(200);
     client.send(Request.delete("/wide")).orThrow();
   }

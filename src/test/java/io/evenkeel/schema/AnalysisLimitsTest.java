@@ -170,6 +170,25 @@ class AnalysisLimitsTest {
   }
 
   @Test
+  void everyWordOfALargeListingCanBeSpelled() {
+    Schema schema =
+        define(
+            "{'mappings':{'properties':{'zips':{'type':'keyword'},'a':{'type':'text'},'b':{'type':'text'}}}}");
+    String zips =
+        IntStream.range(0, 240_000).mapToObj(i -> "'" + i + "'").collect(joining(",", "[", "]"));
+    byte[] source = bytes("{'a':'night nurse','zips':" + zips + ",'b':'day nurse'}");
+
+    PlacementWords words = schema.analyse(source, 0).words(0);
+
+    assertThat(
+            IntStream.range(0, words.hashes().length)
+                .mapToLong(i -> schema.keyOf(new String(words.spelling(i), UTF_8)))
+                .toArray())
+        .hasSize(240_003)
+        .isEqualTo(words.hashes());
+  }
+
+  @Test
   void storedListingPastTheLimitsKeepsItsOtherFields() {
     byte[] source = listing(picture(300_000));
     for (String analysis : new String[] {GRAMS, replacing("char_filter", "\\\\S+@\\\\S+", " ")}) {

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.redefine.RedefinitionTask;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.json.StrictJson;
 import java.util.List;
@@ -99,6 +102,33 @@ class EditionsTest {
     assertThat(switched.field("posted").type()).isInstanceOf(FieldType.Keyword.class);
     assertThat(switched.field("posted").since()).isZero();
     assertThat(switched.field("places.floor").since()).isEqualTo(6);
+  }
+
+  @Test
+  void aFieldThatIsStatedMeanwhileBeginsTheEditionAgainAndAppliesToEveryListing() {
+    JsonNode town = json("{'properties': {'town': {'type': 'keyword'}}}");
+    Schema grown = Schema.parse(Editions.withMappings(begun(FIRST, "{}"), town, 6));
+
+    Schema switched = ended(grown, Redefinition.Outcome.SWITCHED);
+
+    assertThat(switched.analyse(bytes("{'town': 'Leeds'}"), 1).tokens()).hasSize(1);
+    assertThat(switched.edition()).isEqualTo(6);
+    assertThat(switched.redefinition().number()).isEqualTo(5);
+    assertThat(Schema.parse(Editions.withMappings(grown, town, 7)).next().edition()).isEqualTo(6);
+  }
+
+  @Test
+  void anOutcomeIsKnownThoughAnotherRedefinitionHasBegun() {
+    Schema building = begun(FIRST, PAY_AS_NUMBER);
+    var task =
+        RedefinitionTask.of(new IndexInfo(1, "jobs", building.definition().toString(), 5, 0));
+    String again =
+        Editions.begin(ended(building, Redefinition.Outcome.SWITCHED), json("{}"), 10, 2);
+    var indexes = List.of(new IndexInfo(1, "jobs", again, 10, 0));
+
+    RedefinitionTask found = task.in(new ClusterMap(1, List.of(), List.of(), indexes, List.of()));
+
+    assertThat(found.response().get("result").asText()).isEqualTo("switched");
   }
 
   @Test

@@ -222,6 +222,13 @@ final class Match {
     return zeroTerms == ZeroTerms.ALL ? Nodes.constant(Node.ALL, boost) : Node.NONE;
   }
 
+  /** Adds a field's query, or for null what {@code zero_terms_query} says. */
+  void addTo(List<Node> choices, @Nullable Node node, float boost) {
+    if (node != null || zeroTerms == ZeroTerms.ALL) {
+      choices.add(orZeroTerms(node, boost));
+    }
+  }
+
   private boolean isPhrase() {
     return kind == Kind.PHRASE || kind == Kind.PHRASE_PREFIX;
   }

@@ -49,18 +49,15 @@ final class MultiMatch {
         type == Type.CROSS_FIELDS
             ? across(context, match, fields, tieBreaker, boost)
             : each(match, fields, boost);
-    boolean noTerms = choices.isEmpty() && !fields.boosts().isEmpty();
-    return match.orZeroTerms(noTerms ? null : Nodes.disMax(choices, tieBreaker), boost);
+    return Nodes.disMax(choices, tieBreaker);
   }
 
-  /** A node for each field in which the text has terms. */
+  /** A node for each field in which the text has terms, or matches all for having none. */
   private static List<Node> each(Match match, FieldList fields, float boost) {
     List<Node> choices = new ArrayList<>(fields.boosts().size());
     for (Map.Entry<Mapped.Leaf, Float> field : fields.boosts().entrySet()) {
-      Node node = match.in(field.getKey(), ParseContext.boost(boost, field.getValue()));
-      if (node != null) {
-        choices.add(node);
-      }
+      float own = ParseContext.boost(boost, field.getValue());
+      match.addTo(choices, match.in(field.getKey(), own), own);
     }
     return choices;
   }
@@ -84,13 +81,12 @@ final class MultiMatch {
                   field.path(),
                   ParseContext.boost(boost, fields.boosts().getOrDefault(field, 1f))));
       Mapped.Leaf first = group.getFirst();
+      float own = group.size() == 1 ? boosts.getOrDefault(first.path(), 1f) : boost;
       Node node =
           group.size() == 1
-              ? match.in(first, boosts.getOrDefault(first.path(), 1f))
+              ? match.in(first, own)
               : match.analyzed(first, new Blended(context, first.path(), boosts, tieBreaker));
-      if (node != null) {
-        choices.add(node);
-      }
+      match.addTo(choices, node, own);
     }
     return choices;
   }

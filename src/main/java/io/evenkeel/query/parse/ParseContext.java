@@ -17,6 +17,7 @@ import io.evenkeel.schema.value.DateMath;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,9 +115,13 @@ public final class ParseContext {
     return field;
   }
 
-  /** Every listing if one of the patterns, with {@code *} for any text, fits the index's name. */
+  /**
+   * Every listing if one of the patterns, with {@code *} for any text, fits a name of the index.
+   */
   Node inIndex(List<String> patterns) {
-    return patterns.stream().anyMatch(pattern -> new Glob(pattern).matches(index))
+    List<String> names = new ArrayList<>(List.of(index));
+    schema.aliasNames().forEach(names::add);
+    return patterns.stream().map(Glob::new).anyMatch(glob -> names.stream().anyMatch(glob::matches))
         ? Node.ALL
         : Node.NONE;
   }

@@ -3,6 +3,7 @@ package io.evenkeel.query.parse;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.evenkeel.schema.FieldType;
 import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.json.Options;
@@ -33,15 +34,18 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
 
   private final ParseContext context;
   private final List<String> defaults;
+
+  /** Null if {@code fields} names the defaults. */
+  private final @Nullable String defaultField;
+
   private final boolean lenient;
 
   private QueryString(ParseContext context, Options options) {
     super(DEFAULT, context.schema().analyzers().analyzer("standard"));
     this.context = context;
-    defaults =
-        options.has("fields")
-            ? options.texts("fields")
-            : List.of(options.text("default_field", "*"));
+    List<String> fields = options.texts("fields");
+    defaultField = fields.isEmpty() ? options.text("default_field", "*") : null;
+    defaults = defaultField == null ? fields : List.of(defaultField);
     lenient = options.flag("lenient", defaults.contains("*"));
     setDefaultOperator(options.choice("default_operator", Operator.OR));
     options.allowOnly("analyze_wildcard", "false");
@@ -82,7 +86,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   protected @Nullable Query getFieldQuery(String field, String text, boolean quoted) {
     Matcher comparison = COMPARISON.matcher(text);
     if (field.equals("_exists_")) {
-      return new Carrier(query("exists", object().put("field", text)));
+      return new Carrier(exists(text));
     }
     if (!quoted && !field.equals(DEFAULT) && comparison.matches()) {
       String bound =
@@ -116,9 +120,23 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     if (!text.equals("*")) {
       return pattern("wildcard", field, text, object());
     }
-    boolean any = field.equals("*") || field.equals(DEFAULT);
-    return new Carrier(
-        any ? query("match_all", object()) : query("exists", object().put("field", field)));
+    String one = field.equals(DEFAULT) ? defaultField : field;
+    if (one != null) {
+      return new Carrier(one.equals("*") ? query("match_all", object()) : exists(one));
+    }
+    ObjectNode best = object();
+    ArrayNode choices = best.putArray("queries");
+    FieldList.of(context, defaults)
+        .boosts()
+        .forEach(
+            (leaf, boost) ->
+                choices.add(
+                    query("exists", object().put("field", leaf.path()).put("boost", boost))));
+    return new Carrier(query("dis_max", best));
+  }
+
+  private static JsonNode exists(String field) {
+    return query("exists", object().put("field", field));
   }
 
   @Override
@@ -161,7 +179,25 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     if (field.equals(DEFAULT)) {
       throw new IllegalArgumentException("a range needs a field, as in salary:[1 TO 2]");
     }
+    Mapped.Leaf leaf = context.schema().field(field);
+    if (leaf != null) {
+      bounds
+          .properties()
+          .forEach(
+              bound -> {
+                if (bound.getValue().isTextual()) {
+                  bound.setValue(TextNode.valueOf(normalized(leaf, bound.getValue().asText())));
+                }
+              });
+    }
     return new Carrier(query("range", object().set(field, bounds)));
+  }
+
+  /** A pattern or bound in the case and spelling of a text field's terms. */
+  private static String normalized(Mapped.Leaf field, String text) {
+    return field.type() instanceof FieldType.Text words
+        ? words.searchAnalyzer().normalize(field.path(), Surrogates.mended(text)).utf8ToString()
+        : text;
   }
 
   /** The best of a pattern's matches in the text and keyword fields. */
@@ -172,13 +208,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
         .boosts()
         .forEach(
             (leaf, boost) -> {
-              String value =
-                  leaf.type() instanceof FieldType.Text words
-                      ? words
-                          .searchAnalyzer()
-                          .normalize(leaf.path(), Surrogates.mended(text))
-                          .utf8ToString()
-                      : text;
+              String value = normalized(leaf, text);
               if (!lenient
                   || leaf.type() instanceof FieldType.Text
                   || leaf.type() instanceof FieldType.Keyword) {

@@ -227,6 +227,10 @@ final class ValueQueries {
       throw new IllegalArgumentException("cannot be used on [" + MetadataFields.INDEX + "]");
     } else if (field.path().equals(LuceneLayout.ID) && Surrogates.hasHalf(value)) {
       throw new IllegalArgumentException("an id cannot have half of a surrogate pair");
+    } else if (field.type() instanceof FieldType.Bool && value.isEmpty()) {
+      // Only in a listing does an empty string stand for false.
+      throw new IllegalArgumentException(
+          "Can't parse boolean value [], expected [true] or [false]");
     }
     return field.type() instanceof FieldType.Exact type
         ? type.term(value)

@@ -15,6 +15,7 @@ import io.evenkeel.rest.Limits;
 import io.evenkeel.rest.Refresher;
 import io.evenkeel.rest.Shards;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.Editions;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -96,7 +97,10 @@ public final class Admin {
     if (selected.isEmpty()) {
       throw ApiException.noSuchIndex(request.params().get("index", "_all"));
     }
-    redefine(selected, index -> index.withMappings(mappings));
+    redefine(
+        selected,
+        index ->
+            Editions.withMappings(index.schema(), mappings, index.info().mappingVersion() + 1));
     return RestResponse.ok(acknowledged());
   }
 

@@ -8,6 +8,7 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.json.Glob;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,19 +61,26 @@ record AliasChange(
       given.forEachEntry(
           (name, body) -> {
             Invalid.refuseUnknownFields("alias [" + name + "]", body, Set.of("is_write_index"));
-            new AliasChange(false, List.of(), List.of(name), options(body), null).applyTo(aliases);
+            new AliasChange(false, List.of(), List.of(name), options(body), null)
+                .applyTo(aliases, _ -> false);
           });
     }
     return aliases;
   }
 
-  /** Makes the change to an index's aliases. Returns false if it removes what is not there. */
-  boolean applyTo(ObjectNode all) {
+  /**
+   * Makes the change to an index's aliases. It removes only those that the index {@code had} before
+   * the request, and returns false if there are none.
+   */
+  boolean applyTo(ObjectNode all, Predicate<String> had) {
     if (options == null) {
       List<Glob> patterns =
           aliases.stream().map(name -> new Glob(name.equals("_all") ? "*" : name)).toList();
       return all.properties()
-          .removeIf(alias -> patterns.stream().anyMatch(each -> each.matches(alias.getKey())));
+          .removeIf(
+              alias ->
+                  had.test(alias.getKey())
+                      && patterns.stream().anyMatch(each -> each.matches(alias.getKey())));
     }
     for (String alias : aliases) {
       IndexNames.checkAlias(alias);

@@ -126,7 +126,11 @@ public record Aliases(Indexes indexes, Coordination coordination) {
         if (action.removesIndexes()) {
           change.delete(index);
         }
-        found |= action.removesIndexes() || action.applyTo(change.aliasesOf(index));
+        found |=
+            action.removesIndexes()
+                || action.applyTo(
+                    change.aliasesOf(index),
+                    alias -> !index.schema().aliasOptions(alias).isMissingNode());
       }
       if (!found && Boolean.TRUE.equals(action.mustExist())) {
         throw action.notFound();

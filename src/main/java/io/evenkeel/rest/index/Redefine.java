@@ -8,12 +8,12 @@ import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Route;
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.IndexInfo;
 import io.evenkeel.redefine.RedefinitionTask;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Limits;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Editions;
+import io.evenkeel.schema.Redefinition;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.tasks.Tasks;
 import java.time.Duration;
@@ -63,10 +63,7 @@ public record Redefine(
   private String begin(OpenIndex index, ObjectNode body, AtomicReference<RedefinitionTask> begun) {
     RedefinitionTask latest = RedefinitionTask.of(index.info());
     RedefinitionTask proposed = begun.get();
-    if (latest != null
-        && proposed != null
-        && latest.id().equals(proposed.id())
-        && latest.redefinition().startedMillis() == proposed.redefinition().startedMillis()) {
+    if (proposed != null && wasApplied(proposed.redefinition(), index.schema())) {
       return index.info().definition();
     } else if (latest != null && latest.isRunning()) {
       throw new ApiException(
@@ -83,6 +80,11 @@ public record Redefine(
     return definition;
   }
 
+  private static boolean wasApplied(Redefinition proposed, Schema schema) {
+    Redefinition found = Editions.find(schema, proposed.number());
+    return found != null && found.startedMillis() == proposed.startedMillis();
+  }
+
   /** The redefinition goes on whether or not it is listed, so its id is given in any case. */
   private void awaitListing(String id) {
     long untilNanos = System.nanoTime() + LISTING_WAIT.toNanos();
@@ -96,7 +98,7 @@ public record Redefine(
   }
 
   private RedefinitionTask awaitEnd(RedefinitionTask task) {
-    RedefinitionTask now = inMap(task, coordination.map());
+    RedefinitionTask now = task;
     while (now.isRunning()) {
       now =
           inMap(
@@ -107,9 +109,8 @@ public record Redefine(
   }
 
   private static RedefinitionTask inMap(RedefinitionTask task, ClusterMap map) {
-    IndexInfo index = map.index(task.index().id());
-    RedefinitionTask latest = index == null ? null : RedefinitionTask.of(index);
-    if (latest == null || !latest.id().equals(task.id())) {
+    RedefinitionTask latest = task.in(map);
+    if (latest == null) {
       throw task.vanished();
     }
     return latest;
