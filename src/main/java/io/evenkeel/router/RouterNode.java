@@ -55,6 +55,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -155,7 +156,8 @@ public final class RouterNode implements AutoCloseable {
             maps,
             memory);
     var searchService =
-        new SearchService(loops.search, loops.costlySearch, calls, maps, tree, documents);
+        new SearchService(
+            loops.search, loops.costlySearch, calls, maps, documents, ForkJoinPool.commonPool());
 
     var coordination = new Coordination(cluster, maps, coordinators, coordinators::standings, tree);
     var indexes = new Indexes(coordination, InstantSource.system());

@@ -33,13 +33,10 @@ import org.jspecify.annotations.Nullable;
  * collapse} and {@code inner_hits}.
  *
  * <p>Such a hit stands for its bucket, and if it has changed only the servers know which listing
- * takes its place. So the whole search is made again. That is rare, because an index takes a write
- * before it is acknowledged.
+ * takes its place. So the whole search is made again, with {@link Amendments}.
  */
 final class ExtraHits {
   private static final Duration CONFIRM_TIMEOUT = Duration.ofSeconds(4);
-  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
 
   private final SearchService.Parts parts;
   private final IndexInfo index;
@@ -47,7 +44,9 @@ final class ExtraHits {
   private final @Nullable Collapse collapse;
   private final Function<SearchRequest, CompletableFuture<SearchResult>> search;
   private final Executor worker;
-  private final long retryUntilNanos;
+  private final Amendments amendments;
+  private final long startNanos;
+  private int rounds;
 
   /**
    * One try's findings.
@@ -71,6 +70,7 @@ final class ExtraHits {
       IndexInfo index,
       SearchRequest request,
       Extras extras,
+      Amendments amendments,
       Function<SearchRequest, CompletableFuture<SearchResult>> search,
       Executor worker) {
     this.parts = parts;
@@ -79,9 +79,8 @@ final class ExtraHits {
     this.collapse = extras.collapse();
     this.search = search;
     this.worker = worker;
-    Duration timeout = Objects.requireNonNullElse(request.timeout(), RETRY_TIMEOUT);
-    retryUntilNanos =
-        parts.loop().nowNanos() + Math.min(timeout.toNanos(), RETRY_TIMEOUT.toNanos());
+    this.amendments = amendments;
+    startNanos = parts.loop().nowNanos();
   }
 
   /** Answers a request, given a {@code search} that confirms only a plan's own hits. */
@@ -89,12 +88,13 @@ final class ExtraHits {
       SearchService.Parts parts,
       IndexInfo index,
       SearchRequest request,
+      Amendments amendments,
       Function<SearchRequest, CompletableFuture<SearchResult>> search,
       Executor worker) {
     Extras extras = request.extras();
     return extras == null || !extras.needsPreview()
         ? search.apply(request)
-        : new ExtraHits(parts, index, request, extras, search, worker).attempt();
+        : new ExtraHits(parts, index, request, extras, amendments, search, worker).attempt();
   }
 
   private CompletableFuture<SearchResult> attempt() {
@@ -129,7 +129,12 @@ final class ExtraHits {
     return reads.thenCompose(
         results -> {
           Map<String, ReadResult> byId = new HashMap<>();
-          IntStream.range(0, ids.size()).forEach(i -> byId.put(ids.get(i), results.get(i)));
+          IntStream.range(0, ids.size())
+              .forEach(
+                  i ->
+                      byId.put(
+                          ids.get(i),
+                          Objects.requireNonNullElse(amendments.get(ids.get(i)), results.get(i))));
           return settle(found, hits, byId);
         });
   }
@@ -148,11 +153,18 @@ final class ExtraHits {
     }
     boolean unreachable =
         reads.values().stream().anyMatch(ReadResult.Unconfirmed.class::isInstance);
-    if (!dropped.isEmpty() && !unreachable && parts.loop().nowNanos() - retryUntilNanos < 0) {
-      return parts.loop().after(RETRY_PAUSE).thenCompose(_ -> attempt());
+    if (!dropped.isEmpty() && !unreachable && mayTryAgain()) {
+      amendments.add(List.copyOf(reads.keySet()), List.copyOf(reads.values()));
+      return attempt();
     }
     dropped.forEach(hit -> listings.remove(hit.id()));
     return completedFuture(result(found, listings, dropped));
+  }
+
+  private boolean mayTryAgain() {
+    Duration timeout = request.timeout();
+    return rounds++ < Amendments.MOST_ROUNDS
+        && (timeout == null || parts.loop().nowNanos() - startNanos < timeout.toNanos());
   }
 
   /** The owners of hits that are still dropped are named as missing. */

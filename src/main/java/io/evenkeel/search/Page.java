@@ -38,6 +38,7 @@ final class Page {
   // paging cursor it would skip them.
   private final @Nullable Hit horizon;
 
+  private final List<String> idsRead = new ArrayList<>();
   private int uncounted;
   private boolean metAnEdit;
 
@@ -93,6 +94,7 @@ final class Page {
   }
 
   void accept(Hit hit, ReadResult read, boolean whole) {
+    idsRead.add(hit.id());
     switch (read) {
       case ReadResult.Found(Listing listing) when listing.seqNo() == hit.seqNo() ->
           confirmed.put(hit.id(), new Shown(hit, listing, whole));
@@ -145,6 +147,16 @@ final class Page {
       }
     }
     return shown;
+  }
+
+  /** The ids of all the hits that were read, whatever came of it. */
+  List<String> idsRead() {
+    return idsRead.stream().distinct().toList();
+  }
+
+  /** The owners of hits that had been edited or deleted. */
+  Set<Integer> staleServers() {
+    return staleServers;
   }
 
   /** The owners of hits that nobody could vouch for. */

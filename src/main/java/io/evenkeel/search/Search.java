@@ -57,7 +57,8 @@ final class Search {
   private final IndexInfo index;
   private final SearchRequest request;
   private final Plan plan;
-  private final int statisticsVersion;
+  private final int mark;
+  private final Amendments amendments;
   private final Scope scope;
   private final Executor worker;
   private final CompletableFuture<SearchResult> result = new CompletableFuture<>();
@@ -66,19 +67,22 @@ final class Search {
   private int spareHits = SPARE_HITS;
   private int mapRetries;
   private long paidBytes;
+  private int amendingRounds;
 
   /** Edited hits are checked again on the worker, because that takes too long for a loop. */
   Search(
       SearchService.Parts parts,
       IndexInfo index,
       SearchRequest request,
-      int statisticsVersion,
+      int mark,
+      Amendments amendments,
       @Nullable Set<Integer> onlyServers,
       Executor worker) {
     this.parts = parts;
     this.index = index;
     this.request = request;
-    this.statisticsVersion = statisticsVersion;
+    this.mark = mark;
+    this.amendments = amendments;
     this.worker = worker;
     scope = onlyServers == null ? Scope.ALL : Scope.of(onlyServers);
     plan = Cursors.unmarked(request.plan());
@@ -144,15 +148,25 @@ final class Search {
       throw ApiException.blocked("the cluster is waiting for its first servers");
     }
     Plan deeper = plan.withTopN(request.size() == 0 ? 0 : plan.topN() + spareHits);
+    Plan sent = amendments.isEmpty() ? deeper : amendments.forServers(deeper);
     Job job =
         spareHits == SPARE_HITS && deeper.topN() > 0
-            ? Job.sparing(deeper, plan.topN(), asked(parts.fanOut().lastOwners()))
-            : Job.inFull(deeper);
+            ? Job.sparing(sent, plan.topN(), asked(parts.fanOut().lastOwners()))
+            : Job.inFull(sent);
     long waitNanos = atMost(FanOut.LONGEST_WAIT).toNanos();
-    return parts
-        .fanOut()
-        .search(
-            job, index.id(), asOf, scope, parts.loop().nowNanos() + waitNanos, this::payForAnswer)
+    CompletableFuture<Answer> found =
+        parts
+            .fanOut()
+            .search(
+                job,
+                index.id(),
+                asOf,
+                scope,
+                parts.loop().nowNanos() + waitNanos,
+                this::payForAnswer);
+    return (amendments.isEmpty()
+            ? found
+            : found.thenApplyAsync(rest -> amendments.complete(deeper, rest), worker))
         .thenCompose(answer -> answered(asOf, answer));
   }
 
@@ -208,6 +222,8 @@ final class Search {
     List<Hit> hits = page.unconfirmed();
     if (hasTimedOut()) {
       return result;
+    } else if (hits.isEmpty() && outdatesAggregations(page) && mayAmend()) {
+      return amend(page.idsRead());
     } else if (hits.isEmpty()) {
       boolean refill = page.isShort() && page.unconfirmedServers().isEmpty() && mayRefill();
       return refill ? searchDeeper() : completedFuture(result(answer, page));
@@ -243,9 +259,29 @@ final class Search {
   private CompletableFuture<SearchResult> accept(
       Answer answer, Page page, List<Hit> hits, List<ReadResult> reads, boolean whole) {
     for (int i = 0; i < hits.size(); i++) {
-      page.accept(hits.get(i), reads.get(i), whole);
+      ReadResult amended = amendments.get(hits.get(i).id());
+      page.accept(hits.get(i), amended == null ? reads.get(i) : amended, whole || amended != null);
     }
     return fill(answer, page);
+  }
+
+  private boolean outdatesAggregations(Page page) {
+    return !plan.aggs().isEmpty() && !page.staleServers().isEmpty();
+  }
+
+  private boolean mayAmend() {
+    return amendingRounds++ < Amendments.MOST_ROUNDS;
+  }
+
+  /** Takes in the listings that are still current too, since they are the likeliest to be next. */
+  private CompletableFuture<SearchResult> amend(List<String> ids) {
+    return parts
+        .read(index, ids, Excerpt.WHOLE, atMost(CONFIRM_TIMEOUT))
+        .thenCompose(
+            reads -> {
+              amendments.add(ids, reads);
+              return hasTimedOut() ? result : run(parts.settled().having(index));
+            });
   }
 
   /** The first round asks each owner for few hits, so however long it took, a full one follows. */
@@ -275,18 +311,16 @@ final class Search {
     if (page.isShort() && page.unconfirmedServers().isEmpty()) {
       missing.addAll(page.shortOf());
     }
+    if (outdatesAggregations(page)) {
+      missing.addAll(page.staleServers());
+    }
     List<Shown> shown = page.shown();
     float maxScore = request.bestScore(answer.partial());
     for (Hit hit : request.from() == 0 ? page.hits() : answer.partial().hits()) {
       maxScore = Hit.better(maxScore, hit.score());
     }
     if (!plan.sort().isEmpty()) {
-      shown.replaceAll(
-          each ->
-              new Shown(
-                  Cursors.marked(plan, each.hit(), statisticsVersion),
-                  each.listing(),
-                  each.whole()));
+      shown.replaceAll(each -> each.marked(plan, mark));
     }
     Partial merged = answer.partial();
     return new SearchResult(

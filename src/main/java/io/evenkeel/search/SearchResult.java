@@ -2,6 +2,7 @@ package io.evenkeel.search;
 
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
@@ -48,5 +49,9 @@ public record SearchResult(
    * @param whole whether the listing has all its source, and not just the part to show. It has if
    *     the request highlights
    */
-  public record Shown(Hit hit, Listing listing, boolean whole) {}
+  public record Shown(Hit hit, Listing listing, boolean whole) {
+    Shown marked(Plan plan, int mark) {
+      return new Shown(Cursors.marked(plan, hit, mark), listing, whole);
+    }
+  }
 }

@@ -21,15 +21,14 @@ import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.statistics.Statistics;
 import io.evenkeel.statistics.StatisticsClients;
 import io.evenkeel.store.Excerpt;
-import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -71,16 +70,21 @@ public final class SearchService {
   private final Track cheap;
   private final Track costly;
   private final StatisticsClients statistics;
+  private final Pins pins;
   private final Absences absences;
 
-  /** Each lane has a loop of its own, so that merging a large page holds up no cheap search. */
+  /**
+   * Each lane has a loop of its own, so that merging a large page holds up no cheap search.
+   *
+   * @param unpacking where new statistics are unpacked, which takes too long for a loop
+   */
   public SearchService(
       Loop loop,
       Loop costlyLoop,
       Calls calls,
       MapSource maps,
-      Tree tree,
-      DocumentClient documents) {
+      DocumentClient documents,
+      Executor unpacking) {
     var settled = new SettledMap(loop, maps);
     BiFunction<Loop, Lane, Track> track =
         (own, lane) -> {
@@ -91,7 +95,8 @@ public final class SearchService {
         };
     cheap = track.apply(loop, Lane.CHEAP);
     costly = track.apply(costlyLoop, Lane.COSTLY);
-    statistics = new StatisticsClients(costlyLoop, calls, tree, maps, ForkJoinPool.commonPool());
+    statistics = new StatisticsClients(costlyLoop, calls, maps, unpacking);
+    pins = new Pins(statistics);
     absences = new Absences(costlyLoop, maps);
   }
 
@@ -104,6 +109,7 @@ public final class SearchService {
    * Searches, or fails with an {@link ApiException}: a 429 at once if too much is waiting.
    *
    * @param parse makes the request, usually once and on the calling thread
+   * @param fixed the statistics to weigh terms by, or null for the cursor's or else the newest
    * @param onlyServers the servers whose listings to search, or null for all
    * @param caller where to complete. A search counts as waiting until then, so a backlog there
    *     sheds too
@@ -111,24 +117,28 @@ public final class SearchService {
   public CompletableFuture<SearchResult> search(
       IndexInfo index,
       Function<TermStatistics, SearchRequest> parse,
+      @Nullable Statistics fixed,
       @Nullable Set<Integer> onlyServers,
       Executor caller,
       MemoryBudget.@Nullable Claim payer) {
     if (cheap.admission.shedsAny(cheap.parts.loop.nowNanos())) {
       return CompletableFuture.failedFuture(SHED);
     }
-    return Futures.attempt(() -> admit(index, parse, onlyServers, caller, payer));
+    return Futures.attempt(() -> admit(index, parse, fixed, onlyServers, caller, payer));
   }
 
   private CompletableFuture<SearchResult> admit(
       IndexInfo index,
       Function<TermStatistics, SearchRequest> parse,
+      @Nullable Statistics fixed,
       @Nullable Set<Integer> onlyServers,
       Executor caller,
       MemoryBudget.@Nullable Claim payer) {
-    Statistics newest = statistics.of(Edition.searched(index)).newest();
+    Statistics newest = fixed != null ? fixed : statistics.of(Edition.searched(index)).newest();
     var none = new NoStatistics();
-    SearchRequest request = parse.apply(newest.version() == 0 ? none : newest);
+    boolean known = fixed != null || newest.version() != 0;
+    SearchRequest request = parse.apply(known ? newest : none);
+    BooleanSupplier weighsTerms = () -> known ? pagesByWeights(parse) : none.wanted();
     Track track = PlanCost.isCostly(request.plan()) ? costly : cheap;
     Duration timeout = requireNonNullElse(request.timeout(), FanOut.LONGEST_WAIT);
     if (!track.admission.tryEnter(track.parts.loop.nowNanos(), timeout.toNanos())) {
@@ -137,13 +147,19 @@ public final class SearchService {
     Parts parts = track.parts.paidBy(payer);
     BiFunction<SearchRequest, Statistics, CompletableFuture<SearchResult>> start =
         (parsed, used) -> {
+          int mark =
+              Cursors.hasScores(parsed.plan()) && used.version() != 0
+                  ? Pins.mark(index, used.version())
+                  : 0;
+          var amendments = new Amendments(index, payer);
           Function<SearchRequest, CompletableFuture<SearchResult>> plain =
-              each -> new Search(parts, index, each, used.version(), onlyServers, caller).start();
-          return ExtraHits.search(parts, index, parsed, plain, caller);
+              each -> new Search(parts, index, each, mark, amendments, onlyServers, caller).start();
+          return ExtraHits.search(parts, index, parsed, amendments, plain, caller);
         };
     return Futures.attempt(
             () -> {
-              var other = otherStatistics(index, request, newest, none);
+              var other =
+                  fixed != null ? null : otherStatistics(index, request, newest, weighsTerms);
               return other == null
                   ? start.apply(request, newest)
                   : other.thenCompose(found -> start.apply(parse.apply(found), found));
@@ -164,13 +180,23 @@ public final class SearchService {
 
   /** The statistics to parse the request again with, or null if the newest here will do. */
   private @Nullable CompletableFuture<Statistics> otherStatistics(
-      IndexInfo index, SearchRequest request, Statistics newest, NoStatistics none) {
-    int pinned = Cursors.versionIn(request.plan());
-    if (pinned != 0 && pinned != newest.version()) {
-      return statistics.of(Edition.searched(index)).pinned(pinned);
+      IndexInfo index, SearchRequest request, Statistics newest, BooleanSupplier weighsTerms) {
+    int mark = Cursors.markIn(request.plan());
+    boolean suffices =
+        newest.version() != 0 && (mark == 0 || mark == Pins.mark(index, newest.version()));
+    if (suffices || !request.needsStatistics() || !weighsTerms.getAsBoolean()) {
+      return null;
     }
-    return none.wanted() && request.needsStatistics()
-        ? statistics.of(Edition.searched(index)).first()
-        : null;
+    return mark == 0 ? pins.newest(index) : pins.find(index, mark);
+  }
+
+  /** Whether the order of a search's hits, and so its cursors, depend on the terms' weights. */
+  public static boolean pagesByWeights(Function<TermStatistics, SearchRequest> parse) {
+    var none = new NoStatistics();
+    return Cursors.hasScores(parse.apply(none).plan()) && none.wanted();
+  }
+
+  public Pins pins() {
+    return pins;
   }
 }

@@ -29,6 +29,7 @@ import io.evenkeel.runtime.Workers;
 import io.evenkeel.statistics.Publisher;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
+import io.evenkeel.store.IndexProgress;
 import io.evenkeel.store.KeptMap;
 import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.RecordStore;
@@ -217,6 +218,10 @@ public final class ServerNode implements AutoCloseable {
         tree,
         maps,
         index::readServed,
+        edition ->
+            maps.current().groupsOf(self).stream()
+                .filter(group -> group.owners().contains(self))
+                .allMatch(group -> index.position(edition, group.id()) != IndexProgress.NOT_READY),
         pool("term-counts", 1, Background::enter));
   }
 

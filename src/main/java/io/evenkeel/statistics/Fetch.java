@@ -4,7 +4,7 @@ import io.evenkeel.index.Edition;
 import io.evenkeel.runtime.Request;
 import org.jspecify.annotations.Nullable;
 
-/** What a router asks for statistics with. */
+/** What statistics are asked for and handed on with. */
 sealed interface Fetch extends Request<Fetch.Found> {
   Edition edition();
 
@@ -21,6 +21,9 @@ sealed interface Fetch extends Request<Fetch.Found> {
 
   /** An earlier version, for a paging cursor. */
   record Earlier(Edition edition, int version) implements Fetch {}
+
+  /** The root's newest version, for another {@linkplain Keepers keeper}. */
+  record Keep(Edition edition, Published published) implements Fetch {}
 
   /**
    * The answer.

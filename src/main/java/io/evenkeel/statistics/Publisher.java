@@ -6,21 +6,25 @@ import io.evenkeel.index.Edition;
 import io.evenkeel.index.ServedListings;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.map.Replica;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.tree.Question;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -31,10 +35,6 @@ public final class Publisher {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final Duration SIZE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(30);
-  private static final int MOST_VERSIONS = 16;
-
-  /** One server keeps the versions of every index, and each holds the index's whole vocabulary. */
-  private static final int VERSIONS_OF_ALL_INDEXES = 32;
 
   /** Lends out the listings of an index that this server serves. */
   public interface ServingIndex {
@@ -43,10 +43,19 @@ public final class Publisher {
 
   record AskSize(Edition edition) implements Question<Size> {}
 
-  /** The stamp differs whenever any server's index does. */
-  record Size(long listings, long stamp) {
+  /**
+   * The stamp differs whenever any server's index does.
+   *
+   * @param ready whether every index that answered has read all its listings
+   */
+  record Size(long listings, long stamp, boolean ready) {
+    /** One that equals no answer. */
+    static Size of(long listings) {
+      return new Size(listings, -1, false);
+    }
+
     Size plus(Size other) {
-      return new Size(listings + other.listings, stamp + other.stamp);
+      return new Size(listings + other.listings, stamp + other.stamp, ready && other.ready);
     }
   }
 
@@ -61,7 +70,12 @@ public final class Publisher {
   private final Loop loop;
   private final Tree tree;
   private final MapSource maps;
-  private final Deque<Published> versions = new ArrayDeque<>();
+  private final Calls calls;
+  private final Versions versions = new Versions();
+
+  /** The version that each other keeper has been sent. */
+  private final Map<Replica, Integer> shared = new HashMap<>();
+
   private CompletableFuture<Void> lastReview = completedFuture(null);
   private final Recounts recounts;
   private final Mirror mirror;
@@ -71,6 +85,7 @@ public final class Publisher {
     this.edition = edition;
     mirror = new Mirror(edition, loop, calls, tree);
     this.loop = loop;
+    this.calls = calls;
     this.tree = tree;
     this.maps = maps;
     recounts = new Recounts(loop.nowNanos());
@@ -78,15 +93,26 @@ public final class Publisher {
 
   /**
    * Starts one for each index, now and later. Counting runs on the executor, and may take a second.
+   *
+   * @param ready whether this server's index has read all the listings that it serves
    */
   public static void start(
-      Loop loop, Calls calls, Tree tree, MapSource maps, ServingIndex index, Executor counting) {
+      Loop loop,
+      Calls calls,
+      Tree tree,
+      MapSource maps,
+      ServingIndex index,
+      Predicate<Edition> ready,
+      Executor counting) {
     tree.register(
         AskSize.class,
         loop,
-        ask ->
-            completedFuture(
-                index.read(ask.edition, served -> new Size(served.count(), served.revision()))),
+        ask -> {
+          boolean isReady = ready.test(ask.edition);
+          return completedFuture(
+              index.read(
+                  ask.edition, served -> new Size(served.count(), served.revision(), isReady)));
+        },
         Size::plus);
     tree.register(
         AskCounts.class,
@@ -126,6 +152,9 @@ public final class Publisher {
   }
 
   private void tick() {
+    if (tree.isRoot()) {
+      share();
+    }
     // An edition that is being built is counted only when that is asked for.
     if (lastReview.isDone() && tree.isRoot() && edition.isSearched(maps.current())) {
       lastReview = review(false);
@@ -134,13 +163,11 @@ public final class Publisher {
 
   private CompletableFuture<Fetch.Found> fetch(Fetch fetch) {
     return switch (fetch) {
-      case Fetch.Earlier(_, int version) ->
-          completedFuture(
-              Fetch.Found.of(
-                  versions.stream()
-                      .filter(each -> each.version() == version)
-                      .findFirst()
-                      .orElse(null)));
+      case Fetch.Earlier(_, int version) -> completedFuture(Fetch.Found.of(versions.find(version)));
+      case Fetch.Keep(_, Published published) -> {
+        adopt(published);
+        yield completedFuture(newestUnless(published.version()));
+      }
       case Fetch.Newest(_, int held, boolean recount) when recount -> {
         // A review under way may have looked before the caller's writes were searchable.
         if (!askedReviewWaits) {
@@ -155,33 +182,57 @@ public final class Publisher {
   }
 
   private Fetch.Found newestUnless(int held) {
-    return Fetch.Found.unless(held, versions.peekLast());
+    return Fetch.Found.unless(held, versions.newest());
   }
 
   private CompletableFuture<Void> review(boolean asked) {
     askedReviewWaits = askedReviewWaits && !asked;
-
+    CompletableFuture<?> inherited = versions.newest() == null ? inherit() : completedFuture(null);
     return tree.gather(new AskSize(edition), SIZE_TIMEOUT)
+        .thenCombine(inherited, (gathered, _) -> gathered)
         .thenComposeAsync(
             gathered -> {
               Size size = gathered.answer();
-              return size != null && isDue(size, gathered.missing(), asked)
-                  ? recount(size)
-                  : completedFuture(null);
+              boolean due =
+                  size != null
+                      && (recounts.isDue(
+                              size, isWhole(size, gathered.missing()), asked, loop.nowNanos())
+                          || versions.newest() == null);
+              return size != null && due ? recount(size) : completedFuture(null);
             },
             loop);
   }
 
-  private boolean isDue(Size size, List<Integer> missing, boolean asked) {
+  /** A root that has restarted goes on from what another keeper has. */
+  private CompletableFuture<?> inherit() {
+    return Futures.all(
+        otherKeepers().stream()
+            .map(
+                keeper ->
+                    calls
+                        .call(keeper.address(), new Fetch.Newest(edition, 0, false), SIZE_TIMEOUT)
+                        .handleAsync(
+                            (found, _) -> {
+                              Published published = found == null ? null : found.published();
+                              if (published != null && versions.newest() == null) {
+                                adopt(published);
+                              }
+                              return found;
+                            },
+                            loop))
+            .toList());
+  }
+
+  /** Whether every listing is in the answer. An owner that is gone has some until they move. */
+  private boolean isWhole(Size size, List<Integer> missing) {
     ClusterMap map = maps.current();
-    // A server that is gone has listings too, until they have moved.
-    boolean whole =
-        missing.isEmpty()
-            && map.servers().stream().noneMatch(server -> server.state() == ServerInfo.State.DOWN)
-            && map.groups().stream()
-                .flatMap(group -> group.owners().stream())
-                .allMatch(owner -> map.server(owner).live());
-    return recounts.isDue(size, whole, asked, loop.nowNanos()) || versions.isEmpty();
+    Set<Integer> absent = Set.copyOf(missing);
+    return size.ready()
+        && map.groups().stream()
+            .allMatch(
+                group ->
+                    group.owners().stream()
+                        .allMatch(owner -> map.serves(owner, group) && !absent.contains(owner)));
   }
 
   private CompletableFuture<Void> recount(Size size) {
@@ -191,20 +242,53 @@ public final class Publisher {
             gathered -> {
               recounts.ended(startNanos, loop.nowNanos());
               TermCounts counts = gathered.answer();
-              if (counts != null) {
-                recounts.counted(size);
-                keep(Published.of(edition, counts));
+              if (counts != null
+                  && (isWhole(size, gathered.missing())
+                      || recounts.hasOutgrown(size)
+                      || versions.newest() == null)) {
+                // A count that lacks a server is none of this size, so it is made again.
+                recounts.counted(
+                    isWhole(size, gathered.missing()) ? size : Size.of(size.listings()));
+                keep(Published.of(edition, counts, size.listings()));
+                share();
               }
             },
             loop);
   }
 
+  private void adopt(Published published) {
+    recounts.counted(Size.of(published.listings()));
+    keep(published);
+  }
+
   private void keep(Published published) {
-    versions.removeIf(version -> version.version() == published.version());
-    versions.addLast(published);
-    int indexes = Math.max(1, maps.current().indexes().size());
-    while (versions.size() > Math.clamp(VERSIONS_OF_ALL_INDEXES / indexes, 2, MOST_VERSIONS)) {
-      versions.removeFirst();
+    versions.keep(published, maps.current().indexes().size());
+  }
+
+  /** Hands the newest version to each keeper that lacks it. */
+  private void share() {
+    Published newest = versions.newest();
+    List<ServerInfo> keepers = otherKeepers();
+    shared.keySet().retainAll(keepers.stream().map(ServerInfo::replica).toList());
+    for (ServerInfo keeper : keepers) {
+      if (newest != null
+          && !Objects.equals(shared.put(keeper.replica(), newest.version()), newest.version())) {
+        calls
+            .call(keeper.address(), new Fetch.Keep(edition, newest), SIZE_TIMEOUT)
+            .whenCompleteAsync(
+                (found, _) -> {
+                  if (found == null || found.none()) {
+                    shared.remove(keeper.replica());
+                  }
+                },
+                loop);
+      }
     }
+  }
+
+  private List<ServerInfo> otherKeepers() {
+    return Keepers.of(maps.current()).stream()
+        .filter(keeper -> !keeper.address().equals(calls.self()))
+        .toList();
   }
 }

@@ -20,7 +20,7 @@ final class Recounts {
 
   private static final Duration LONGEST_REST = Duration.ofSeconds(30);
 
-  private Size lastSeen = new Size(0, 0);
+  private Size lastSeen = new Size(0, 0, true);
   private Size lastCounted = lastSeen;
   private long countedAtNanos;
   private long restUntilNanos;
@@ -32,22 +32,29 @@ final class Recounts {
   /**
    * Judges the index's present size.
    *
-   * @param whole whether every server is in it. If not, a fall may be only their absence, and a
-   *     recount would tax the others just when they cover for them
+   * @param whole whether every listing is in it. If not, a count would change scores for no cause
+   *     but a server's absence, so only plain growth earns one
    * @param asked whether a client has refreshed
    */
   boolean isDue(Size size, boolean whole, boolean asked, long nowNanos) {
     boolean atRest = asked || size.equals(lastSeen);
     lastSeen = size;
-    long growth = size.listings() - lastCounted.listings();
-    double drift = (whole ? Math.abs(growth) : growth) / (size.listings() + 1.0);
+    double drift = Math.abs(size.listings() - lastCounted.listings()) / (size.listings() + 1.0);
     // Resting is for a load under way. Once it ends, the last count is not left standing.
     boolean rested = atRest || nowNanos - restUntilNanos >= 0;
     return rested
         && !size.equals(lastCounted)
-        && (size.listings() < SMALL_INDEX
-            || drift >= (atRest ? DRIFT_AT_REST : DRIFT_UNDER_WRITES)
-            || nowNanos - countedAtNanos > MAX_AGE.toNanos());
+        && (hasOutgrown(size)
+            || (whole
+                && (size.listings() < SMALL_INDEX
+                    || drift >= (atRest ? DRIFT_AT_REST : DRIFT_UNDER_WRITES)
+                    || nowNanos - countedAtNanos > MAX_AGE.toNanos())));
+  }
+
+  /** Whether so many listings are well above those last counted. */
+  boolean hasOutgrown(Size size) {
+    return (size.listings() - lastCounted.listings()) / (size.listings() + 1.0)
+        >= DRIFT_UNDER_WRITES;
   }
 
   /** For every recount, whether or not it gave counts. */

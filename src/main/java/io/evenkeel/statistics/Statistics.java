@@ -14,9 +14,9 @@ import java.util.Map;
 /** One published version of the counts, unpacked for a router's parser. */
 public final class Statistics implements TermStatistics {
   /** Versions are above 0 and fit in this many bits, so that a paging cursor can carry one. */
-  public static final int VERSION_BITS = 20;
+  public static final int VERSION_BITS = 24;
 
-  static final Statistics NONE = new Statistics(new Published(0, new TermCounts(Map.of(), 0)));
+  static final Statistics NONE = new Statistics(new Published(0, new TermCounts(Map.of(), 0), 0));
 
   /**
    * Terms are known by their hashes. As strings they would be most of the objects that a router's
@@ -28,15 +28,12 @@ public final class Statistics implements TermStatistics {
       new Field(new FieldCounts(0, 0, new byte[0]), new LongLongHashMap());
 
   private final int version;
-  private final long rareDocFreq;
-  private final boolean complete;
+  private final long floor;
   private final Map<String, Field> fields = new HashMap<>();
 
   Statistics(Published published) {
-
     version = published.version();
-    rareDocFreq = Math.max(1, published.counts().floor() / 2);
-    complete = published.counts().floor() == 0;
+    floor = published.counts().floor();
     published.counts().fields().forEach(this::unpack);
   }
 
@@ -65,7 +62,7 @@ public final class Statistics implements TermStatistics {
   public long docFreq(String field, String term) {
     Field known = fields.getOrDefault(field, UNKNOWN);
     return known.docFreqs.getOrDefault(
-        Hashes.of(term), Math.min(rareDocFreq, known.counts.docCount()));
+        Hashes.of(term), Math.min(Math.max(1, floor / 2), known.counts.docCount()));
   }
 
   @Override
@@ -80,6 +77,14 @@ public final class Statistics implements TermStatistics {
 
   @Override
   public boolean mayExist(String field, String term) {
-    return !complete || fields.getOrDefault(field, UNKNOWN).docFreqs.containsKey(Hashes.of(term));
+    return floor > 0 || isPublished(field, term);
+  }
+
+  long floor() {
+    return floor;
+  }
+
+  boolean isPublished(String field, String term) {
+    return fields.getOrDefault(field, UNKNOWN).docFreqs.containsKey(Hashes.of(term));
   }
 }

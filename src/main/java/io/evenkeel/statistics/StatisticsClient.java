@@ -13,15 +13,15 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
-import io.evenkeel.tree.Tree;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A router's copy of one index's statistics. When the root cannot be reached, it keeps what it has.
+ * A router's copy of one index's statistics. When no keeper can be reached, it keeps what it has.
  */
 public final class StatisticsClient {
   private static final Duration PERIOD = Duration.ofMillis(500);
@@ -37,7 +37,6 @@ public final class StatisticsClient {
   private final Edition edition;
   private final Loop loop;
   private final Calls calls;
-  private final Tree tree;
   private final MapSource maps;
   private final Executor unpacking;
   private final Cache<Integer, Statistics> seen =
@@ -47,13 +46,11 @@ public final class StatisticsClient {
   private long fetchesBegun;
   private long newestFetch;
 
-  StatisticsClient(
-      Edition edition, Loop loop, Calls calls, Tree tree, MapSource maps, Executor unpacking) {
+  StatisticsClient(Edition edition, Loop loop, Calls calls, MapSource maps, Executor unpacking) {
     this.edition = edition;
     this.maps = maps;
     this.unpacking = unpacking;
     this.calls = calls;
-    this.tree = tree;
     this.loop = loop;
     poll();
   }
@@ -95,13 +92,36 @@ public final class StatisticsClient {
     return sharedRefresh;
   }
 
-  /** That version if anyone still has it, and otherwise the newest, as {@link #first} gives it. */
-  public CompletableFuture<Statistics> pinned(int version) {
-    Statistics held = version == newest.version() ? newest : seen.getIfPresent(version);
-    return (held != null
-            ? completedFuture(Optional.of(held))
-            : unpacked(askRoot(new Fetch.Earlier(edition, version))))
-        .thenCompose(found -> found.map(CompletableFuture::completedFuture).orElseGet(this::first));
+  /** That version, or nothing if no keeper has it. Fails with a 503 if one did not say. */
+  public CompletableFuture<Optional<Statistics>> pinned(int version) {
+    Statistics current = newest;
+    Statistics held = version == current.version() ? current : seen.getIfPresent(version);
+    return held != null
+        ? completedFuture(Optional.of(held))
+        : askInTurn(Keepers.of(maps.current()), new Fetch.Earlier(edition, version), true);
+  }
+
+  private CompletableFuture<Optional<Statistics>> askInTurn(
+      List<ServerInfo> keepers, Fetch.Earlier request, boolean allAnswered) {
+    if (keepers.isEmpty()) {
+      return allAnswered
+          ? completedFuture(Optional.empty())
+          : CompletableFuture.failedFuture(
+              ApiException.unanswered(
+                  "no server has given the term statistics of the page before"));
+    }
+    return calls
+        .call(keepers.getFirst().address(), request, TIMEOUT)
+        .exceptionally(_ -> null)
+        .thenComposeAsync(
+            found -> {
+              Published published = found == null ? null : found.published();
+              return published != null
+                  ? completedFuture(Optional.of(unpack(published)))
+                  : askInTurn(
+                      keepers.subList(1, keepers.size()), request, allAnswered && found != null);
+            },
+            unpacking);
   }
 
   /**
@@ -158,11 +178,22 @@ public final class StatisticsClient {
     }
   }
 
-  private CompletableFuture<Fetch.Found> askRoot(Fetch request) {
-    ServerInfo root = tree.root();
-    return root == null
+  private CompletableFuture<Fetch.Found> askRoot(Fetch.Newest request) {
+    return askFirstToAnswer(Keepers.of(maps.current()), request);
+  }
+
+  /** Only the root is asked to count. The others give what they have from it. */
+  private CompletableFuture<Fetch.Found> askFirstToAnswer(
+      List<ServerInfo> keepers, Fetch.Newest request) {
+    return keepers.isEmpty()
         ? completedFuture(Fetch.Found.NONE)
-        : calls.call(root.address(), request, TIMEOUT);
+        : calls
+            .call(keepers.getFirst().address(), request, TIMEOUT)
+            .exceptionallyCompose(
+                _ ->
+                    askFirstToAnswer(
+                        keepers.subList(1, keepers.size()),
+                        new Fetch.Newest(edition, request.held(), false)));
   }
 
   private CompletableFuture<Optional<Statistics>> unpacked(CompletableFuture<Fetch.Found> reply) {

@@ -5,7 +5,6 @@ import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
-import io.evenkeel.tree.Tree;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,9 +18,9 @@ public final class StatisticsClients {
   private final MapSource maps;
 
   /** A new version is unpacked on the executor, which takes too long for the loop. */
-  public StatisticsClients(Loop loop, Calls calls, Tree tree, MapSource maps, Executor unpacking) {
+  public StatisticsClients(Loop loop, Calls calls, MapSource maps, Executor unpacking) {
     this.maps = maps;
-    start = id -> new StatisticsClient(id, loop, calls, tree, maps, unpacking);
+    start = id -> new StatisticsClient(id, loop, calls, maps, unpacking);
     maps.subscribe(
         loop,
         map -> {

@@ -3,8 +3,9 @@
  *
  * <p>The tree's root <em>recounts</em> when the index has changed enough, and <em>publishes</em>
  * the result under a version. Routers fetch it and put the weights into each plan; servers never
- * need it. In a large cluster, routers poll through <em>mirrors</em>, which spare the root. The
- * public types are thread-safe.
+ * need it, but two more <em>keepers</em> hold copies, so that a new root goes on from them. In a
+ * large cluster, routers poll through <em>mirrors</em>, which spare the root. The public types are
+ * thread-safe.
  */
 @NullMarked
 package io.evenkeel.statistics;

@@ -24,9 +24,9 @@ public record Change(@Nullable Listing before, @Nullable Listing after, byte[] a
     return after != null ? after : Objects.requireNonNull(before);
   }
 
-  /** Whether a listing became a tombstone. */
-  public boolean isDelete() {
-    return before != null && !before.deleted() && after != null && after.deleted();
+  /** Whether a listing was edited or deleted. */
+  public boolean outdatesAListing() {
+    return before != null && !before.deleted() && after != null && !isMove();
   }
 
   /** Whether only the owner changed. */

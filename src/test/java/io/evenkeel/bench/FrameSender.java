@@ -33,7 +33,6 @@ import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.statistics.StatisticsClients;
 import io.evenkeel.store.Listing;
-import io.evenkeel.tree.Tree;
 import io.evenkeel.wire.Hashes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -120,8 +119,7 @@ final class FrameSender {
     documents =
         new RemoteDocuments(
             RemoteDocuments.Loops.of(loop), network, calls, maps, MemoryBudget.ofHeap());
-    var statistics =
-        new StatisticsClients(loop, calls, new Tree(address, maps, calls), maps, Runnable::run);
+    var statistics = new StatisticsClients(loop, calls, maps, Runnable::run);
     parser =
         new SearchParser(
             index.name(),

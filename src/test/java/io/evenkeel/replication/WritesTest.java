@@ -11,6 +11,7 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Message;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -359,6 +360,32 @@ class WritesTest {
     }
 
     assertThat(found).containsExactlyInAnyOrderElementsOf(ids.subList(1, 100));
+  }
+
+  @Test
+  void anEditIsAcknowledgedOnlyOnceNoMembersIndexShowsTheOlderVersion() {
+    rig.put("a", "one");
+    rig.run(1);
+    SimIndex slow = rig.server(rig.follower(0)).index();
+    slow.stall(false);
+    var edit = rig.send(rig.op("a", "two"));
+    rig.run(1);
+    assertThat(edit).isNotDone();
+
+    slow.resume();
+    Rig.written(rig.await(edit));
+  }
+
+  @Test
+  @KnownBug("facets-trail-an-unacknowledged-edit")
+  void onceAReadHasShownAnEditNoMemberCountsTheOlderVersion() {
+    rig.put("a", "one");
+    rig.run(1);
+    rig.server(rig.follower(0)).index().stall(false);
+    rig.send(rig.op("a", "two"));
+    rig.run(0.2);
+
+    assertThat(rig.get("a").equals("two") && rig.canAnswer(rig.follower(0), 0)).isFalse();
   }
 
   @Test

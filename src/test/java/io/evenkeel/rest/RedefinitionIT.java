@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.Request;
+import io.evenkeel.local.Wait;
 import io.evenkeel.testing.TestCluster;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -67,10 +70,7 @@ class RedefinitionIT {
         send("POST", "/jobs/_redefine?wait_for_completion=false", ADD_A_SYNONYM)
             .get("task")
             .asText();
-    cluster
-        .local()
-        .node(send("GET", "/_evenkeel/status", "").at("/servers/0/name").asText())
-        .kill();
+    killTheRoot();
 
     List<Integer> totals = new ArrayList<>();
     var ended = CompletableFuture.supplyAsync(() -> finished(task), Thread::startVirtualThread);
@@ -94,6 +94,29 @@ class RedefinitionIT {
     assertThat(hits.at("/0/_score"))
         .as("the new word weighs as its synonym does")
         .isEqualTo(hits.at("/1/_score"));
+  }
+
+  @Test
+  void theRootsDeathChangesNoScoreAtEitherRouter() {
+    for (int i = 0; i < 30; i++) {
+      send("PUT", "/few/_doc/" + i, "{'title': 'nurse%s'}".formatted(" day".repeat(i)));
+    }
+    send("POST", "/few/_refresh", "");
+    send("POST", "/few/_refresh", "");
+    Supplier<JsonNode> best =
+        () -> send("GET", "/few/_search?q=title:nurse", "").at("/hits/max_score");
+    JsonNode before = best.get();
+
+    killTheRoot();
+
+    assertThat(Wait.until(Duration.ofSeconds(12), () -> !best.get().equals(before))).isFalse();
+  }
+
+  private static void killTheRoot() {
+    cluster
+        .local()
+        .node(send("GET", "/_evenkeel/status", "").at("/servers/0/name").asText())
+        .kill();
   }
 
   /** Adds listings, and returns how many. A write that meets the killed server is sent again. */

@@ -8,11 +8,12 @@ import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.query.result.Hit;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class CursorsTest {
   private static final float SCORE = 7.654321f;
-  private static final int VERSION = 0xFFFFF;
+  private static final int VERSION = 0xFFFFFF;
 
   @Test
   void aScoreSentBackAsTextGivesTheVersionAndTheExactScore() {
@@ -21,15 +22,23 @@ class CursorsTest {
 
     Plan next = after(Double.parseDouble(Double.toString(shown)));
 
-    assertThat(Cursors.versionIn(next)).isEqualTo(VERSION);
+    assertThat(Cursors.markIn(next)).isEqualTo(VERSION);
     assertThat(Cursors.unmarked(next).after()).isEqualTo(hit.sort());
   }
 
   @Test
   void aScoreCopiedFromTheHitItselfStillPages() {
     Plan next = after(7.654321);
-    assertThat(Cursors.versionIn(next)).isZero();
+    assertThat(Cursors.markIn(next)).isZero();
     assertThat(Cursors.unmarked(next).after()).containsExactly(SortValue.ofDouble(SCORE));
+  }
+
+  @Test
+  void noScoreThatIsPrintedAsAFloatIsTakenForAMark() {
+    new SplittableRandom(1)
+        .doubles(10_000, 0.01, 50)
+        .map(score -> Double.parseDouble(Float.toString((float) score)))
+        .forEach(score -> assertThat(Cursors.markIn(after(score))).isZero());
   }
 
   private static Plan after(double score) {

@@ -20,7 +20,6 @@ import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
-import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -105,9 +104,8 @@ final class LoadRig {
       var documents =
           new RemoteDocuments(
               RemoteDocuments.Loops.of(node), node, node.calls(), maps, MemoryBudget.ofHeap());
-      var tree = new Tree(node.self(), maps, node.calls());
       routerNodes.add(node);
-      routers.add(new SearchService(node, node, node.calls(), maps, tree, documents));
+      routers.add(new SearchService(node, node, node.calls(), maps, documents, node));
     }
   }
 
@@ -143,7 +141,7 @@ final class LoadRig {
       var result =
           routers
               .getFirst()
-              .search(INDEX, _ -> parser.search(body, Map.of()), null, Runnable::run, null);
+              .search(INDEX, _ -> parser.search(body, Map.of()), null, null, Runnable::run, null);
       refused += result.isCompletedExceptionally() ? 1 : 0;
     }
     return refused;
@@ -159,7 +157,7 @@ final class LoadRig {
     outcomes.offered++;
     routers
         .get(router)
-        .search(INDEX, _ -> parser.search(body, options), null, routerNodes.get(router), null)
+        .search(INDEX, _ -> parser.search(body, options), null, null, routerNodes.get(router), null)
         .whenComplete(
             (result, failure) -> {
               if (failure != null) {

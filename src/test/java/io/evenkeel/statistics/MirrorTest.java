@@ -41,8 +41,7 @@ class MirrorTest {
     }
     for (int i = 0; i < 60; i++) {
       SimNode node = world.boot(new Address("router-" + i, 1));
-      var tree = new Tree(node.self(), maps, node.calls());
-      routers.add(new StatisticsClient(INDEX, node, node.calls(), tree, maps, node));
+      routers.add(new StatisticsClient(INDEX, node, node.calls(), maps, node));
     }
     world.runFor(Duration.ofSeconds(2));
   }
@@ -90,6 +89,6 @@ class MirrorTest {
   }
 
   private static Published version(int version) {
-    return new Published(version, new TermCounts(Map.of(), 0));
+    return new Published(version, new TermCounts(Map.of(), 0), 0);
   }
 }

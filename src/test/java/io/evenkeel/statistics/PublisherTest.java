@@ -38,9 +38,9 @@ class PublisherTest {
     for (ServerInfo server : maps.current().servers()) {
       SimNode node = world.boot(server.address());
       var tree = new Tree(node.self(), maps, node.calls());
-      Publisher.start(node, node.calls(), tree, maps, this::count, node);
+      Publisher.start(node, node.calls(), tree, maps, this::count, _ -> true, node);
       tree.register(
-          AskSize.class, node, _ -> completedFuture(new Size(listingsEach, 0)), Size::plus);
+          AskSize.class, node, _ -> completedFuture(new Size(listingsEach, 0, true)), Size::plus);
     }
     assertThat(countingsInAMinute()).isEqualTo(3);
   }

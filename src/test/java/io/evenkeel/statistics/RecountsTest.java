@@ -15,25 +15,27 @@ class RecountsTest {
   @BeforeEach
   void countAMillion() {
     recounts.ended(0, 0);
-    recounts.counted(new Size(1_000_000, 1));
+    recounts.counted(new Size(1_000_000, 1, true));
   }
 
   @Test
   void aSmallChangeWaitsUntilWritesRest() {
-    assertThat(recounts.isDue(new Size(1_010_000, 2), true, false, SOON)).isFalse();
-    assertThat(recounts.isDue(new Size(1_010_000, 2), true, false, SOON)).isTrue();
+    assertThat(recounts.isDue(new Size(1_010_000, 2, true), true, false, SOON)).isFalse();
+    assertThat(recounts.isDue(new Size(1_010_000, 2, true), true, false, SOON)).isTrue();
   }
 
   @Test
   void anAbsentServerIsNotTakenForDeletes() {
-    assertThat(recounts.isDue(new Size(900_000, 2), false, false, SOON)).isFalse();
-    assertThat(recounts.isDue(new Size(900_000, 3), true, false, SOON)).isTrue();
+    assertThat(recounts.isDue(new Size(900_000, 2, true), false, false, SOON)).isFalse();
+    assertThat(recounts.isDue(new Size(900_000, 3, true), true, false, SOON)).isTrue();
   }
 
   @Test
-  void growthAndAgeStillCountWhileAServerIsAbsent() {
-    assertThat(recounts.isDue(new Size(1_100_000, 2), false, false, SOON)).isTrue();
-    assertThat(recounts.isDue(new Size(900_000, 3), false, false, Duration.ofMinutes(11).toNanos()))
-        .isTrue();
+  void onlyGrowthCountsWhileAServerIsAbsent() {
+    assertThat(recounts.isDue(new Size(1_100_000, 2, true), false, false, SOON)).isTrue();
+    assertThat(
+            recounts.isDue(
+                new Size(900_000, 3, true), false, false, Duration.ofMinutes(11).toNanos()))
+        .isFalse();
   }
 }

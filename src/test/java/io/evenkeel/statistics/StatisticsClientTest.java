@@ -11,7 +11,6 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
-import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +20,7 @@ import org.junit.jupiter.api.Test;
 /** A router that starts while the root is frozen. */
 class StatisticsClientTest {
   private static final Edition INDEX = new Edition(7_000, 0);
-  private static final Published PUBLISHED = Published.of(INDEX, new TermCounts(Map.of(), 0));
+  private static final Published PUBLISHED = Published.of(INDEX, new TermCounts(Map.of(), 0), 0);
 
   private final SimWorld world = new SimWorld(1);
   private SimNode root;
@@ -40,8 +39,7 @@ class StatisticsClientTest {
                 completedFuture(Fetch.Found.of(fetch instanceof Fetch.Newest ? PUBLISHED : null)));
     root.pause();
     SimNode router = world.boot(new Address("router", 1));
-    var tree = new Tree(router.self(), maps, router.calls());
-    client = new StatisticsClient(INDEX, router, router.calls(), tree, maps, router);
+    client = new StatisticsClient(INDEX, router, router.calls(), maps, router);
   }
 
   @Test
@@ -50,8 +48,15 @@ class StatisticsClientTest {
   }
 
   @Test
-  void soAreTheyForACursorWhoseVersionNobodyHas() {
-    assertAwaits(client.pinned(PUBLISHED.version() + 1));
+  void aCursorGetsNoOtherVersionThanItsOwn() {
+    var found = client.pinned(PUBLISHED.version() + 1);
+    root.resume();
+
+    assertThat(world.runUntil(found::isDone, Duration.ofSeconds(20))).isTrue();
+    assertThat(found.exceptionNow())
+        .as("two keepers did not answer")
+        .isInstanceOfSatisfying(
+            ApiException.class, failure -> assertThat(failure.status()).isEqualTo(503));
   }
 
   @Test
@@ -66,7 +71,7 @@ class StatisticsClientTest {
 
   @Test
   void theSameCountsOfAnotherIndexAreAnotherVersion() {
-    assertThat(Published.of(new Edition(7_001, 0), PUBLISHED.counts()).version())
+    assertThat(Published.of(new Edition(7_001, 0), PUBLISHED.counts(), 0).version())
         .isNotEqualTo(PUBLISHED.version());
   }
 

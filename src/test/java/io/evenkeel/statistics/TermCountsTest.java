@@ -17,9 +17,8 @@ class TermCountsTest {
     TermCounts apart =
         count("zoo driver").plus(count("night nurse")).plus(count("nurse nurse école"));
 
-    assertThat(Published.of(EDITION, apart).version())
-        .isEqualTo(Published.of(EDITION, together).version());
-    var statistics = new Statistics(Published.of(EDITION, apart));
+    assertThat(published(apart).version()).isEqualTo(published(together).version());
+    var statistics = new Statistics(published(apart));
     assertThat(statistics.docFreq("title", "nurse")).isEqualTo(2);
     assertThat(statistics.docCount("title")).isEqualTo(3);
     assertThat(statistics.sumTotalTermFreq("title")).isEqualTo(7);
@@ -27,7 +26,7 @@ class TermCountsTest {
 
   @Test
   void termsBelowTheCutShareOneValue() {
-    var statistics = new Statistics(Published.of(EDITION, count("a b c", "a b", "a").commonest(1)));
+    var statistics = new Statistics(published(count("a b c", "a b", "a").commonest(1)));
 
     assertThat(statistics.terms("title")).containsExactly("a");
     assertThat(statistics.docFreq("title", "b")).isEqualTo(statistics.docFreq("title", "unseen"));
@@ -36,14 +35,17 @@ class TermCountsTest {
   @Test
   void deadSlotsAreNotCountedWhetherOrNotTheyHaveBeenFoldedAway() {
     List<LiveSegment> deltas = SmallIndex.ofTitles("night nurse", "nurse nurse zoo", "day nurse");
-    long expected = Published.of(EDITION, count("night nurse", "day nurse")).version();
+    long expected = published(count("night nurse", "day nurse")).version();
     for (List<LiveSegment> segments : List.of(deltas, SmallIndex.folded(deltas))) {
       LiveSegment all = segments.getFirst();
       List<LiveSegment> fewer = List.of(all.without(slot -> all.segment().seqNo(slot) == 1));
-      assertThat(Published.of(EDITION, TermCounts.of(fewer)).version()).isEqualTo(expected);
-      assertThat(Published.of(EDITION, TermCounts.of(SmallIndex.folded(fewer))).version())
-          .isEqualTo(expected);
+      assertThat(published(TermCounts.of(fewer)).version()).isEqualTo(expected);
+      assertThat(published(TermCounts.of(SmallIndex.folded(fewer))).version()).isEqualTo(expected);
     }
+  }
+
+  private static Published published(TermCounts counts) {
+    return Published.of(EDITION, counts, 0);
   }
 
   private static TermCounts count(String... titles) {

@@ -20,6 +20,7 @@ public final class Rendering {
   private final Hits hits;
   private int buckets;
   private boolean inAGap;
+  private long lacking;
 
   /** {@code results} are all the search's, or none if no listing matched. */
   public Rendering(List<AggPartial> results, boolean typedKeys, Hits hits) {
@@ -46,6 +47,15 @@ public final class Rendering {
    */
   void inAGap(boolean inside) {
     inAGap = inside;
+  }
+
+  /** The most that the count of the bucket being written may lack, or -1 if that is unknown. */
+  long lacking() {
+    return lacking;
+  }
+
+  void lacking(long most) {
+    lacking = most;
   }
 
   public static @Nullable AggPartial hidden(List<AggPartial> results, int number) {

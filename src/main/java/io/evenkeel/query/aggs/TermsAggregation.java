@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code terms} aggregation. */
@@ -39,6 +40,7 @@ final class TermsAggregation implements Aggregation {
   private final AggPlan.@Nullable Keys include;
   private final AggPlan.@Nullable Keys exclude;
   private final AggPlan.Terms plan;
+  private final boolean countsObjects;
 
   /**
    * The number of the hidden plan that lists the index's first keys, if empty buckets are shown.
@@ -47,6 +49,7 @@ final class TermsAggregation implements Aggregation {
 
   TermsAggregation(AggregationParser parser, Options options, Aggregations subs) {
     this.subs = subs;
+    countsObjects = !parser.context().nesting().levels().isEmpty();
     field = FacetField.of(parser.context(), options, "terms");
     size = options.integer("size", 10, 1, MAX_SIZE);
     minCount = options.integer("min_doc_count", 1, 0, Integer.MAX_VALUE);
@@ -146,7 +149,10 @@ final class TermsAggregation implements Aggregation {
     for (int bucket : shown) {
       others -= counts[bucket];
     }
-    json.writeNumberField("doc_count_error_upper_bound", errorBound(terms));
+    long inherited = rendering.lacking();
+    long bound = withInherited(errorBound(terms, shown), inherited);
+    json.writeNumberField("doc_count_error_upper_bound", bound);
+    rendering.lacking(bound);
     json.writeNumberField("sum_other_doc_count", others);
     json.writeArrayFieldStart("buckets");
     for (int bucket : shown) {
@@ -156,6 +162,7 @@ final class TermsAggregation implements Aggregation {
       json.writeEndObject();
     }
     json.writeEndArray();
+    rendering.lacking(inherited);
   }
 
   /** Adds an empty bucket for each of the index's first keys that no match has. */
@@ -196,13 +203,32 @@ final class TermsAggregation implements Aggregation {
     return first;
   }
 
-  /** The first keys are among every server's first keys, so their counts are whole. */
-  private long errorBound(AggPartial.Terms terms) {
+  /** The most that a count may lack for the servers' limits, or -1 if that is unknown. */
+  private long errorBound(AggPartial.Terms terms, List<Integer> shown) {
     return switch (plan.order()) {
       case COUNT_DESCENDING -> terms.errorBound();
       case COUNT_ASCENDING -> terms.otherCount() == 0 ? 0 : -1;
-      case KEY_ASCENDING, KEY_DESCENDING -> 0;
+      case KEY_ASCENDING, KEY_DESCENDING ->
+          endsWithinTheLimit(terms, shown) ? 0 : terms.errorBound();
     };
+  }
+
+  /**
+   * The first keys are among every server's first keys, so their counts are whole. But a page that
+   * passes over rare keys can reach beyond them.
+   */
+  private boolean endsWithinTheLimit(AggPartial.Terms terms, List<Integer> shown) {
+    Comparator<Integer> order = order(terms);
+    return shown.size() == size
+        && IntStream.range(0, terms.counts().length)
+                .filter(bucket -> order.compare(bucket, shown.getLast()) <= 0)
+                .count()
+            <= plan.limit();
+  }
+
+  /** A listing that the enclosing bucket lacks may be in this one, with any number of objects. */
+  private long withInherited(long own, long inherited) {
+    return own < 0 || inherited < 0 || (inherited > 0 && countsObjects) ? -1 : own + inherited;
   }
 
   private Comparator<Integer> order(AggPartial.Terms terms) {

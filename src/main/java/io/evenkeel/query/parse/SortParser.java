@@ -264,7 +264,9 @@ public final class SortParser {
     }
     BigDecimal number = NumberKind.decimal(json);
     // JavaScript rounds the extreme longs, which mark a missing value, to just beyond their range.
-    if (!kind.floating() && Math.abs(number.doubleValue()) == 0x1p63) {
+    if (!kind.floating()
+        && Math.abs(number.doubleValue()) == 0x1p63
+        && number.toBigInteger().bitLength() >= Long.SIZE) {
       return NumberKind.LONG.extreme(number.signum() > 0);
     }
     return kind.widened().stored(number, RoundingMode.DOWN);

@@ -9,8 +9,8 @@ import java.util.List;
 /**
  * Decides when this member lets writes be acknowledged, and knows which of those its index may
  * still lack. A write is acknowledged only after every member has released it, so counting the 2
- * seconds from the release errs on the safe side. A delete gets no such time: it is released only
- * once it is searchable.
+ * seconds from the release errs on the safe side. An edit or a delete gets no such time: it is
+ * released only once it is searchable, or facets would go on counting the older version.
  */
 public final class Releases {
   /**
@@ -31,8 +31,8 @@ public final class Releases {
   private final int group;
   private final ArrayDeque<Release> unsearchable = new ArrayDeque<>();
 
-  /** The positions of the applied entries that delete a listing and are not yet released. */
-  private final ArrayDeque<Long> deletes = new ArrayDeque<>();
+  /** The positions of the applied entries that outdate a listing, and are not yet released. */
+  private final ArrayDeque<Long> outdating = new ArrayDeque<>();
 
   private long due;
   private long released;
@@ -67,8 +67,8 @@ public final class Releases {
 
   /** Notes an entry that the index has just been given. */
   void applied(long position, List<Change> changes) {
-    if (changes.stream().anyMatch(Change::isDelete)) {
-      deletes.add(position);
+    if (changes.stream().anyMatch(Change::outdatesAListing)) {
+      outdating.add(position);
     }
   }
 
@@ -78,11 +78,11 @@ public final class Releases {
     long searchable = host.index.readyPosition(group);
     boolean free = searchable == IndexProgress.NOT_READY || host.index.keepsUp();
     long target = free ? applied : Math.min(applied, searchable);
-    while (!deletes.isEmpty() && deletes.getFirst() <= target) {
-      if (searchable == IndexProgress.NOT_READY || searchable >= deletes.getFirst()) {
-        due = Math.max(due, deletes.removeFirst());
+    while (!outdating.isEmpty() && outdating.getFirst() <= target) {
+      if (searchable == IndexProgress.NOT_READY || searchable >= outdating.getFirst()) {
+        due = Math.max(due, outdating.removeFirst());
       } else {
-        target = deletes.getFirst() - 1;
+        target = outdating.getFirst() - 1;
       }
     }
     if (target > released) {

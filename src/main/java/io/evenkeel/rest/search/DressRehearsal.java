@@ -121,6 +121,7 @@ public final class DressRehearsal {
                           index,
                           0,
                           null,
+                          null,
                           parser -> parser.search(body.getBytes(UTF_8), Map.of()),
                           Runnable::run))
               .exceptionally(_ -> null)

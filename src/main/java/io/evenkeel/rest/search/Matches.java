@@ -7,8 +7,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.plan.NoStatistics;
+import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.search.SearchResult;
+import io.evenkeel.statistics.Statistics;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -29,30 +31,40 @@ record Matches(
 
   /** Parses the search without running it, and throws its 400 if it has one. */
   SearchRequest check() {
-    return new SearchParser(index.name(), index.schema(), new NoStatistics(), nowMillis)
+    return parse(new NoStatistics());
+  }
+
+  SearchRequest parse(TermStatistics statistics) {
+    return new SearchParser(index.name(), index.schema(), statistics, nowMillis)
         .search(body.toString().getBytes(UTF_8), parameters);
   }
 
   /** The page after the hit with these sort values, or else the first. Blocks. */
   SearchResult page(@Nullable JsonNode after) {
+    return page(after, null);
+  }
+
+  /** The same, on fixed statistics if those are given. */
+  SearchResult page(@Nullable JsonNode after, @Nullable Statistics fixed) {
     ObjectNode search = body.objectNode().setAll(body);
     byte[] bytes =
         (after == null ? search : search.set("search_after", after)).toString().getBytes(UTF_8);
     OpenIndex known = searcher.indexes().reopen(index);
-    CompletableFuture<SearchResult> first = search(known, bytes);
+    CompletableFuture<SearchResult> first = search(known, bytes, fixed);
     first.exceptionally(_ -> null).join();
     // If this router lacked a change to the mapping, the servers' replies have made it catch up.
     OpenIndex newest = searcher.indexes().reopen(index);
     SearchResult result =
-        (newest.info().equals(known.info()) ? first : search(newest, bytes)).join();
+        (newest.info().equals(known.info()) ? first : search(newest, bytes, fixed)).join();
     if (!result.missing().isEmpty()) {
       throw Searcher.incomplete(result);
     }
     return result;
   }
 
-  private CompletableFuture<SearchResult> search(OpenIndex asKnown, byte[] bytes) {
+  private CompletableFuture<SearchResult> search(
+      OpenIndex asKnown, byte[] bytes, @Nullable Statistics fixed) {
     return searcher.search(
-        asKnown, nowMillis, null, parser -> parser.search(bytes, parameters), Runnable::run);
+        asKnown, nowMillis, fixed, null, parser -> parser.search(bytes, parameters), Runnable::run);
   }
 }

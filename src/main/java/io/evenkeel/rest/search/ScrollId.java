@@ -2,6 +2,9 @@ package io.evenkeel.rest.search;
 
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.search.Pins;
+import io.evenkeel.statistics.Extract;
+import io.evenkeel.statistics.Statistics;
 import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.MalformedException;
 import java.io.ByteArrayInputStream;
@@ -19,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * can serve it again. It grants nothing that the client could not ask for in a search.
  *
  * @param edition the index's, at the first page
+ * @param reading the index's {@link Pins#reading}, at the first page
+ * @param weights the {@link Extract} that every page is weighed by, or null if no term's weight
+ *     matters
  * @param body the search, with a sort that ends in the id
  * @param shownSorts how many of its sort fields the client asked for
  * @param total that of the first page
@@ -28,6 +34,8 @@ record ScrollId(
     String index,
     long indexId,
     int edition,
+    int reading,
+    byte @Nullable [] weights,
     long nowMillis,
     String body,
     Map<String, String> parameters,
@@ -41,7 +49,29 @@ record ScrollId(
 
   ScrollId next(long newTotal, @Nullable String newAfter) {
     return new ScrollId(
-        index, indexId, edition, nowMillis, body, parameters, shownSorts, newTotal, newAfter);
+        index,
+        indexId,
+        edition,
+        reading,
+        weights,
+        nowMillis,
+        body,
+        parameters,
+        shownSorts,
+        newTotal,
+        newAfter);
+  }
+
+  @Nullable Statistics statistics() {
+    try {
+      return weights == null ? null : Extract.read(weights);
+    } catch (MalformedException _) {
+      throw unreadable();
+    }
+  }
+
+  private static ApiException unreadable() {
+    return ApiException.badRequest("Cannot parse scroll id");
   }
 
   String encode() {
@@ -59,7 +89,7 @@ record ScrollId(
         new InflaterInputStream(new ByteArrayInputStream(Base64.getUrlDecoder().decode(text)))) {
       return CODEC.decode(plain.readNBytes(MAX_BYTES));
     } catch (IOException | IllegalArgumentException | MalformedException _) {
-      throw ApiException.badRequest("Cannot parse scroll id");
+      throw unreadable();
     }
   }
 }

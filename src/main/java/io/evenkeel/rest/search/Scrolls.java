@@ -15,23 +15,29 @@ import io.evenkeel.http.Route;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.parse.SortField;
+import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.search.Pins;
 import io.evenkeel.search.SearchResult;
+import io.evenkeel.search.SearchService;
+import io.evenkeel.statistics.Extract;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Scrolls, as {@code search_after} with the search and the cursor packed into the id. They are no
- * snapshot, which would show deleted listings. Ties are in order of id, which does not follow the
- * groups. Every method blocks.
+ * Scrolls, as {@code search_after} with the search, its terms' weights and the cursor packed into
+ * the id. They are no snapshot, which would show deleted listings. Ties are in order of id, which
+ * does not follow the groups. Every method blocks.
  */
 public record Scrolls(Searcher searcher) {
   private static final String PATH = "/_search/scroll";
@@ -86,14 +92,24 @@ public record Scrolls(Searcher searcher) {
             index.name(),
             index.id(),
             index.schema().edition(),
+            Pins.reading(index.schema()),
+            weights(matches),
             matches.nowMillis(),
             later,
             parameters,
             sort.size(),
             0,
             null);
-    SearchResult page = matches.page(null);
+    SearchResult page = matches.page(null, id.statistics());
     return answer(request, id.next(page.merged().total(), null), page);
+  }
+
+  private byte @Nullable [] weights(Matches matches) {
+    var none = new NoStatistics();
+    return matches.parse(none).needsStatistics() && none.wanted()
+        ? Extract.of(
+            searcher.service().pins().newest(matches.index().info()).join(), matches::parse)
+        : null;
   }
 
   private static SearchRequest check(Matches matches) {
@@ -146,10 +162,12 @@ public record Scrolls(Searcher searcher) {
             id.parameters());
     JsonNode after = id.after() == null ? null : parse(id.after()).get("sort");
     Searches.reserved(request, matches.check());
-    SearchResult page = matches.page(after);
-    // Under another edition, listings have other scores and sort values, so the cursor would skip
-    // or repeat some.
-    if (page.request().sortFields().size() > 1 && indexOf(id).schema().edition() != id.edition()) {
+    SearchResult page = matches.page(after, id.statistics());
+    // Under another edition or other synonyms, listings have other scores and sort values, so the
+    // cursor would skip or repeat some.
+    Schema schema = indexOf(id).schema();
+    if ((page.request().sortFields().size() > 1 && schema.edition() != id.edition())
+        || (Pins.reading(schema) != id.reading() && SearchService.pagesByWeights(matches::parse))) {
       throw ended(id, "redefined");
     }
     return answer(request, id, page);
@@ -165,10 +183,7 @@ public record Scrolls(Searcher searcher) {
   }
 
   private static ApiException ended(ScrollId id, String how) {
-    return new ApiException(
-        404,
-        "search_context_missing_exception",
-        "the index [" + id.index() + "] of this scroll has been " + how);
+    return Pins.lost("the index [" + id.index() + "] of this scroll has been " + how);
   }
 
   private static RestResponse answer(RestRequest request, ScrollId id, SearchResult page) {

@@ -9,6 +9,7 @@ import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.plan.NoStatistics;
+import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.rest.index.Indexes;
@@ -16,17 +17,17 @@ import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.MemoryBudget;
+import io.evenkeel.search.Pins;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.search.SearchService;
 import io.evenkeel.search.Union;
+import io.evenkeel.statistics.Statistics;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -65,9 +66,10 @@ public record Searcher(
             switch (selected.size()) {
               case 0 -> completedFuture(withoutIndex(parse));
               case 1 ->
-                  search(selected.getFirst(), clock.millis(), only, parse, caller)
+                  search(selected.getFirst(), clock.millis(), null, only, parse, caller)
                       .thenApply(result -> answer(selected.getFirst(), result, partialAllowed));
-              default -> searchEach(selected, only, parse, caller, partialAllowed);
+              default ->
+                  Futures.attempt(() -> searchEach(selected, only, parse, caller, partialAllowed));
             };
     // This router's map may have lacked a change to the indexes that was acknowledged before the
     // search began. The servers' replies have made it catch up, so one more search is enough.
@@ -93,34 +95,56 @@ public record Searcher(
       Executor caller,
       boolean partialAllowed) {
     long nowMillis = clock.millis();
-    var asked = new AtomicReference<SearchRequest>();
-    Function<SearchParser, SearchRequest> deeper =
-        parse.andThen(
-            request -> {
-              asked.set(request);
-              return request.fromTheTop();
-            });
-    return Futures.all(
-            selected.stream().map(index -> search(index, nowMillis, only, deeper, caller)).toList())
-        .thenApply(
-            results -> {
-              SearchRequest request = Objects.requireNonNull(asked.get());
-              Union union =
-                  Union.of(
-                      results,
-                      selected.stream().map(OpenIndex::schema).toList(),
-                      request.from(),
-                      request.size());
-              List<Answer> each =
-                  IntStream.range(0, results.size())
-                      .mapToObj(i -> answer(selected.get(i), results.get(i), partialAllowed))
-                      .toList();
-              return new Answer(
-                  String.join(",", OpenIndex.names(selected)),
-                  union.result(),
-                  null,
-                  union.origins().stream().map(each::get).toList());
-            });
+    SearchRequest request = on(selected.getFirst(), nowMillis, parse).apply(new NoStatistics());
+    Function<SearchParser, SearchRequest> deeper = parse.andThen(SearchRequest::fromTheTop);
+    Function<Pins.@Nullable Pinned, CompletableFuture<Answer>> run =
+        pinned ->
+            Futures.all(
+                    IntStream.range(0, selected.size())
+                        .mapToObj(
+                            i ->
+                                search(
+                                    selected.get(i),
+                                    nowMillis,
+                                    pinned == null ? null : pinned.statistics().get(i),
+                                    only,
+                                    deeper,
+                                    caller))
+                        .toList())
+                .thenApply(
+                    results -> {
+                      Union union =
+                          Union.of(
+                              results,
+                              selected.stream().map(OpenIndex::schema).toList(),
+                              request.from(),
+                              request.size(),
+                              pinned == null ? 0 : pinned.mark());
+                      return answer(selected, results, union, partialAllowed);
+                    });
+    boolean pins =
+        !request.plan().sort().isEmpty()
+            && selected.stream()
+                .anyMatch(index -> SearchService.pagesByWeights(on(index, nowMillis, parse)));
+    return pins
+        ? service
+            .pins()
+            .find(selected.stream().map(OpenIndex::info).toList(), request.plan())
+            .thenCompose(run)
+        : run.apply(null);
+  }
+
+  private static Answer answer(
+      List<OpenIndex> selected, List<SearchResult> results, Union union, boolean partialAllowed) {
+    List<Answer> each =
+        IntStream.range(0, results.size())
+            .mapToObj(i -> answer(selected.get(i), results.get(i), partialAllowed))
+            .toList();
+    return new Answer(
+        String.join(",", OpenIndex.names(selected)),
+        union.result(),
+        null,
+        union.origins().stream().map(each::get).toList());
   }
 
   /** Checks the parameters that say how to search. Returns the servers to ask, or null for all. */
@@ -130,19 +154,21 @@ public record Searcher(
     return Preference.servers(params.get("preference", ""), map);
   }
 
+  /** As {@link SearchService#search}. */
   CompletableFuture<SearchResult> search(
       OpenIndex index,
       long nowMillis,
+      @Nullable Statistics fixed,
       @Nullable Set<Integer> only,
       Function<SearchParser, SearchRequest> parse,
       Executor caller) {
-    return service.search(
-        index.info(),
-        statistics ->
-            parse.apply(new SearchParser(index.name(), index.schema(), statistics, nowMillis)),
-        only,
-        caller,
-        payer);
+    return service.search(index.info(), on(index, nowMillis, parse), fixed, only, caller, payer);
+  }
+
+  static Function<TermStatistics, SearchRequest> on(
+      OpenIndex index, long nowMillis, Function<SearchParser, SearchRequest> parse) {
+    return statistics ->
+        parse.apply(new SearchParser(index.name(), index.schema(), statistics, nowMillis));
   }
 
   /** There is nothing to find, but a search that could never work is still refused. */
@@ -179,6 +205,7 @@ public record Searcher(
     return search(
             index,
             clock.millis(),
+            null,
             null,
             parser -> parser.count(new byte[0], Map.of()),
             Runnable::run)

@@ -93,7 +93,7 @@ final class WideSearches {
     SimNode node = run.node();
     var tree = new Tree(node.self(), server.maps, node.calls());
     MapBarrier.serve(tree, server.maps);
-    Publisher.start(node, node.calls(), tree, server.maps, WideSearches::read, node);
+    Publisher.start(node, node.calls(), tree, server.maps, WideSearches::read, _ -> true, node);
     Relay.serve(node, node.calls(), server.maps);
     ShareServer.serve(
         run.self().server(),
@@ -146,8 +146,7 @@ final class WideSearches {
     Router(RouterProcess process) {
       node = process.node;
       fanOut = new FanOut(node, node.calls(), process.maps, Lane.CHEAP, directOwners);
-      var tree = new Tree(node.self(), process.maps, node.calls());
-      statistics = new StatisticsClients(node, node.calls(), tree, process.maps, node);
+      statistics = new StatisticsClients(node, node.calls(), process.maps, node);
       process.maps.subscribe(node, map -> node.schedule(SETTLING, () -> settled = map));
     }
 

@@ -1,0 +1,21 @@
+# Facets showed an older version than the hits, and than the client's own edit
+
+Status: fixed
+Kind: wrong answer
+
+**Found by** a tester of the manual's caveats.
+
+**How it showed.** With no fault, a `max` gave the revision before the client's own after 117 of 334 edits. A facet added up to more than its total in half of the searches under edits.
+
+**Cause.** Only deletes waited for the index before they were acknowledged. And a hit that turned out to be outdated left the total, but stayed in the aggregations.
+
+**Fix.** Edits wait as deletes do (`Releases`). When a page with aggregations meets an outdated hit, the router asks the servers again without the listings that it read, searches
+those versions itself, and adds the two answers (`Amendments`). `top_hits` and `collapse` use the same means, in place of their timed retries.
+
+**Wrong guess.** Just searching again, as was first proposed, meets the next edit. `top_hits` did that, and named three healthy servers when we tested it under steady edits.
+
+**Tests.** `WritesTest.anEditIsAcknowledgedOnlyOnceNoMembersIndexShowsTheOlderVersion`, and the first two of `FacetsIT`.
+
+**Cost.** An edit waits for the slowest member's index: milliseconds when calm, and up to 2 s behind a bulk load. A search with aggregations that meets an edit runs twice or more.
+
+What is left is in [facets-trail-an-unacknowledged-edit](facets-trail-an-unacknowledged-edit.md).

@@ -1,0 +1,111 @@
+package io.evenkeel.search;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.evenkeel.query.Extras;
+import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.plan.AggPlan;
+import io.evenkeel.query.plan.Node;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.SortKey;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.wire.ByteWriter;
+import io.evenkeel.wire.Codec;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * Tells whether several indexes' results of one search can be merged. A plan's <em>shape</em> is
+ * what gives its results their meaning. Queries are no part of it: each index reads and weighs them
+ * in its own way.
+ */
+final class Shapes {
+  private static final Codec<Plan> PLANS = Codec.of(Plan.class);
+
+  private Shapes() {}
+
+  /** Throws a 400 unless the results of these searches can be merged. */
+  static void check(List<SearchRequest> requests, List<Schema> schemas) {
+    Extras extras = requests.getFirst().extras();
+    if (extras != null && (extras.collapse() != null || !extras.topHits().isEmpty())) {
+      throw ApiException.badRequest(
+          "[collapse] and [top_hits] are not supported in a search of several indexes");
+    }
+    // A sort's field has another name where it is unmapped.
+    long shapes = requests.stream().map(each -> shape(each.plan(), _ -> "")).distinct().count();
+    List<String> named = requests.stream().map(each -> shape(each.plan(), name -> name)).toList();
+    if (shapes > 1
+        || disputedFields(schemas)
+            .anyMatch(field -> named.stream().anyMatch(shape -> shape.contains(field)))) {
+      throw ApiException.badRequest(
+          "sorting or aggregating several indexes by a field that is mapped differently in them is not supported");
+    }
+  }
+
+  /** The bytes of the sort and the aggregations, as text in which to look for fields' names. */
+  private static String shape(Plan plan, UnaryOperator<String> sortField) {
+    List<SortKey> sort = plan.sort().stream().map(key -> bare(key, sortField)).toList();
+    return new String(
+        PLANS.encode(new Plan(Node.ALL, null, sort, List.of(), 0, false, bare(plan.aggs()))),
+        ISO_8859_1);
+  }
+
+  private static SortKey bare(SortKey key, UnaryOperator<String> field) {
+    return switch (key) {
+      case SortKey.Score _, SortKey.Id _ -> key;
+      case SortKey.Numeric k ->
+          new SortKey.Numeric(field.apply(k.field()), k.descending(), k.useMax(), k.missing());
+      case SortKey.Keyword k ->
+          new SortKey.Keyword(field.apply(k.field()), k.descending(), k.useMax(), k.missingFirst());
+      case SortKey.Distance k ->
+          new SortKey.Distance(field.apply(k.field()), k.descending(), k.useMax(), 0, 0);
+      case SortKey.Distances k -> bare(k.each().getFirst(), field);
+      case SortKey.Nested k -> bare(k.key(), field);
+    };
+  }
+
+  private static List<AggPlan> bare(List<AggPlan> aggs) {
+    return aggs.stream().map(Shapes::bare).toList();
+  }
+
+  private static AggPlan bare(AggPlan agg) {
+    List<AggPlan> subs = bare(agg.subs());
+    return switch (agg) {
+      case AggPlan.Stats _, AggPlan.Distinct _ -> agg;
+      case AggPlan.TopHits _ -> new AggPlan.TopHits(Plan.of(Node.ALL, 0), false);
+      case AggPlan.Filters a ->
+          new AggPlan.Filters(Collections.nCopies(a.filters().size(), Node.ALL), subs);
+      case AggPlan.Terms a -> new AggPlan.Terms(a.field(), a.numeric(), a.limit(), a.order(), subs);
+      case AggPlan.ChosenTerms a -> bare(a.terms());
+      case AggPlan.Histogram a ->
+          new AggPlan.Histogram(a.field(), a.rounding(), a.keys(), a.missing(), subs);
+      case AggPlan.Ranges a -> new AggPlan.Ranges(a.field(), a.ranges(), subs);
+      case AggPlan.Global _ -> new AggPlan.Global(subs);
+      case AggPlan.Nested a -> new AggPlan.Nested(a.paths(), subs);
+      case AggPlan.Holders a -> new AggPlan.Holders(a.levels(), subs);
+    };
+  }
+
+  private static String asInAShape(String field) {
+    var out = new ByteWriter();
+    out.writeString(field);
+    return new String(out.toByteArray(), ISO_8859_1);
+  }
+
+  /** A plan has numbers as they are stored, so it is the same for a long as for a double. */
+  private static Stream<String> disputedFields(List<Schema> schemas) {
+    var types = new HashMap<String, String>();
+    return schemas.stream()
+        .flatMap(schema -> schema.leaves().stream())
+        .filter(
+            leaf ->
+                !types
+                    .computeIfAbsent(leaf.path(), _ -> leaf.type().name())
+                    .equals(leaf.type().name()))
+        .map(leaf -> asInAShape(leaf.path()));
+  }
+}

@@ -1,0 +1,96 @@
+package io.evenkeel.statistics;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.evenkeel.query.plan.TermStatistics;
+import io.evenkeel.wire.ByteWriter;
+import io.evenkeel.wire.Codec;
+import io.evenkeel.wire.MalformedException;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** The part of some statistics that one search asks for, small enough for a client to carry. */
+public final class Extract {
+  private static final Codec<TermCounts> CODEC = Codec.of(TermCounts.class);
+
+  private Extract() {}
+
+  /** Packs all that the parsing asks. It gives the same plan on those alone. */
+  public static byte[] of(Statistics whole, Consumer<TermStatistics> parsing) {
+    var asked = new Asked(whole, new TreeMap<>());
+    parsing.accept(asked);
+    Map<String, FieldCounts> fields = new TreeMap<>();
+    asked.byField.forEach(
+        (field, terms) -> {
+          var out = new ByteWriter();
+          for (String term : terms) {
+            if (whole.isPublished(field, term)) {
+              FieldCounts.pack(out, term.getBytes(UTF_8), whole.docFreq(field, term));
+            }
+          }
+          fields.put(
+              field,
+              new FieldCounts(
+                  whole.docCount(field), whole.sumTotalTermFreq(field), out.toByteArray()));
+        });
+    return CODEC.encode(new TermCounts(fields, whole.floor()));
+  }
+
+  /** Throws a {@link MalformedException} for bytes that hold no possible counts. */
+  public static Statistics read(byte[] packed) {
+    TermCounts counts = CODEC.decode(packed);
+    for (FieldCounts field : counts.fields().values()) {
+      checkCount(field.docCount());
+      checkCount(field.sumTotalTermFreq());
+      field.forEach((_, docFreq) -> checkCount(docFreq));
+    }
+    return new Statistics(new Published(0, counts, 0));
+  }
+
+  private static void checkCount(long count) {
+    if (count < 0) {
+      throw new MalformedException("a count is negative");
+    }
+  }
+
+  /** A parser weighs each term that it takes from {@link #terms}, so those are noted too. */
+  private record Asked(Statistics whole, Map<String, Set<String>> byField)
+      implements TermStatistics {
+    private Set<String> note(String field) {
+      return byField.computeIfAbsent(field, _ -> new HashSet<>());
+    }
+
+    @Override
+    public long docCount(String field) {
+      note(field);
+      return whole.docCount(field);
+    }
+
+    @Override
+    public long sumTotalTermFreq(String field) {
+      note(field);
+      return whole.sumTotalTermFreq(field);
+    }
+
+    @Override
+    public long docFreq(String field, String term) {
+      note(field).add(term);
+      return whole.docFreq(field, term);
+    }
+
+    @Override
+    public boolean mayExist(String field, String term) {
+      note(field).add(term);
+      return whole.mayExist(field, term);
+    }
+
+    @Override
+    public Collection<String> terms(String field) {
+      return whole.terms(field);
+    }
+  }
+}

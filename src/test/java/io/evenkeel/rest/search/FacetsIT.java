@@ -1,0 +1,159 @@
+package io.evenkeel.rest.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.testing.TestCluster;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class FacetsIT {
+  private static final int LISTINGS = 24;
+  private static final String MAPPINGS =
+      """
+      {'mappings': {'properties': {'status': {'type': 'keyword'}, 'city': {'type': 'keyword'},
+        'employer': {'type': 'keyword'}, 'revision': {'type': 'long'}}}}""";
+
+  private final Jobs jobs = new Jobs(TestCluster.shared());
+
+  @Test
+  void anAnswerShowsOneVersionOfEachListingThoughAllAreEditedAllTheTime() {
+    whileAllAreEdited(
+        """
+        {'size': 50, 'query': {'term': {'status': 'open'}},
+         'aggs': {'cities': {'terms': {'field': 'city'}}, 'sum': {'sum': {'field': 'revision'}},
+                  'all': {'global': {}, 'aggs': {'open': {'filter': {'term': {'status': 'open'}}}}}}}""",
+        answer -> {
+          JsonNode facets = answer.get("aggregations");
+          long total = answer.at("/hits/total/value").asLong();
+          assertThat(answer.at("/hits/hits")).hasSize((int) total);
+          assertThat(sum(facets.get("cities"), "doc_count")).isEqualTo(total);
+          assertThat(facets.at("/sum/value").asLong())
+              .isEqualTo(sum(answer.get("hits"), "revision"));
+          assertThat(facets.at("/all/doc_count").asLong()).isEqualTo(LISTINGS);
+          assertThat(facets.at("/all/open/doc_count").asLong()).isEqualTo(total);
+        });
+  }
+
+  @Test
+  void soDoItsTopHitsAndCollapsedHits() {
+    whileAllAreEdited(
+        """
+        {'collapse': {'field': 'city', 'inner_hits': {'name': 'rest', 'size': 50}},
+         'aggs': {'sum': {'sum': {'field': 'revision'}}, 'top': {'top_hits': {'size': 50}}}}""",
+        answer -> {
+          long sum = answer.at("/aggregations/sum/value").asLong();
+          assertThat(sum(answer.at("/aggregations/top"), "revision")).isEqualTo(sum);
+          assertThat(
+                  answer.findValues("inner_hits").stream()
+                      .mapToLong(hits -> sum(hits, "revision"))
+                      .sum())
+              .isEqualTo(sum);
+        });
+  }
+
+  private void whileAllAreEdited(String search, Consumer<JsonNode> check) {
+    jobs.send("PUT", "/jobs", MAPPINGS);
+    edit(0);
+    var done = new AtomicBoolean();
+    Runnable editing =
+        () -> {
+          for (int revision = 1; !done.get(); revision++) {
+            edit(revision);
+          }
+        };
+    List<CompletableFuture<Void>> editors =
+        Stream.generate(() -> CompletableFuture.runAsync(editing, Thread::startVirtualThread))
+            .limit(4)
+            .toList();
+    try {
+      for (int round = 0; round < 150; round++) {
+        check.accept(jobs.search("jobs", search));
+      }
+    } finally {
+      done.set(true);
+      editors.forEach(CompletableFuture::join);
+    }
+  }
+
+  private void edit(int revision) {
+    jobs.write(
+        revision == 0 ? "/jobs/_bulk?refresh" : "/jobs/_bulk",
+        "",
+        LISTINGS,
+        i ->
+            "{'status': '%s', 'city': 'c%d', 'revision': %d}"
+                .formatted((i + revision) % 2 == 0 ? "open" : "closed", i % 3, revision));
+  }
+
+  private static long sum(JsonNode within, String field) {
+    return within.findValues(field).stream().mapToLong(JsonNode::asLong).sum();
+  }
+
+  @Test
+  void aCountThatIsLowHasABoundThatAdmitsItInEveryOrder() {
+    jobs.send("PUT", "/jobs", MAPPINGS);
+    // Every twentieth employer has eight listings, and the others one.
+    jobs.load("jobs", "one", 400, i -> "{'employer': 'e%03d', 'city': 'Oslo'}".formatted(i));
+    jobs.load(
+        "jobs", "more", 140, i -> "{'employer': 'e%03d', 'city': 'Oslo'}".formatted(i % 20 * 20));
+
+    for (String order : List.of("'_key': 'asc'", "'_key': 'desc'", "'_count': 'desc'")) {
+      JsonNode facet =
+          facet("'order': {%s}, 'min_doc_count': 2, 'size': 20, 'shard_size': 20".formatted(order));
+      long bound = facet.path("doc_count_error_upper_bound").asLong();
+      assertThat(facet.get("buckets").size() == 20 || bound > 0).as(order).isTrue();
+      for (JsonNode bucket : facet.get("buckets")) {
+        assertThat(bucket.path("doc_count").asLong() + bound).as(order).isGreaterThanOrEqualTo(8);
+        JsonNode within = bucket.get("cities");
+        assertThat(sum(within, "doc_count") + sum(within, "doc_count_error_upper_bound"))
+            .as(order)
+            .isGreaterThanOrEqualTo(8);
+      }
+    }
+    assertThat(
+            facet("'order': {'_key': 'asc'}, 'size': 20, 'shard_size': 20")
+                .findValues("doc_count_error_upper_bound"))
+        .as("the first keys are exact")
+        .allMatch(bound -> bound.asLong() == 0);
+  }
+
+  private JsonNode facet(String options) {
+    String body =
+        """
+        {'size': 0, 'aggs': {'a': {'terms': {'field': 'employer', %s},
+                                   'aggs': {'cities': {'terms': {'field': 'city'}}}}}}"""
+            .formatted(options);
+    return jobs.search("jobs", body).at("/aggregations/a");
+  }
+
+  @Test
+  void severalIndexesMergeWhateverTheirWeightsAndFilters() {
+    jobs.load(
+        "east", "e", 2, i -> "{'title': 'nurse', 'pay': %d, 'bonus': %d}".formatted(2 * i, i));
+    jobs.load(
+        "west", "w", 3, i -> "{'title': '%s', 'pay': 1}".formatted(i == 0 ? "nurse" : "cook"));
+    String nurses = "'query': {'match': {'title': 'nurse'}}";
+
+    assertThat(
+            jobs.search("east,west", "{%s, 'sort': 'pay', 'track_scores': true}".formatted(nurses))
+                .findValuesAsText("_id"))
+        .containsExactly("e0", "w0", "e1");
+    assertThat(
+            jobs.search(
+                    "east,west",
+                    "{%s, 'sort': {'bonus': {'order': 'desc', 'unmapped_type': 'long'}}}"
+                        .formatted(nurses))
+                .findValuesAsText("_id"))
+        .containsExactly("e1", "e0", "w0");
+    assertThat(
+            jobs.search("east,west", "{'aggs': {'a': {'filter': {'term': {'_index': 'west'}}}}}")
+                .at("/aggregations/a/doc_count")
+                .asInt())
+        .isEqualTo(3);
+  }
+}

@@ -1,0 +1,179 @@
+package io.evenkeel.rest.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.client.Response;
+import io.evenkeel.testing.KnownBug;
+import io.evenkeel.testing.TestCluster;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Paging shows each unchanged match once, or fails, whatever happens to the weights meanwhile. */
+class PagingIT {
+  private static final int MATCHES = 60;
+  private static final String NURSES = "{'match': {'title': 'nurse'}}";
+  private static final String SYNONYMS =
+      """
+      {'analysis': {'filter': {'same': {'type': 'synonym_graph', 'synonyms': ['%s']}},
+                    'analyzer': {'asking': {'tokenizer': 'standard', 'filter': ['same']}}}}""";
+
+  private final Jobs jobs = new Jobs(TestCluster.shared());
+  private int renewals;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        NURSES,
+        "{'match': {'title': {'query': 'nursx', 'fuzziness': 1}}}",
+        "{'match_bool_prefix': {'title': 'nur'}}"
+      })
+  void aScrollKeepsItsWeightsHoweverOftenTheyAreRenewed(String query) {
+    create("jobs");
+    JsonNode page = scroll(query);
+    renewWeights("jobs", 24);
+
+    var ids = new ArrayList<String>();
+    for (; !page.at("/hits/hits").isEmpty(); page = next(page).orThrow().json()) {
+      ids.addAll(page.findValuesAsText("_id"));
+    }
+    assertThat(ids).hasSize(MATCHES).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"east", "east,west"})
+  void searchAfterKeepsTheWeightsOfEveryIndex(String target) {
+    List<String> indexes = List.of(target.split(",", -1));
+    indexes.forEach(this::create);
+    JsonNode page = after(target, NURSES, null).orThrow().json();
+    indexes.forEach(index -> renewWeights(index, 24));
+
+    var ids = new ArrayList<String>();
+    for (; !page.at("/hits/hits").isEmpty(); page = after(target, NURSES, page).orThrow().json()) {
+      ids.addAll(page.findValuesAsText("_id"));
+    }
+    assertThat(ids).hasSize(MATCHES * indexes.size()).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aChangeOfSynonymsEndsOnlyThePagingWhoseScoresItCanChange() {
+    create("jobs");
+    String all = "{'match_all': {}}";
+    JsonNode scrolled = scroll(NURSES);
+    JsonNode scrolledAll = scroll(all);
+    JsonNode paged = after("jobs", NURSES, null).orThrow().json();
+    JsonNode pagedAll = after("jobs", all, null).orThrow().json();
+
+    jobs.send(
+        "POST", "/jobs/_redefine", "{'settings': %s}".formatted(SYNONYMS.formatted("nurse, rn")));
+
+    assertEnded(next(scrolled));
+    assertEnded(after("jobs", NURSES, paged));
+    assertThat(next(scrolledAll).status()).isEqualTo(200);
+    assertThat(after("jobs", all, pagedAll).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aCursorOfOtherIndexesIsRefused() {
+    List.of("east", "west", "north").forEach(this::create);
+
+    assertEnded(after("west", NURSES, after("east", NURSES, null).orThrow().json()));
+    assertEnded(after("east,north", NURSES, after("east,west", NURSES, null).orThrow().json()));
+  }
+
+  @Test
+  @KnownBug("paging-by-from")
+  void pagesByFromShowEachUnchangedMatchOnce() {
+    jobs.load("jobs", "", 2, i -> i == 0 ? "{'title': 'nurse'}" : "{'title': 'cook'}");
+    jobs.load("jobs", "cooks", 1, _ -> "{'title': 'cook', 'open': false}");
+    String page =
+        """
+        {'from': %d, 'size': 1, 'query': {'bool': {'must': {'match': {'title': 'nurse cook'}},
+                                                   'must_not': {'exists': {'field': 'open'}}}}}""";
+    List<String> first = jobs.search("jobs", page.formatted(0)).findValuesAsText("_id");
+    jobs.load("jobs", "nurses", 5, _ -> "{'title': 'nurse', 'open': false}");
+
+    assertThat(jobs.search("jobs", page.formatted(1)).findValuesAsText("_id")).isNotEqualTo(first);
+  }
+
+  @Test
+  void aNewFieldEndsNoPaging() {
+    create("jobs");
+    JsonNode scrolled = scroll(NURSES);
+    JsonNode paged = after("jobs", NURSES, null).orThrow().json();
+
+    jobs.load("jobs", "new", 1, _ -> "{'perks': 'lunch'}");
+
+    assertThat(next(scrolled).orThrow().json().at("/hits/hits")).hasSize(20);
+    assertThat(after("jobs", NURSES, paged).orThrow().json().at("/hits/hits")).hasSize(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"asc", "desc"})
+  void cursorsAreExactForEveryLong(String order) {
+    long[] values = {
+      Long.MIN_VALUE + 1, Long.MIN_VALUE + 2, 5, Long.MAX_VALUE - 2, Long.MAX_VALUE - 1
+    };
+    jobs.load("jobs", "", values.length, i -> "{'ref': %d}".formatted(values[i]));
+
+    var ids = new ArrayList<String>();
+    String cursor = "";
+    for (int page = 0; page < values.length; page++) {
+      JsonNode answer =
+          jobs.search(
+              "jobs", "{'size': 1, 'sort': [{'ref': '%s'}, '_id']%s}".formatted(order, cursor));
+      ids.addAll(answer.findValuesAsText("_id"));
+      cursor = ids.size() > page ? ", 'search_after': " + answer.at("/hits/hits/0/sort") : cursor;
+    }
+    assertThat(order.equals("asc") ? ids : ids.reversed()).containsExactly("0", "1", "2", "3", "4");
+  }
+
+  private void create(String index) {
+    jobs.send(
+        "PUT",
+        "/" + index,
+        """
+        {'settings': %s, 'mappings': {'properties': {
+          'title': {'type': 'text', 'analyzer': 'standard', 'search_analyzer': 'asking'}}}}"""
+            .formatted(SYNONYMS.formatted("cook, chef")));
+    jobs.load(
+        index,
+        index,
+        MATCHES,
+        i -> "{'title': 'nurse%s%s'}".formatted(" rn".repeat(i % 5), " day".repeat(i % 17)));
+  }
+
+  /** Each refresh of a small index gives new weights. */
+  private void renewWeights(String index, int times) {
+    for (int time = 0; time < times; time++) {
+      jobs.load(index, "other" + renewals++ + "-", 2, _ -> "{'title': 'driver'}");
+    }
+  }
+
+  private JsonNode scroll(String query) {
+    return jobs.send(
+        "POST", "/jobs/_search?scroll=1m", "{'size': 20, 'query': %s}".formatted(query));
+  }
+
+  private Response next(JsonNode page) {
+    return jobs.reply(
+        "POST", "/_search/scroll", "{'scroll_id': %s}".formatted(page.get("_scroll_id")));
+  }
+
+  private Response after(String target, String query, JsonNode page) {
+    String cursor = page == null ? "" : ", 'search_after': " + page.findValues("sort").getLast();
+    return jobs.reply(
+        "POST",
+        "/" + target + "/_search",
+        "{'size': 20, 'sort': ['_score', '_id'], 'query': %s%s}".formatted(query, cursor));
+  }
+
+  private static void assertEnded(Response reply) {
+    assertThat(reply.status()).isEqualTo(404);
+    assertThat(reply.json().at("/error/type").asText())
+        .isEqualTo("search_context_missing_exception");
+  }
+}

@@ -1,0 +1,110 @@
+package io.evenkeel.statistics;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.index.Edition;
+import io.evenkeel.index.ServedListings;
+import io.evenkeel.index.SmallIndex;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.Layout;
+import io.evenkeel.map.LocalCoordinator;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.sim.SimNode;
+import io.evenkeel.sim.SimWorld;
+import io.evenkeel.tree.Tree;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What becomes of a small index's statistics when one of four servers is away. */
+class KeepersTest {
+  private static final int SERVERS = 4;
+
+  private final SimWorld world = new SimWorld(1);
+  private final LocalCoordinator maps =
+      new LocalCoordinator(Layout.example(SERVERS, 8, 3, 1), world::nowNanos);
+  private final SimNode[] nodes = new SimNode[SERVERS];
+  private final int[] listings = {10, 10, 10, 10};
+  private final boolean[] rebuilding = new boolean[SERVERS];
+  private int routers;
+  private int before;
+
+  @BeforeEach
+  void start() {
+    maps.apply(new Command.CreateIndex("jobs", Schema.define("{}".getBytes(UTF_8)), 0, 1));
+    for (int server = 0; server < SERVERS; server++) {
+      boot(server);
+    }
+    before = newRouter().newest().version();
+    assertThat(newRouter().newest().docCount("title")).isEqualTo(40);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aDeadServerChangesNothingHoweverLongItIsAway(int dead) {
+    nodes[dead].crash(false);
+    maps.apply(new Command.MarkServer(maps.current().server(dead).replica(), false));
+    world.runFor(Duration.ofMinutes(12));
+
+    assertThat(newRouter().newest().version()).isEqualTo(before);
+  }
+
+  @Test
+  void neitherDoesARootThatRestartsAndIsStillReadingItsListings() {
+    listings[0] = 3;
+    rebuilding[0] = true;
+    boot(0);
+
+    assertThat(newRouter().newest().version()).isEqualTo(before);
+  }
+
+  @Test
+  void aCursorsVersionOutlivesTheRoot() {
+    listings[1]++;
+    assertThat(newRouter().newest().version()).isNotEqualTo(before);
+    boot(0);
+
+    var found = newRouter().pinned(before);
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(found.resultNow().map(Statistics::version)).contains(before);
+  }
+
+  @Test
+  void aRouterThatCannotReachTheRootHasThemFromAnotherKeeper() {
+    world.filter((from, to, _) -> from.host().startsWith("router") && to.equals(nodes[0].self()));
+    StatisticsClient router = newRouter();
+    world.runFor(Duration.ofSeconds(3));
+
+    assertThat(router.newest().version()).isEqualTo(before);
+  }
+
+  private void boot(int server) {
+    SimNode node = world.boot(maps.current().server(server).address());
+    nodes[server] = node;
+    Publisher.ServingIndex index =
+        new Publisher.ServingIndex() {
+          @Override
+          public <T> T read(Edition edition, Function<ServedListings, T> reading) {
+            String[] titles = Collections.nCopies(listings[server], "nurse").toArray(String[]::new);
+            return reading.apply(new ServedListings(SmallIndex.ofTitles(titles), titles.length));
+          }
+        };
+    var tree = new Tree(node.self(), maps, node.calls());
+    Publisher.start(node, node.calls(), tree, maps, index, _ -> !rebuilding[server], node);
+  }
+
+  private StatisticsClient newRouter() {
+    world.runFor(Duration.ofSeconds(10));
+    SimNode node = world.boot(new Address("router-" + routers++, 1));
+    Edition edition = Edition.searched(maps.current().indexes().getFirst());
+    var client = new StatisticsClient(edition, node, node.calls(), maps, node);
+    world.runFor(Duration.ofSeconds(5));
+    return client;
+  }
+}
