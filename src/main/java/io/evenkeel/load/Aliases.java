@@ -1,6 +1,7 @@
 package io.evenkeel.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.client.ClusterClient;
 import io.evenkeel.client.Json;
@@ -31,28 +32,42 @@ final class Aliases {
   }
 
   /**
-   * Removes the aliases that cover any index which they did not share with the exported one.
+   * Gives an index the aliases that cover no index but those which shared them with the exported
+   * one. Call it once the index is whole: clients use an alias from the moment that it exists.
    *
-   * @return those of them that have fewer indexes than they had, and so may be lacking this one
+   * @return those of the others that seem to be lacking this index
    */
-  static List<String> dropThoseInUse(
-      ClusterClient client, ObjectNode aliases, ExportFormat.Index exported) {
+  static List<String> restore(ClusterClient client, String index, ExportFormat.Index exported) {
     var doubtful = new ArrayList<String>();
+    ArrayNode actions = Json.MAPPER.createArrayNode();
+    JsonNode aliases = exported.definition().path("aliases");
     for (String alias : names(aliases)) {
       JsonNode covered = covered(client, alias);
       List<String> sharers =
           exported.sharers().path(alias).valueStream().map(JsonNode::asText).toList();
-      if (!sharers.containsAll(names(covered))) {
-        aliases.remove(alias);
+      if (covered.has(index)) {
+        continue; // By an earlier run, or because the index has the alias's name.
+      }
+      if (sharers.containsAll(names(covered))) {
+        ObjectNode add =
+            actions.addObject().putObject("add").put("index", index).put("alias", alias);
+        aliases.path(alias).forEachEntry(add::set);
+        if (takesWrites(aliases, alias)
+            && covered.valueStream().anyMatch(other -> takesWrites(other.path("aliases"), alias))) {
+          add.remove(WRITES);
+          System.out.printf("The alias %s keeps its present write index.%n", Quote.of(alias));
+        }
+      } else {
         System.out.printf("The alias %s is in use, and stays where it is.%n", Quote.of(alias));
-        if (covered.size() <= sharers.size() && !covered.has(exported.name())) {
+        // A write to a missing alias creates an index of its name.
+        if ((covered.has(alias) || covered.size() <= sharers.size())
+            && !covered.has(exported.name())) {
           doubtful.add(alias);
         }
-      } else if (covered.valueStream().anyMatch(index -> takesWrites(index.path("aliases"), alias))
-          && takesWrites(aliases, alias)) {
-        aliases.withObjectProperty(alias).remove(WRITES);
-        System.out.printf("The alias %s keeps its present write index.%n", Quote.of(alias));
       }
+    }
+    if (!actions.isEmpty()) {
+      new Retry().send(client, Request.post("/_aliases", Map.of("actions", actions))).orThrow();
     }
     return doubtful;
   }

@@ -157,7 +157,8 @@ public final class LoadCommand implements Callable<Integer> {
     long startNanos = System.nanoTime();
     var target = new Target(client, index);
     Response existing = client.send(Request.get(target.path()));
-    JsonNode found = existing.status() == 404 ? null : Definitions.of(existing).definition();
+    Definitions.Found there = existing.status() == 404 ? null : Definitions.of(existing);
+    JsonNode found = there == null ? null : there.definition();
     Survey survey = survey(file);
     ObjectNode wanted = definition(survey);
     if (found != null) {
@@ -175,47 +176,44 @@ public final class LoadCommand implements Callable<Integer> {
       reads.finish();
     }
     ObjectNode additions = Mappings.of(plan.additions());
-    List<String> doubtful = found == null ? create(client, survey, wanted, additions) : List.of();
-    if (found != null && !plan.additions().isEmpty()) {
+    if (found == null) {
+      JsonRows.EXACT
+          .withValueToUpdate(wanted)
+          .readValue(Json.object().<JsonNode>set("mappings", additions));
+      client.send(Request.put(target.path(), wanted)).orThrow();
+    } else if (!plan.additions().isEmpty()) {
       client.send(Request.put(target.path() + "/_mapping", additions)).orThrow();
     }
     var lanes = new Lanes(new BulkSender(target, purpose(survey), tally)::send, parallel);
-    pass(
-        "Loading ",
-        file,
-        survey,
-        loader(survey, converter, item -> lanes.add(namesakes.place(item)), tally));
+    ExportFormat.Index exported = survey.exported();
+    if (exported == null) {
+      Consumer<Item> send = item -> lanes.add(namesakes.place(item));
+      pass("Loading ", file, survey, loader(survey, converter, send, tally));
+    } else {
+      try (var mixer = new Mixer(path, survey.rows())) {
+        pass("Mixing  ", file, survey, loader(survey, converter, mixer::add, tally));
+        mixer.drainTo(lanes::add);
+      }
+    }
     lanes.finish();
     target.refresh();
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     System.out.printf(
         "Loaded %,d rows into %s in %.1f s: %s.%n",
         tally.loaded(), index, seconds, tally.describe());
-    if (!doubtful.isEmpty()) {
-      throw new CommandException(
-          "The alias %s has fewer indexes than when it was exported, under other names; unless one of them has these listings, add this index with POST /_aliases."
-              .formatted(doubtful.stream().map(Quote::of).collect(Collectors.joining(" and "))));
+    if (exported != null && !wanted.has("aliases") && (there == null || !keepDefinition)) {
+      restoreAliases(client, there == null ? index : there.name(), exported);
     }
   }
 
-  /** Returns the aliases that may be lacking the new index. */
-  private List<String> create(
-      ClusterClient client, Survey survey, ObjectNode definition, ObjectNode additions)
-      throws IOException {
-    JsonRows.EXACT
-        .withValueToUpdate(definition)
-        .readValue(Json.object().<JsonNode>set("mappings", additions));
-    ExportFormat.Index exported = survey.exported();
-    List<String> doubtful = List.of();
-    if (exported != null
-        && (definitionFile == null || !definition.has("aliases"))
-        && exported.definition().path("aliases").deepCopy() instanceof ObjectNode aliases) {
-      aliases.remove(index); // An export may be restored under what was its alias.
-      doubtful = Aliases.dropThoseInUse(client, aliases, exported);
-      definition.set("aliases", aliases);
+  private static void restoreAliases(
+      ClusterClient client, String index, ExportFormat.Index exported) {
+    List<String> doubtful = Aliases.restore(client, index, exported);
+    if (!doubtful.isEmpty()) {
+      throw new CommandException(
+          "The listings are loaded, but the alias %s stands for other indexes than at the export, which may lack them; mend it with POST /_aliases."
+              .formatted(doubtful.stream().map(Quote::of).collect(Collectors.joining(" and "))));
     }
-    client.send(Request.put("/" + Request.escape(index), definition)).orThrow();
-    return doubtful;
   }
 
   private static Survey survey(ListingFile file) throws IOException {
@@ -289,12 +287,12 @@ public final class LoadCommand implements Callable<Integer> {
     return new FieldPlan(survey, mappings, new FieldPlan.Choices(types, dateOrder, decimalMark));
   }
 
-  /** A copy of the one that was given, or else of the export's. */
+  /** A copy of the one that was given, or else of the export's without its aliases. */
   private ObjectNode definition(Survey survey) throws IOException {
     if (definitionFile == null) {
       ExportFormat.Index exported = survey.exported();
       return exported != null && exported.definition() instanceof ObjectNode definition
-          ? definition.deepCopy()
+          ? definition.deepCopy().without("aliases")
           : Json.object();
     }
     try {

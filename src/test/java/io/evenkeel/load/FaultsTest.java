@@ -10,9 +10,13 @@ import io.evenkeel.testing.StubServer.Reply;
 import io.evenkeel.testing.Syncs;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -72,6 +76,47 @@ class FaultsTest {
             });
 
     assertThat(times("/jobs/_refresh")).isEqualTo(2);
+  }
+
+  @Test
+  void aRestoreMixesItsListingsAndGivesItsAliasesLast() throws Exception {
+    String export =
+        IntStream.range(0, 3000)
+            .mapToObj("{'_id':'%d','_version':1,'_source':{}}\n"::formatted)
+            .collect(
+                Collectors.joining(
+                    "",
+                    "{'evenkeel_export':1,'definition':{'mappings':{},'aliases':{'live':{}}}}\n",
+                    "{'evenkeel_export_listings':3000}\n"));
+    Path file = Files.writeString(folder.resolve("backup"), export.replace('\'', '"'));
+    var sent = new CopyOnWriteArrayList<Integer>();
+    var sentBeforeAlias = new CopyOnWriteArrayList<Integer>();
+
+    try (var server =
+        new StubServer(
+            (path, body) -> {
+              if (body.contains("live")) {
+                sentBeforeAlias.add(sent.size());
+              }
+              if (!path.endsWith("/_bulk")) {
+                return Reply.json(body.isEmpty() && !path.endsWith("/_refresh") ? 404 : 200, "{}");
+              }
+              List<Integer> ids =
+                  body.lines()
+                      .filter(line -> line.contains("_id"))
+                      .map(line -> Json.parse(line.getBytes(UTF_8)).at("/index/_id").asInt())
+                      .toList();
+              sent.addAll(ids);
+              return json(
+                  "{'items':" + Collections.nCopies(ids.size(), "{'index':{'status':201}}") + "}");
+            })) {
+      InProcess.run(
+          new LoadCommand(), file, "--url=" + server.url(), "--index=new", "--parallel=1");
+    }
+
+    assertThat(sentBeforeAlias).containsExactly(3000);
+    assertThat(Set.copyOf(sent)).hasSize(3000);
+    assertThat(sent.stream().limit(200).map(id -> id / 300).distinct()).hasSize(10);
   }
 
   @Test

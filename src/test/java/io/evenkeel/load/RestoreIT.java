@@ -19,7 +19,7 @@ class RestoreIT {
   private static final String EXTERNAL = "?version_type=external&version=";
   private static final String MAPPING =
       """
-      {"mappings": {"dynamic": false, "properties": {"zip": {"type": "integer"},
+      {"mappings": {"dynamic": false, "_meta": {"version": 1.5}, "properties": {"zip": {"type": "integer"},
         "rate": {"type": "double", "ignore_malformed": true}, "expires": {"type": "date"},
         "employer": {"type": "long", "null_value": 9007199254740993}}}}""";
   private static final List<String> ODD_LISTINGS =
@@ -38,8 +38,14 @@ class RestoreIT {
     putOddListings("");
     send("PUT", "/jobs/_doc/lines", "{\r\n  \"zip\": 1\n}");
 
-    load(export("jobs"), "copy");
+    String emoji = "{\"text\":\"" + "😀".repeat(200_000) + "\"}";
+    send("PUT", "/jobs/_doc/emoji", emoji);
+    Path backup = export("jobs");
 
+    load(backup, "copy");
+    load(backup, "copy");
+
+    assertThat(cluster.send("GET", "/copy/_source/emoji", "").text()).isEqualTo(emoji);
     assertOddListingsAreIn("copy");
     assertThat(cluster.send("GET", "/copy/_source/lines", "").text())
         .isEqualTo("{    \"zip\": 1 }");
