@@ -15,9 +15,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,17 @@ public final class Tree {
     }
   }
 
+  /** Asks a server to pass that on to {@code first}, which the sender cannot reach. */
+  record Detour(Descend descend) implements Request<Reply> {
+    @Override
+    public boolean bulky() {
+      return descend.bulky();
+    }
+  }
+
+  /** Tries a link that has failed. */
+  record Knock() implements Request<Reply> {}
+
   record Reply(@Nullable Object answer, List<Integer> missing) {}
 
   private record Answerer(
@@ -50,11 +63,18 @@ public final class Tree {
   private final Calls calls;
   private final Map<Class<?>, Answerer> answerers = new ConcurrentHashMap<>();
 
+  /** The servers whose last direct call from here got no answer. */
+  private final Set<Address> unreached = ConcurrentHashMap.newKeySet();
+
+  private final AtomicInteger detours = new AtomicInteger();
+
   public Tree(Address self, MapSource maps, Calls calls) {
     this.self = self;
     this.maps = maps;
     this.calls = calls;
     calls.serve(Descend.class, Runnable::run, this::answer);
+    calls.serve(Detour.class, Runnable::run, detour -> passOn(detour.descend));
+    calls.serve(Knock.class, Runnable::run, _ -> completedFuture(new Reply(null, List.of())));
   }
 
   /**
@@ -123,15 +143,77 @@ public final class Tree {
     }
     // Each level leaves the next less time, so that a late leaf costs only its own answer.
     var descend = new Descend(question, head.id(), subtree.getLast().id(), budgetMillis * 3 / 4);
-    return calls
-        .call(head.address(), descend, Duration.ofMillis(budgetMillis))
+    return call(head, descend, budgetMillis)
         .exceptionallyCompose(
             failure ->
-                Futures.cause(failure) instanceof CallException call
-                        && call.kind() != CallException.Kind.TIMED_OUT
+                failedAtOnce(failure)
                     ? askRest(question, subtree, budgetMillis)
-                    : completedFuture(
-                        new Reply(null, subtree.stream().map(ServerInfo::id).toList())));
+                    : completedFuture(allMissing(subtree)));
+  }
+
+  /**
+   * Asks a part of this server's subtree. Two servers that share no group can lose their link for
+   * good and both stay up, so one that did not answer is asked through another until it does.
+   */
+  private CompletableFuture<Reply> askBelow(
+      Message question, List<ServerInfo> subtree, long budgetMillis) {
+    ServerInfo head = subtree.stream().filter(ServerInfo::live).findFirst().orElse(null);
+    ServerInfo between = head != null && unreached.contains(head.address()) ? goBetween() : null;
+    if (head == null || between == null) {
+      return ask(question, subtree, budgetMillis);
+    }
+    var _ = call(head, new Knock(), budgetMillis);
+    var descend =
+        new Descend(
+            question, subtree.getFirst().id(), subtree.getLast().id(), budgetMillis * 7 / 8);
+    return call(between, new Detour(descend), budgetMillis)
+        .exceptionallyCompose(
+            failure ->
+                failedAtOnce(failure)
+                    ? ask(question, subtree, budgetMillis)
+                    : completedFuture(allMissing(subtree)));
+  }
+
+  /** The others take turns, since one of them may lack the same link. */
+  private @Nullable ServerInfo goBetween() {
+    List<ServerInfo> others =
+        maps.current().servers().stream()
+            .filter(each -> each.live() && !each.address().equals(self))
+            .filter(each -> !unreached.contains(each.address()))
+            .toList();
+    return others.isEmpty()
+        ? null
+        : others.get(Math.floorMod(detours.getAndIncrement(), others.size()));
+  }
+
+  private CompletableFuture<Reply> passOn(Descend descend) {
+    List<ServerInfo> subtree = serversBetween(descend.first, descend.last);
+    if (descend.last >= maps.current().servers().size()) {
+      throw new IllegalStateException("this server's map lacks some of those servers");
+    }
+    return ask(descend.question, subtree, descend.budgetMillis);
+  }
+
+  private CompletableFuture<Reply> call(ServerInfo server, Request<Reply> request, long millis) {
+    return calls
+        .call(server.address(), request, Duration.ofMillis(millis))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                unreached.remove(server.address());
+              } else {
+                unreached.add(server.address());
+              }
+            });
+  }
+
+  private static boolean failedAtOnce(Throwable failure) {
+    return Futures.cause(failure) instanceof CallException call
+        && call.kind() != CallException.Kind.TIMED_OUT;
+  }
+
+  private static Reply allMissing(List<ServerInfo> subtree) {
+    return new Reply(null, subtree.stream().map(ServerInfo::id).toList());
   }
 
   private CompletableFuture<Reply> askRest(
@@ -160,7 +242,7 @@ public final class Tree {
     int size = Math.ceilDiv(below.size(), FAN_IN);
     for (int from = 0; from < below.size(); from += size) {
       parts.add(
-          ask(
+          askBelow(
               descend.question,
               below.subList(from, Math.min(below.size(), from + size)),
               descend.budgetMillis));

@@ -73,6 +73,19 @@ class TreeTest {
     assertThat(rollCall().missing()).containsExactly(SERVERS - 1);
   }
 
+  @Test
+  void aServerThatOnlyItsParentCannotReachIsAskedThroughAnother() {
+    world.cut(nodes.get(0).self(), nodes.get(1).self());
+    world.cut(nodes.get(1).self(), nodes.get(0).self());
+    assertThat(rollCall().missing()).contains(1);
+
+    for (int i = 0; i < 3; i++) {
+      Gathered<Present> gathered = rollCall();
+      assertThat(gathered.missing()).isEmpty();
+      assertThat(gathered.answer().ids).hasSize(SERVERS).doesNotHaveDuplicates();
+    }
+  }
+
   private Gathered<Present> rollCall() {
     var gathered = router.gather(new RollCall(), Duration.ofSeconds(2));
     assertThat(world.runUntil(gathered::isDone, Duration.ofSeconds(3))).isTrue();
