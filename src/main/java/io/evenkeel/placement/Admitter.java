@@ -84,8 +84,8 @@ final class Admitter implements Placer {
         return WAIT;
       }
     }
-    Listing before = write.step().before();
-    Owner owner = before == null ? Owner.of(intent.server()) : before.owner();
+    Owner kept = write.step().kept();
+    Owner owner = kept == null ? Owner.of(intent.server()) : kept;
     loads.logged(intent.charge(), new Progress(write.position(), owner.generation()));
     var id = new ListingId(op.indexId(), op.id());
     if (op.source() == null) {
@@ -114,9 +114,8 @@ final class Admitter implements Placer {
     if (change == null) {
       return null;
     }
-    Listing before = step.before();
-    Owner owner =
-        before == null ? Owner.of(choice.best(write.candidates(), change)) : before.owner();
+    Owner kept = step.kept();
+    Owner owner = kept == null ? Owner.of(choice.best(write.candidates(), change)) : kept;
     Map<Integer, Claim> claims =
         change.claims(owner, desk.hasPassed(write.group(), owner.generation()));
     claims.keySet().removeIf(server -> !loads.binds(server));

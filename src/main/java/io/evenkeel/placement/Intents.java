@@ -34,7 +34,7 @@ final class Intents {
       long seqNo = before == null ? -1 : before.seqNo();
       return new Key(
           new Subject(step.op().indexId(), step.idHash(), seqNo, false),
-          before == null ? null : before.owner(),
+          step.kept(),
           step.op().source() == null,
           LongBuffer.wrap(step.op().words()));
     }
@@ -113,7 +113,7 @@ final class Intents {
     }
     if (found.state != State.GRANTED
         || loop.nowNanos() - found.answeredAtNanos > LEASE.toNanos()
-        || (step.before() == null && Arrays.binarySearch(candidates, found.intent.server()) < 0)) {
+        || (step.kept() == null && Arrays.binarySearch(candidates, found.intent.server()) < 0)) {
       giveUp(List.of(found));
       return null;
     }

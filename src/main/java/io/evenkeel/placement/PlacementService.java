@@ -94,7 +94,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
         new Tickets(host.calls(), host.network(), host.maps(), new SecureRandom().nextLong());
     reporter = new Reporter(host.server(), counting, host.network(), counter, loads::means);
     watcher = new Watcher(planning, host.network(), loads, this::promised);
-    waits = new Waits(counting, watcher::hurry);
+    waits = new Waits(counting, this::writesWait);
     moves =
         new MoveDriver(
             host.maps(),
@@ -139,6 +139,11 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   }
 
   @Override
+  public boolean choosesAnew() {
+    return steers;
+  }
+
+  @Override
   public void foresee(int group, Listing replaced) {
     if (steers) {
       moves.learnHere(group, replaced);
@@ -169,6 +174,12 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   public void reset(int group) {
     moves.reset(group);
     counting.execute(() -> counter.recount(group));
+  }
+
+  /** The server that lacks room asks for a census too, but may have no link to the root. */
+  private void writesWait() {
+    watcher.hurry();
+    census.hurry();
   }
 
   private void promised() {

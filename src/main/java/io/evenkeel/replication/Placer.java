@@ -1,6 +1,7 @@
 package io.evenkeel.replication;
 
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.Owner;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +15,8 @@ public interface Placer {
   /** Picks by the id's hash alone, and makes nothing wait. */
   Placer BY_HASH =
       write -> {
-        Listing before = write.step().before();
-        return before != null
-            ? before.owner().server()
-            : byHash(write.step().idHash(), write.candidates());
+        Owner kept = write.step().kept();
+        return kept != null ? kept.server() : byHash(write.step().idHash(), write.candidates());
       };
 
   /** What {@link #admit} returns for a write that is not to be logged yet. */
@@ -29,9 +28,10 @@ public interface Placer {
   /**
    * A write that adds, changes or deletes a listing.
    *
-   * @param before the stored listing or tombstone, whose server it keeps
+   * @param before the stored listing or tombstone
+   * @param kept the owner that it must keep, or null if the placer chooses one
    */
-  record Step(WriteOp op, long idHash, @Nullable Listing before) {}
+  record Step(WriteOp op, long idHash, @Nullable Listing before, @Nullable Owner kept) {}
 
   /**
    * A step that is logged unless it has to wait.
@@ -53,6 +53,11 @@ public interface Placer {
 
   /** Returns the write's server, {@link #WAIT} or {@link #PASS_OVER}. */
   int admit(Write write);
+
+  /** Whether it would choose a server again for an id that was deleted, once that is safe. */
+  default boolean choosesAnew() {
+    return false;
+  }
 
   /** Hears, off the loop, of a live listing that a write is about to replace. */
   default void foresee(int group, Listing replaced) {}

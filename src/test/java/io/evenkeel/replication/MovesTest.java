@@ -85,6 +85,50 @@ class MovesTest {
   }
 
   @Test
+  void aDeletedIdIsPlacedAnewOnceNoSearchThatFoundItCanStillBeAnswered() {
+    rig.put("fickle", "one");
+    Owner first = owner("fickle");
+    long whileItLived = rig.map().version();
+    rig.delete("fickle", Condition.NONE);
+    rig.run(5);
+    rig.put("fickle", "two");
+    assertThat(owner("fickle")).isEqualTo(first);
+
+    rig.delete("fickle", Condition.NONE);
+    rig.run(8);
+    rig.put("fickle", "three");
+
+    assertThat(owner("fickle")).isEqualTo(Owner.of((first.server() + 1) % 3));
+    assertThat(List.of(0, 1, 2))
+        .noneMatch(id -> rig.server(id).replication().canAnswer(0, rig.indexId(), whileItLived))
+        .allMatch(id -> rig.canAnswer(id, 0));
+  }
+
+  @Test
+  void aDeletedIdKeepsItsServerForAsLongAsNoNewerMapCanBeMade() {
+    rig.put("fickle", "one");
+    Owner first = owner("fickle");
+    List.of(0, 1, 2).forEach(rig::cutFromCoordinators);
+    rig.delete("fickle", Condition.NONE);
+    rig.run(60);
+
+    rig.put("fickle", "two");
+
+    assertThat(owner("fickle")).isEqualTo(first);
+  }
+
+  @Test
+  void aDeleteOfAnUnknownIdDoesNotDecideWhereItGoes() {
+    rig.put("fickle", "one");
+    rig.delete("fickle-unknown", Condition.NONE);
+    int hashed = owner("fickle-unknown").server();
+
+    rig.put("fickle-unknown", "one");
+
+    assertThat(owner("fickle-unknown").server()).isNotEqualTo(hashed);
+  }
+
+  @Test
   void aCommittedBatchFinishesWhoeverCrashesAndItsGenerationIsNotReused() {
     rig.put("a", "one");
     rig.put("b", "one");

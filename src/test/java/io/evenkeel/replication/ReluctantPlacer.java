@@ -1,15 +1,29 @@
 package io.evenkeel.replication;
 
+import io.evenkeel.store.Listing;
+
 /**
  * Places by hash. An id that starts with "reluctant" waits at every third attempt or is passed
- * over, and one that starts with "held" at all.
+ * over, and one that starts with "held" at all. One that starts with "fickle" takes another server
+ * whenever it may.
  */
 final class ReluctantPlacer implements Placer {
   private int attempts;
+  private boolean metFickle;
+
+  @Override
+  public boolean choosesAnew() {
+    return metFickle;
+  }
 
   @Override
   public int admit(Write write) {
     String id = write.step().op().id();
+    Listing before = write.step().before();
+    metFickle |= id.startsWith("fickle");
+    if (id.startsWith("fickle") && before != null && write.step().kept() == null) {
+      return (before.owner().server() + 1) % write.candidates().length;
+    }
     boolean waits = id.startsWith("held") || (id.startsWith("reluctant") && attempts++ % 3 == 0);
     return waits ? (attempts % 2 == 0 ? PASS_OVER : WAIT) : BY_HASH.admit(write);
   }

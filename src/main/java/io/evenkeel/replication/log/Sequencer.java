@@ -136,16 +136,25 @@ final class Sequencer {
       Listing before = stored(op, hash);
       bytes += before == null || before.source() == null ? 0 : before.source().length;
       if (Versions.allow(op, before) && !isWordless(op, before)) {
-        steps.add(new Placer.Step(op, hash, before));
+        steps.add(stepOf(op, hash, before));
       }
     }
     return steps;
+  }
+
+  private Placer.Step stepOf(WriteOp op, long hash, @Nullable Listing before) {
+    if (before == null) {
+      return new Placer.Step(op, hash, null, null);
+    }
+    Owner kept = op.source() == null ? before.owner() : leader.moves().keptOver(before);
+    return new Placer.Step(op, hash, before, kept);
   }
 
   /** Returns null if the write is not to be logged yet. */
   private @Nullable Owner owner(
       WriteOp op, long hash, @Nullable Listing before, List<WriteOp> following) {
     Placer placer = isWordless(op, before) ? Placer.BY_HASH : member.host.parts.placer();
+    Placer.Step step = stepOf(op, hash, before);
     long position = member.log().last().position() + 1;
     int server =
         placer.admit(
@@ -154,7 +163,7 @@ final class Sequencer {
                 position,
                 marks.nextSeqNo(op.indexId()),
                 candidates,
-                new Placer.Step(op, hash, before),
+                step,
                 following,
                 most -> preview(op, following, most)));
     if (server == Placer.PASS_OVER) {
@@ -163,8 +172,14 @@ final class Sequencer {
     if (server < 0) {
       return null;
     }
+    if (op.source() == null && !isWordless(op, before)) {
+      leader.moves().deleting();
+    }
+    if (step.kept() != null) {
+      return step.kept();
+    }
     if (before != null) {
-      return before.owner();
+      marks = leader.moves().forgettingTombstones(marks);
     }
     if (Arrays.binarySearch(candidates, server) < 0) {
       throw new IllegalStateException("server " + server + " was not a candidate");

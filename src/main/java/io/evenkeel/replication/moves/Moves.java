@@ -36,6 +36,7 @@ public final class Moves {
   private final Leading leader;
   private final Host host;
   private final Proposer proposer;
+  private final Graves graves = new Graves();
   private volatile Offer offer = Offer.NONE;
   private long awaitedPosition;
   private @Nullable CompletableFuture<Integer> batch;
@@ -75,12 +76,44 @@ public final class Moves {
     return hasShare ? marks : marks.notBefore(member.settling.ownerSince(server));
   }
 
+  /**
+   * The owner that a write over this listing or tombstone must keep, or null if it may have any.
+   */
+  public @Nullable Owner keptOver(Listing before) {
+    if (!before.deleted() || !host.parts.placer().choosesAnew()) {
+      return before.owner();
+    }
+    if (graves.isCold(before)) {
+      return null;
+    }
+    if (!graves.isCooling(before)) {
+      graves.dug(host.now());
+    }
+    return before.owner();
+  }
+
+  /** The marks for an entry that takes an id from its tombstone's server. */
+  public Marks forgettingTombstones(Marks marks) {
+    return marks.notBefore(member.settling.generation().mapVersion());
+  }
+
+  /** Notes that a listing's delete is being logged. */
+  public void deleting() {
+    if (host.parts.placer().choosesAnew()) {
+      graves.dug(host.now());
+    }
+  }
+
+  private boolean mayLogBatch() {
+    return leader.established() && member.writable() && !underWay() && batch == null;
+  }
+
   public boolean underWay() {
     return member.log().lastMarks().generation() > member.group().generation();
   }
 
   public CompletableFuture<Integer> move(List<Move> moves) {
-    if (!leader.established() || !member.writable() || underWay() || batch != null) {
+    if (!mayLogBatch()) {
       return completedFuture(0);
     }
     long generation = member.group().generation() + 1;
@@ -111,6 +144,7 @@ public final class Moves {
 
   private CompletableFuture<Integer> log(Marks marks, List<Edit> edits) {
     leader.append(marks, edits, null);
+    graves.batchLogged(marks);
     awaitedPosition = member.log().last().position();
     leader.askWhatIsSearchable();
     batchSize = edits.size();
@@ -122,6 +156,10 @@ public final class Moves {
     float headroom = host.neighbours.leastHeadroom(member.group().inSync());
     offer = new Offer(candidates(), member.settling.generation().value(), headroom);
     advance();
+    graves.settle(offer.settledGeneration());
+    if (graves.needBatch(host.map.groups().size(), host.now()) && mayLogBatch()) {
+      var _ = log(leader.marks().withGeneration(member.group().generation() + 1), List.of());
+    }
   }
 
   /** Takes the batch's next step at once, because writes may be waiting for it. */
