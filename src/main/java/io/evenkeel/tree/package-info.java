@@ -3,8 +3,8 @@
  *
  * <p>A <em>subtree</em> is a range of server ids. Its first live server answers for itself, cuts
  * the rest of the range into parts and asks each part's first live server in turn. Ranges never
- * overlap, so no server is counted twice even when nodes hold different maps. A server that its parent
- * cannot reach is asked through another. Everything here is thread-safe.
+ * overlap, so no server is counted twice even when nodes hold different maps. A server that its
+ * parent cannot reach is asked through another. Everything here is thread-safe.
  */
 @NullMarked
 package io.evenkeel.tree;

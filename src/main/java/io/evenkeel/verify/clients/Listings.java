@@ -1,11 +1,13 @@
 package io.evenkeel.verify.clients;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.client.Json;
 import io.evenkeel.client.Request;
 import io.evenkeel.verify.history.BlockKind;
 import io.evenkeel.verify.history.Change;
 import io.evenkeel.verify.history.Question;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,6 +32,14 @@ public record Listings(String index, String run, int anchors) {
       "strict_fields": {"type": "object", "dynamic": "strict"},
       "lax_fields": {"type": "object", "dynamic": false}""";
 
+  static final String NESTED =
+      """
+      "places": {"type": "nested", "properties": {"city": {"type": "keyword"}}}""";
+
+  /** Each listing of the run's own index has this word of a nested field, and one other. */
+  static final String NESTED_WORD = "places.city=anywhere";
+
+  private static final int CITIES = 4;
   private static final int VOCABULARY = 200;
   private static final int COMMON_WORDS = 30;
 
@@ -91,18 +101,18 @@ public record Listings(String index, String run, int anchors) {
         .formatted(query(block, shade), size, BLOCK_LIMIT);
   }
 
-  static String count(String block, int shade) {
+  String count(String block, int shade) {
     return "{\"query\": " + query(block, shade) + "}";
   }
 
   /** Only plain blocks are searched by shade. */
-  private static String query(String block, int shade) {
+  private String query(String block, int shade) {
     return switch (BlockKind.of(block)) {
       // Every revision passes the filter, which servers cache and must keep up to date.
       case PLAIN, POSTED, ALIASED ->
           """
-          {"bool": {"must": %s, "filter": {"range": {"number": {"gte": 1}}}}}"""
-              .formatted(allOf(shaded(block, shade)));
+          {"bool": {"must": %s, "filter": [{"range": {"number": {"gte": 1}}}%s]}}"""
+              .formatted(allOf(shaded(block, shade)), isGuest() ? "" : ", " + having(NESTED_WORD));
       case DYNAMIC, STRICT, LAX -> "{\"term\": {\"%s.%s\": 1}}".formatted(objectOf(block), block);
       case SOLE -> "{\"match_all\": {}}";
     };
@@ -144,16 +154,35 @@ public record Listings(String index, String run, int anchors) {
     return question.size() == 0 && !question.faceted();
   }
 
+  /** The query for a word as the balance report spells it. */
+  static String having(String word) {
+    String[] parts = word.split("=", 2);
+    var term =
+        Map.of("term", parts.length == 2 ? Map.of(parts[0], parts[1]) : Map.of("text", word));
+    Object query =
+        word.startsWith("places.")
+            ? Map.of("nested", Map.of("path", "places", "query", term))
+            : term;
+    return Json.MAPPER.valueToTree(query).toString();
+  }
+
   static String allOf(String words) {
     return "{\"match\": {\"text\": {\"query\": \"%s\", \"operator\": \"and\"}}}".formatted(words);
   }
 
-  private static ObjectNode listing(String id, String words, String key, long number) {
+  private ObjectNode listing(String id, String words, String key, long number) {
     String common =
         new SplittableRandom(id.hashCode())
             .doubles(COMMON_WORDS)
             .mapToObj(draw -> " " + word((int) (draw * draw * VOCABULARY)))
             .collect(Collectors.joining());
-    return Json.object().put("text", words + common).put("key", key).put("number", number);
+    ObjectNode listing =
+        Json.object().put("text", words + common).put("key", key).put("number", number);
+    if (!isGuest()) {
+      ArrayNode places = listing.putArray("places");
+      places.addObject().put("city", "city" + Math.floorMod(id.hashCode(), CITIES));
+      places.addObject().put("city", "anywhere");
+    }
+    return listing;
   }
 }

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.CommandException;
 import io.evenkeel.client.Request;
 import io.evenkeel.local.Wait;
-import io.evenkeel.verify.clients.Routers.Reply;
 import io.evenkeel.verify.history.BlockKind;
 import io.evenkeel.verify.history.Change;
 import io.evenkeel.verify.history.Change.Condition;
@@ -78,7 +77,7 @@ final class Migrator {
   /** Leaves the cluster without the second index. */
   void end() {
     Request all = Request.delete("/" + alias + "-*");
-    insist("deleted", () -> routers.send(all).ok());
+    insist("deleted", () -> session.admin(all).ok());
   }
 
   /**
@@ -110,7 +109,7 @@ final class Migrator {
       {"source": {"index": "%s", "size": 500}, "conflicts": "proceed",
        "dest": {"index": "%s", "version_type": "external"}}"""
             .formatted(name(copies), name(copies + 1));
-    return insist("copied", () -> routers.send(Request.post("/_reindex?refresh", body)).ok());
+    return insist("copied", () -> session.admin(Request.post("/_reindex?refresh", body)).ok());
   }
 
   private boolean switchAlias(boolean deleteInTheSameStep) {
@@ -125,20 +124,16 @@ final class Migrator {
             "{\"actions\": [{%s}, {\"add\": {\"index\": \"%s\", \"alias\": \"%s\"}}]}"
                 .formatted(away, name(copies + 1), alias));
     Request delete = Request.delete("/" + name(copies));
-    // A 404 says that an earlier try did it.
-    return insist("switched", () -> isDone(routers.send(both)))
+    return session.insistOnRemoval("the second index being switched", both)
         && addAlias(copies + 1)
-        && insist("deleted", () -> isDone(routers.send(delete)));
-  }
-
-  private static boolean isDone(Reply reply) {
-    return reply.ok() || reply.call().status() == 404;
+        && (deleteInTheSameStep
+            || session.insistOnRemoval("the second index being deleted", delete));
   }
 
   /** Also waits until every server is known to have the change. */
   private boolean addAlias(int copy) {
     Request add = Request.put("/%s/_alias/%s".formatted(name(copy), alias), "");
-    return insist("named", () -> routers.send(add).body().path("acknowledged").asBoolean());
+    return insist("named", () -> session.admin(add).body().path("acknowledged").asBoolean());
   }
 
   private void checkCount() {

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Watches health and balance, and at the end waits for what a healthy cluster promises. */
 public final class Observer {
@@ -121,6 +122,7 @@ public final class Observer {
         var exporter = new Exporter(session);
         await(Promise.RECOVERS, "a whole export", RECOVERY_LIMIT, () -> exporter.step(EXPORT_PAGE));
         await(Promise.LEVELLED, "balance in the real indexes", BALANCE_LIMIT, this::isBalanced);
+        await(Promise.COUNTED, "counts that agree with them", BALANCE_LIMIT, this::countsAgree);
       }
     }
   }
@@ -176,6 +178,28 @@ public final class Observer {
         && Math.max(counted, worst.path("ratio").asDouble()) <= Health.PROMISED_RATIO;
   }
 
+  private boolean countsAgree() {
+    return Stream.concat(Stream.of(Listings.NESTED_WORD), Listings.vocabulary().limit(1))
+        .allMatch(this::countsAgree);
+  }
+
+  /** Other runs may still be writing, so a count need only lie between two real ones. */
+  private boolean countsAgree(String word) {
+    String index = session.listings().index();
+    var request =
+        Request.get("/_evenkeel/balance?index=%s&word=%s".formatted(index, Request.escape(word)));
+    for (String server : servers(routers)) {
+      long before = count(server, index, word);
+      long reported = routers.send(request).body().path("counts").path(server).asLong(-1);
+      long after = count(server, index, word);
+      lastSeen = "%s reports %d for %s, and has %d".formatted(server, reported, word, after);
+      if (reported < Math.max(0, Math.min(before, after)) || reported > Math.max(before, after)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private double countedRatio(JsonNode reported) {
     return countedRatio(reported.path("index").asText(), reported.path("word").asText());
   }
@@ -194,10 +218,9 @@ public final class Observer {
 
   /** Returns -1 if the server's listings could not all be counted. */
   private long count(String server, String index, String word) {
-    String[] parts = word.split("=", 2);
-    var term = parts.length == 2 ? Map.of(parts[0], parts[1]) : Map.of("text", word);
     var request =
-        Request.post(onlyOn(server, index, "/_count"), Map.of("query", Map.of("term", term)));
+        Request.post(
+            onlyOn(server, index, "/_count"), "{\"query\": " + Listings.having(word) + "}");
     return routers.send(request).body().path("count").asLong(-1);
   }
 

@@ -20,18 +20,24 @@ final class Population {
   /** With as much ballast as anchors, a server loses up to a sixth of its listings at a stroke. */
   private static final int HOLLOWED_PART = 3;
 
+  private final Session session;
   private final Routers routers;
   private final Listings listings;
   private List<String> deleted = List.of();
 
   Population(Session session) {
+    this.session = session;
     routers = session.routers();
     listings = session.listings();
   }
 
   /** Creates the index, or adds the fields to the one that is there. */
   void prepareIndex() {
-    Reply reply = listings.isGuest() ? addFields() : create();
+    Reply reply = listings.isGuest() ? addFields(Listings.FIELDS) : create();
+    if (reply.ok() && !listings.isGuest()) {
+      // An index that an earlier release left may lack them.
+      reply = addFields(Listings.NESTED);
+    }
     if (!reply.ok()) {
       String reason =
           reply.body().at("/error/reason").asText("no router answers; check --url and --ca.");
@@ -42,17 +48,17 @@ final class Population {
   /** Another run may have been first. */
   Reply create() {
     String body =
-        "{\"mappings\": {\"dynamic\": \"strict\", \"properties\": {%s, %s}}}"
-            .formatted(Listings.FIELDS, Listings.OBJECTS);
-    Reply created = routers.send(Request.put(listings.path(""), body));
+        "{\"mappings\": {\"dynamic\": \"strict\", \"properties\": {%s, %s, %s}}}"
+            .formatted(Listings.FIELDS, Listings.OBJECTS, Listings.NESTED);
+    Reply created = session.admin(Request.put(listings.path(""), body));
     boolean exists =
         created.body().at("/error/type").asText().equals("resource_already_exists_exception");
     return exists ? routers.send(Request.get(listings.path(""))) : created;
   }
 
-  private Reply addFields() {
-    return routers.send(
-        Request.put(listings.path("/_mapping"), "{\"properties\": {" + Listings.FIELDS + "}}"));
+  private Reply addFields(String fields) {
+    return session.admin(
+        Request.put(listings.path("/_mapping"), "{\"properties\": {" + fields + "}}"));
   }
 
   void load() {

@@ -1,5 +1,7 @@
 package io.evenkeel.verify.clients;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.Json;
 import io.evenkeel.client.Request;
@@ -7,6 +9,7 @@ import io.evenkeel.local.Wait;
 import io.evenkeel.verify.clients.Routers.Reply;
 import io.evenkeel.verify.history.Change;
 import io.evenkeel.verify.history.Event;
+import io.evenkeel.verify.history.Event.Admin;
 import io.evenkeel.verify.history.Event.Awaited;
 import io.evenkeel.verify.history.Event.Call;
 import io.evenkeel.verify.history.Event.Census;
@@ -31,6 +34,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 
 /** Sends the requests that are checked, and records each with its reply. */
@@ -146,7 +150,7 @@ public final class Session {
     Reply reply =
         faceted
             ? query(router, "/_search", listings.search(block, shade, 0))
-            : query(router, "/_count", Listings.count(block, shade));
+            : query(router, "/_count", listings.count(block, shade));
     JsonNode body = reply.body();
     return recorder.add(
         new Count(reply.call(), block, shade, coverage(body), faceted, facet(body)));
@@ -179,7 +183,41 @@ public final class Session {
   /** Adds a block's own field to the mapping, and returns whether every server confirmed it. */
   public boolean declare(int router, String block) {
     var request = Request.put(listings.path("/_mapping"), Listings.mappingOf(block));
-    return routers.send(router, request).body().path("acknowledged").asBoolean();
+    return admin(router, request).body().path("acknowledged").asBoolean();
+  }
+
+  /** Sends a request that changes an index, an alias or the cluster, through any router. */
+  public Reply admin(Request request) {
+    return admin(routers.any(), request);
+  }
+
+  private Reply admin(int router, Request request) {
+    Reply reply = routers.send(router, request);
+    recorder.add(eventOf(request, reply));
+    return reply;
+  }
+
+  /**
+   * Insists on a request that removes something. A 404 counts only after a try that may have been
+   * carried out.
+   */
+  boolean insistOnRemoval(String what, Request request) {
+    var inDoubt = new AtomicBoolean();
+    return insist(
+        what,
+        () -> {
+          Reply reply = admin(request);
+          if (eventOf(request, reply).inDoubt()) {
+            inDoubt.set(true);
+          }
+          return reply.ok() || (reply.call().status() == 404 && inDoubt.get());
+        });
+  }
+
+  private static Admin eventOf(Request request, Reply reply) {
+    String text =
+        String.join(" ", request.method(), request.path(), new String(request.body(), UTF_8));
+    return new Admin(reply.call(), text, reply.body().at("/error/type").asText());
   }
 
   /** Deletes the index, which holds only this block. */
@@ -190,7 +228,7 @@ public final class Session {
   }
 
   /** Tries for as long as a recovery may take, and records whether it succeeded. */
-  boolean insist(String what, BooleanSupplier attempt) {
+  public boolean insist(String what, BooleanSupplier attempt) {
     boolean came = Wait.until(Observer.RECOVERY_LIMIT, attempt);
     recorder.add(new Awaited(recorder.now(), Promise.RECOVERS, came, what));
     return came;

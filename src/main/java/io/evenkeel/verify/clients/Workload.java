@@ -92,6 +92,7 @@ public final class Workload implements AutoCloseable {
     keepWriting(rarerAsGuest(SWEEP_PAUSE), new Sweeper(session)::step);
     keepWriting(rarerAsGuest(REAP_PAUSE), new Reaper(session)::step);
     keepWriting(WRITE_PAUSE, population::touchAnchors);
+    keepWriting(rarerAsGuest(WRITE_PAUSE), new Repeater(session)::step);
     var pioneer = new Pioneer(session);
     keepWriting(rarerAsGuest(POST_PAUSE), pioneer::postListings);
     keep(WRITE_PAUSE, pioneer::read);

@@ -39,6 +39,7 @@ public enum FaultKind {
   ADD_SERVER,
   DRAIN_SERVER,
   LOSE_SERVER,
+  REDEFINE,
   REPLAY_AFTER_DELETE,
   MISSED_DELETE,
   CUT_OFF_LEADER,
@@ -61,11 +62,12 @@ public enum FaultKind {
         .contains(this);
   }
 
-  /** Whether it writes listings of its own, and so needs the index to last. */
+  /** Whether it writes to the index, and so needs the index to last. */
   public boolean writes() {
     return this == COORDINATOR_THEN_ZONE
         || this == ISOLATE_MAJORITY
         || this == TRAILING_ROUTER
+        || this == REDEFINE
         || EnumSet.range(REPLAY_AFTER_DELETE, RESENT_BULK).contains(this);
   }
 
@@ -106,6 +108,7 @@ public enum FaultKind {
       case ADD_SERVER -> Membership.add(stage);
       case DRAIN_SERVER -> Membership.drain(stage);
       case LOSE_SERVER -> Membership.lose(stage);
+      case REDEFINE -> Redefinitions.thereAndBack(stage);
       case REPLAY_AFTER_DELETE -> Scenarios.replayAfterDelete(stage);
       case MISSED_DELETE -> Scenarios.missedDelete(stage);
       case CUT_OFF_LEADER -> Scenarios.cutOffLeader(stage);

@@ -53,7 +53,7 @@ final class Membership {
 
   private static void order(Stage stage, String verb, NodeFolder server) {
     var request = Request.post("/_evenkeel/" + verb + "/" + server.name());
-    if (!Wait.until(Observer.RECOVERY_LIMIT, () -> stage.session.routers().send(request).ok())) {
+    if (!Wait.until(Observer.RECOVERY_LIMIT, () -> stage.session.admin(request).ok())) {
       throw new CommandException("The cluster kept refusing " + request.path() + ".");
     }
   }

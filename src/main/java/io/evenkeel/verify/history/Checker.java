@@ -1,5 +1,6 @@
 package io.evenkeel.verify.history;
 
+import io.evenkeel.verify.history.Event.Admin;
 import io.evenkeel.verify.history.Event.Awaited;
 import io.evenkeel.verify.history.Event.Call;
 import io.evenkeel.verify.history.Event.Census;
@@ -20,6 +21,7 @@ import io.evenkeel.verify.history.Event.Sweep;
 import io.evenkeel.verify.history.Event.Write;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,6 +38,7 @@ public final class Checker {
   private final BalanceCheck balance;
   private final NameCheck names;
   private final Map<Question, Answer> rightAnswers = new HashMap<>();
+  private final Set<String> requestsInDoubt = new HashSet<>();
 
   private Checker(Findings findings) {
     this.findings = findings;
@@ -71,6 +74,7 @@ public final class Checker {
       case Write _,
           Sweep _,
           Drop _,
+          Admin _,
           Survey _,
           Refresh _,
           Export _,
@@ -104,6 +108,7 @@ public final class Checker {
           checkFailure(drop.call(), drop);
         }
       }
+      case Admin admin -> checkAdmin(admin);
       case Refresh refresh -> checkStatus(refresh.call(), refresh);
       case Export export -> {
         boolean whole = export.missing().isEmpty() && export.repeated().isEmpty();
@@ -130,6 +135,19 @@ public final class Checker {
     }
   }
 
+  /** Only an earlier try of the same request can explain a 404. */
+  private void checkAdmin(Admin admin) {
+    int status = admin.call().status();
+    boolean explained = status != 404 || requestsInDoubt.contains(admin.request());
+    findings.check(Promise.FOUND, explained, admin.call().end(), admin::toString);
+    if (admin.inDoubt()) {
+      requestsInDoubt.add(admin.request());
+    }
+    if (status / 100 != 2 && status / 100 != 4) {
+      checkFailure(admin.call(), admin);
+    }
+  }
+
   private void checkStatus(Call call, Event event) {
     if (call.status() != 200) {
       checkFailure(call, event);
@@ -138,7 +156,11 @@ public final class Checker {
 
   private void checkFailure(Call call, Event event) {
     // Clients resend a 504 unasked, which only a request that changes nothing can bear.
-    boolean changes = event instanceof Write || event instanceof Sweep || event instanceof Drop;
+    boolean changes =
+        event instanceof Write
+            || event instanceof Sweep
+            || event instanceof Drop
+            || event instanceof Admin;
     boolean clear =
         FAILURES.contains(call.status()) || call.status() == (changes ? Event.UNKNOWN : 504);
     findings.check(Promise.CLEAR_ERRORS, clear, call.end(), event::toString);

@@ -105,6 +105,19 @@ public sealed interface Event {
     }
   }
 
+  /**
+   * A request that changes an index, an alias or the cluster. All that it names was there.
+   *
+   * @param request its method, path and body
+   * @param error the type of the error in the reply, or empty
+   */
+  record Admin(Call call, String request, String error) implements Event {
+    /** Whether it may have been carried out, although its reply did not say so. */
+    public boolean inDoubt() {
+      return call.status() == NO_REPLY || call.status() == UNKNOWN;
+    }
+  }
+
   /** A {@code _refresh}, and whether every server confirmed it. */
   record Refresh(Call call, boolean confirmed) implements Event {}
 

@@ -19,8 +19,11 @@ public enum Promise {
   MAPPED("They hold for a field that was just added"),
   RECREATED("They hold while the index is deleted and created again"),
   REINDEXED("They hold through an alias while its index is replaced"),
+  NOOP("An update that changes nothing is ordered like any write"),
+  FOUND("No index, alias or server that exists gets a 404"),
   CLEAR_ERRORS("A failure is a 429 or 503, or says that its outcome is unknown"),
   RECOVERS("The cluster recovers by itself"),
+  COUNTED("The counts of words agree with the real indexes"),
   LEVELLED("A word above 1.3x is back within 15 s of health"),
   BALANCED("A healthy cluster's worst word is always within 1.3x"),
   RETURNED("That holds from the instant of a server's return");

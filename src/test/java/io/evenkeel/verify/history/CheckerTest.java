@@ -7,6 +7,7 @@ import static io.evenkeel.verify.history.Change.Condition.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.verify.history.Change.Verb;
+import io.evenkeel.verify.history.Event.Admin;
 import io.evenkeel.verify.history.Event.Call;
 import io.evenkeel.verify.history.Event.Census;
 import io.evenkeel.verify.history.Event.Count;
@@ -263,6 +264,19 @@ class CheckerTest {
         .containsExactly(Promise.EXPORTED);
     assertThat(broken(new Export(call(100, 200), List.of(), List.of(ID))))
         .containsExactly(Promise.EXPORTED);
+  }
+
+  @Test
+  void onlyAnEarlierTryThatMayHaveSucceededExplainsA404() {
+    var denied = new Admin(call(200, 404), "DELETE /a", "index_not_found_exception");
+
+    assertThat(broken(new Admin(call(100, 500), "DELETE /a", ""), denied)).isEmpty();
+    assertThat(
+            List.of(
+                broken(denied),
+                broken(new Admin(call(100, 503), "DELETE /a", ""), denied),
+                broken(new Admin(call(100, 500), "DELETE /b", ""), denied)))
+        .containsOnly(List.of(Promise.FOUND));
   }
 
   @Test
