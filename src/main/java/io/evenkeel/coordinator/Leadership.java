@@ -61,7 +61,7 @@ final class Leadership {
 
   /** Whether every coordinator's store was lost, and no server has offered its map yet. */
   boolean awaitsMap() {
-    return runner.map().lineage().equals(Lineage.AWAITED);
+    return runner.map().lineage().equals(Lineage.LOST);
   }
 
   void tick() {

@@ -10,6 +10,7 @@ import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.coordinator.Survey.Admit;
 import io.evenkeel.coordinator.Survey.Lead;
 import io.evenkeel.coordinator.Survey.Report;
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapState;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
@@ -275,7 +276,7 @@ final class Membership {
     var inherit =
         new Operation.Inherit(
             seat.holding() == null
-                ? MapState.Snapshot.AWAITED
+                ? MapState.Snapshot.of(ClusterMap.LOST)
                 : seat.store().replayAll(cluster.groupSize()));
     Member self = newMember();
     unlisted = false;

@@ -28,6 +28,10 @@ public record ClusterMap(
   public static final ClusterMap EMPTY =
       new ClusterMap(0, List.of(), List.of(), List.of(), List.of());
 
+  /** The map of a node whose disk has lost the one that it had. */
+  public static final ClusterMap LOST =
+      new ClusterMap(0, List.of(), List.of(), List.of(), List.of(), Lineage.LOST);
+
   public ClusterMap {
     servers = SharedList.copyOf(servers);
     groups = GroupList.copyOf(groups);

@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 public record Lineage(long founding, List<Deleted> deleted) {
   public static final Lineage NONE = new Lineage(0, List.of());
 
-  /** That of coordinators that have lost every store, and wait for a server's map. */
-  public static final Lineage AWAITED = new Lineage(2, List.of());
+  /** That of a map that was lost, and may have had any founding. No drawn one is even. */
+  public static final Lineage LOST = new Lineage(2, List.of());
 
   /** An id alone is not enough, since a map that went back in time can give it out again. */
   public record Deleted(long id, long createdMillis) {

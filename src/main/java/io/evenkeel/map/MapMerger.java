@@ -40,7 +40,7 @@ public final class MapMerger {
 
   /** Why the two cannot be joined, as the end of a sentence about the coordinators' map. */
   public static @Nullable String conflict(ClusterMap map, ClusterMap known) {
-    if (!map.laidOut()) {
+    if (!map.laidOut() || known.lineage().equals(Lineage.LOST)) {
       return null;
     }
     if (map.lineage().founding() != known.lineage().founding()

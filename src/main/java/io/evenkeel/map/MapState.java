@@ -25,10 +25,6 @@ public final class MapState {
       List<Long> recentRequests) {
     public static final Snapshot EMPTY = of(ClusterMap.EMPTY);
 
-    /** The state of coordinators that have lost every store. */
-    public static final Snapshot AWAITED =
-        of(new ClusterMap(0, List.of(), List.of(), List.of(), List.of(), Lineage.AWAITED));
-
     /** The state in which nothing but the map is known. */
     public static Snapshot of(ClusterMap map) {
       return new Snapshot(map, List.of(), Map.of(), List.of());

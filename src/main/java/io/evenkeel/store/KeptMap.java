@@ -16,6 +16,9 @@ public final class KeptMap {
 
   static final Codec<Kept> CODEC = Codec.of(Kept.class);
 
+  /** What a rescue leaves when it cannot read the map. It suits any server and founding. */
+  static final Kept LOST = new Kept("", ClusterMap.LOST);
+
   private final RecordStore store;
   private final AtomicReference<@Nullable Kept> unwritten = new AtomicReference<>();
 
@@ -31,7 +34,7 @@ public final class KeptMap {
    */
   public ClusterMap read(String server) {
     Kept kept = store.read(Keys.KEPT_MAP, CODEC);
-    if (kept != null && !kept.server.equals(server)) {
+    if (kept != null && !kept.equals(LOST) && !kept.server.equals(server)) {
       throw StoreException.refusal(
           "the record store belongs to %s, not to %s. Start it under that name, or use an empty folder"
               .formatted(kept.server, server));

@@ -1,5 +1,6 @@
 package io.evenkeel.store;
 
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.wire.MalformedException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -58,22 +59,23 @@ final class Rescue {
 
   private void run(String clusterId) {
     byte[] stamp = RecordStore.stampOf(RecordStore.FORMAT, clusterId, new byte[0]);
-    if (!Arrays.equals(remains.get(Keys.STAMP), stamp)
+    byte[] found = remains.get(Keys.STAMP);
+    if (found != null
+        && !Arrays.equals(found, stamp)
         && !Arrays.equals(
-            remains.get(Keys.STAMP),
-            RecordStore.stampOf(Migration.COMPATIBLE, clusterId, new byte[0]))) {
-      LOG.error("The damaged store has no stamp of this cluster and format, and is left unread");
+            found, RecordStore.stampOf(Migration.COMPATIBLE, clusterId, new byte[0]))) {
+      LOG.error("The damaged store is of another cluster or format, and is left unread");
       return;
     }
     byte[] kept = remains.get(Keys.KEPT_MAP);
+    batch.add(
+        RecordStore.put(Keys.KEPT_MAP, kept != null ? kept : KeptMap.CODEC.encode(KeptMap.LOST)));
     // States are asked for by key, which no damage nearby can hide.
-    int groups = kept == null ? MOST_GROUPS : KeptMap.CODEC.decode(kept).map().groups().size();
+    ClusterMap map = kept == null ? ClusterMap.EMPTY : KeptMap.CODEC.decode(kept).map();
+    int groups = map.laidOut() ? map.groups().size() : MOST_GROUPS;
     for (int group = 0; group < groups; group++) {
       rescue(group);
       rescue(Keys.besides(group));
-    }
-    if (kept != null) {
-      batch.add(RecordStore.put(Keys.KEPT_MAP, kept));
     }
     batch.add(RecordStore.put(Keys.STAMP, stamp));
     flush();

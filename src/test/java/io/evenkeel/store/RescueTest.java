@@ -4,6 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Layout;
+import io.evenkeel.map.Lineage;
+import io.evenkeel.map.MapMerger;
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.wire.Hashes;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -177,5 +182,51 @@ class RescueTest {
     open().close();
 
     assertThat(parent.resolve("records.damaged-1")).isNotEmptyDirectory();
+  }
+
+  @Test
+  void aStoreWhoseMapCannotBeReadTakesThatOfItsCluster() throws IOException {
+    ClusterMap example = Layout.example(60, 2, 3, 1);
+    var map =
+        new ClusterMap(
+            9,
+            example.servers(),
+            example.groups(),
+            List.of(),
+            List.of(),
+            new Lineage(5, List.of()));
+    try (RecordStore store = open()) {
+      new KeptMap(store).write("server-0", map);
+    }
+    open().close();
+    Path blob = file(".blob");
+    byte[] bytes = Files.readAllBytes(blob);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(blob, bytes);
+    try (RecordStore store = open()) {
+      assertThatThrownBy(() -> new KeptMap(store).read("server-0"))
+          .isInstanceOf(StoreException.class);
+    }
+
+    try (RecordStore store = open()) {
+      assertThat(ids(store, 1)).hasSize(LISTINGS);
+      assertThat(MapMerger.covers(map, new KeptMap(store).read("server-0"))).isTrue();
+    }
+  }
+
+  @Test
+  @KnownBug("three-bad-bytes")
+  void soundWritesAfterABadRecordInTheLogAreReadBack() throws IOException {
+    var late = new Listing(INDEX, 1, "late", new byte[1], 1, false, 0, 1, 1, Owner.of(0));
+    try (RecordStore store = open()) {
+      byte[] large = "early".repeat(20_000).getBytes(ISO_8859_1);
+      RecordStore.writeNow(store.disk(), List.of(RecordStore.put(Keys.of(9, Keys.RECEIPT), large)));
+      RecordStore.writeNow(store.disk(), GroupRepair.rowsOf(0, late));
+    }
+    flipAfter(file(".log"), "early", 0);
+
+    try (RecordStore store = open()) {
+      assertThat(ids(store, 0)).contains("late");
+    }
   }
 }
