@@ -1,6 +1,6 @@
 # One bad bit on each of three servers took every listing away
 
-Status: fixed
+Status: partly fixed
 Kind: lost data
 
 **Found by** a tester of disks.
@@ -14,9 +14,11 @@ If not, `Mending` fills the holes from the other members' rows as of the same po
 A store that lost synced writes, or holds something that makes no sense, is *doubted*, and starts a group only after `declare-lost`. So does a copy with a listing that no member can read.
 
 RocksDB's Java binding cannot list keys without reading their blobs, so the rescue searches for the next readable key. With doubling steps alone it skipped two sound listings among 20 bad ones.
+The first version left a store whose own map was unreadable looking like one of an earlier release, which its cluster refused for good. Such a store now takes any founding.
 
 **What is left.** A store whose manifest, or the end of a table file, is damaged cannot be opened, so nothing is read from it. If all three write-ahead logs are damaged, the longest readable one wins after `declare-lost`, and entries after its damage are not pieced together from the others.
+Those writes may have a sound copy, so this part is open. Skipping bad records would give each store a different gap, with nothing to show that their union is complete. It was not tried.
 
-**Test.** `RescueTest` on real files, and `MendingTest` in the simulator. The case failed on d0e3946.
+**Test.** `RescueTest` on real files, and `MendingTest` in the simulator. `RescueTest.soundWritesAfterABadRecordInTheLogAreReadBack` shows what is open. On real processes, about 90 bad bits on each of three servers lost none of 3,000 listings.
 
 **Cost.** A damaged server reads and writes its whole store before it joins. In return, only the damaged groups are copied.
