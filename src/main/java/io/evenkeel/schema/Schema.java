@@ -294,6 +294,17 @@ public final class Schema {
     return new Checked(source, analysed, wordSpace(), newFields);
   }
 
+  /**
+   * Checks a listing as a rebuild reads a stored one: what does not fit is left out, and no field
+   * is added. Throws a 400 only if some server might lack the stack to read it.
+   */
+  public Checked checkLeniently(byte[] source) {
+    ValueCollector values =
+        read(
+            parseSource(source), Integer.MAX_VALUE, false, Budget.For.LISTING, ValueCollector::new);
+    return new Checked(values.finish().words(wordSpace()).hashes(), new byte[0], null);
+  }
+
   private void checkFitsNext(JsonNode listing) {
     if (next == null) {
       return;
@@ -381,8 +392,14 @@ public final class Schema {
 
   /** Reads a listing into a new sink, within a budget of its own. */
   <S extends ValueSink> S read(JsonNode listing, int version, boolean strict, Supplier<S> sinks) {
+    return read(
+        listing, version, strict, strict ? Budget.For.LISTING : Budget.For.STORED_LISTING, sinks);
+  }
+
+  private <S extends ValueSink> S read(
+      JsonNode listing, int version, boolean strict, Budget.For purpose, Supplier<S> sinks) {
     return Budget.run(
-        strict ? Budget.For.LISTING : Budget.For.STORED_LISTING,
+        purpose,
         () -> {
           S sink = sinks.get();
           new ListingReader(this, version, strict, sink, ListingReader.IGNORE).read(root, listing);

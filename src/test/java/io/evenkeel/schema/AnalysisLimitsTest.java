@@ -95,6 +95,7 @@ class AnalysisLimitsTest {
     byte[] source = listing("<" + "x".repeat(1_000_000) + ">");
     assertRefused(() -> analysing(TAGS).check(source), "16 MiB of stack");
     assertRefused(() -> analysing(TAGS).analyseStrictly(source, 0), "16 MiB of stack");
+    assertRefused(() -> analysing(TAGS).checkLeniently(source), "16 MiB of stack");
   }
 
   @ParameterizedTest

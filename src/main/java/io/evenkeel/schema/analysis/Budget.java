@@ -14,7 +14,8 @@ import java.util.function.Supplier;
  *
  * <p>How much a stack holds depends on what has been compiled. So work that overflows its own
  * thread's is done again on a deeper one, and what is stored gets far more than was allowed when it
- * was checked.
+ * was checked. Work that makes several MiB is begun again too, so that few threads hold so much at
+ * once.
  */
 public final class Budget {
   /** What is analysed. */
@@ -64,11 +65,24 @@ public final class Budget {
   private static final int RENEWALS = 8;
   private static final ScopedValue<Budget> CURRENT = ScopedValue.newInstance();
 
-  /** Any number of requests may want a deep stack at once. Few threads read what is stored. */
-  private static final Semaphore DEEP_REQUESTS = new Semaphore(4);
+  private static final long SMALL_BYTES = 4 << 20;
+
+  /** Any number of threads may analyse at once, but only a few something large. */
+  private static final Semaphore LARGE_TURNS =
+      new Semaphore((int) Math.max(2, Runtime.getRuntime().maxMemory() >> 29), true);
+
+  /** Ends a first try that has made too much to go on without a turn. */
+  private static final class Outgrown extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Outgrown() {
+      super(null, null, false, false);
+    }
+  }
 
   private final For purpose;
   private final Runnable whenSlow;
+  private long bytesWithoutTurn = Long.MAX_VALUE;
   private long stepsLeft;
   private long bytesLeft;
   private long heededBelowSteps;
@@ -91,16 +105,23 @@ public final class Budget {
    * The same. {@code whenSlow} runs once the work has taken a while, and may end it by throwing.
    */
   public static <T> T run(For purpose, Runnable whenSlow, Supplier<T> work) {
+    // Work that has a turn may need a stored definition, which must not wait for another.
+    boolean takesTurns = purpose != For.STORED_DEFINITION;
+    var first = new Budget(purpose, whenSlow);
+    first.bytesWithoutTurn = takesTurns ? SMALL_BYTES : Long.MAX_VALUE;
     try {
-      return ScopedValue.where(CURRENT, new Budget(purpose, whenSlow)).call(work::get);
-    } catch (StackOverflowError _) {
-      int permits = purpose.isStored() ? 0 : 1;
-      DEEP_REQUESTS.acquireUninterruptibly(permits);
-      try {
-        return runDeep(new Budget(purpose, whenSlow), work);
-      } finally {
-        DEEP_REQUESTS.release(permits);
-      }
+      return ScopedValue.where(CURRENT, first).call(work::get);
+    } catch (StackOverflowError | Outgrown _) {
+      whenSlow.run();
+    }
+    if (!takesTurns) {
+      return runDeep(new Budget(purpose, whenSlow), work);
+    }
+    LARGE_TURNS.acquireUninterruptibly();
+    try {
+      return runDeep(new Budget(purpose, whenSlow), work);
+    } finally {
+      LARGE_TURNS.release();
     }
   }
 
@@ -152,11 +173,14 @@ public final class Budget {
   public void make(long bytes) {
     needRoomFor(bytes);
     bytesLeft -= bytes;
+    bytesWithoutTurn -= bytes;
   }
 
   void needRoomFor(long bytes) {
     if (bytes > bytesLeft) {
       throw new Exceeded(purpose.pastBytes);
+    } else if (bytes > bytesWithoutTurn) {
+      throw new Outgrown();
     }
   }
 
