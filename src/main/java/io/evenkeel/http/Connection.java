@@ -251,7 +251,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       if (exchange.phase() == Phase.READY) {
         threads.io().requestStarted();
         exchange.run(
-            threads, reply -> context.executor().execute(() -> finish(context, exchange, reply)));
+            threads,
+            threads.io().permitFor(context.channel()),
+            reply -> context.executor().execute(() -> finish(context, exchange, reply)));
       }
       if (!exchange.isReadOnly()) {
         return;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.MemoryBudget;
+import io.evenkeel.runtime.Permit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpMethod;
@@ -137,21 +138,21 @@ final class Exchange {
   }
 
   /** Runs the handler and renders its answer. {@code done} is called once, on any thread. */
-  void run(Threads threads, Consumer<Reply> done) {
+  void run(Threads threads, Permit permit, Consumer<Reply> done) {
     phase = Phase.RUNNING;
     Accepted request = Objects.requireNonNull(accepted);
-    if (request.route().isBlocking()
-        || request.body().isCompressed()
-        || request.body().size() > INLINE_BODY_BYTES) {
-      threads.workers().execute(() -> handle(request, threads, done));
-    } else {
-      // After every socket has been read, so that requests are parsed back to back.
-      threads.io().execute(() -> handle(request, threads, done));
-    }
+    Runnable handling = () -> handle(request, threads, permit, done);
+    boolean needsWorker =
+        request.route().isBlocking()
+            || request.body().isCompressed()
+            || request.body().size() > INLINE_BODY_BYTES;
+    // After every socket has been read, so that requests are parsed back to back, and a close that
+    // came with this one has been seen.
+    threads.io().execute(needsWorker ? () -> threads.workers().execute(handling) : handling);
   }
 
-  private void handle(Accepted request, Threads threads, Consumer<Reply> done) {
-    Futures.attempt(() -> callHandler(request, threads))
+  private void handle(Accepted request, Threads threads, Permit permit, Consumer<Reply> done) {
+    Futures.attempt(() -> callHandler(request, threads, permit))
         .whenComplete(
             (answer, failure) -> {
               if (failure != null) {
@@ -164,7 +165,11 @@ final class Exchange {
             });
   }
 
-  private CompletableFuture<RestResponse> callHandler(Accepted request, Threads threads) {
+  private CompletableFuture<RestResponse> callHandler(
+      Accepted request, Threads threads, Permit permit) {
+    if (request.route().isBlocking() && request.route().role() != Role.READ) {
+      permit.require();
+    }
     Executor home = request.route().isBlocking() ? threads.workers() : threads.quick();
     try {
       return request
@@ -176,6 +181,7 @@ final class Exchange {
                   request.body().take(),
                   startNanos,
                   claim,
+                  permit,
                   home,
                   threads.workers()));
     } catch (Error e) {

@@ -1,8 +1,12 @@
 package io.evenkeel.http;
 
+import io.evenkeel.runtime.Clock;
+import io.evenkeel.runtime.Permit;
+import io.netty.channel.Channel;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -19,6 +23,7 @@ final class IoThread extends SingleThreadIoEventLoop {
   private static final int LEAST_REQUESTS = 16;
 
   private final IoThreads group;
+  private final StallWatch stalls = new StallWatch(Clock.SYSTEM);
   private int inFlight;
   private long lastPassNanos;
 
@@ -30,6 +35,23 @@ final class IoThread extends SingleThreadIoEventLoop {
   /** How long it has worked since the last call, waits for a core included. Any thread may ask. */
   long takeBusyNanos() {
     return getAndResetAccumulatedActiveTimeNanos();
+  }
+
+  void watchForStalls() {
+    long period = StallWatch.TICK.toNanos();
+    var _ = scheduleWithFixedDelay(stalls::tick, 0, period, TimeUnit.NANOSECONDS);
+  }
+
+  /** The permit of a request that this thread has just read from the channel. */
+  Permit permitFor(Channel channel) {
+    long readNanos = stalls.nowNanos();
+    return () -> {
+      boolean current = stalls.isCurrentFor(readNanos);
+      if (!channel.isActive()) {
+        return Permit.State.ENDED;
+      }
+      return current ? Permit.State.HOLDS : Permit.State.IN_DOUBT;
+    };
   }
 
   void requestStarted() {

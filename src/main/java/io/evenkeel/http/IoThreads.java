@@ -25,6 +25,7 @@ final class IoThreads extends MultiThreadIoEventLoopGroup {
     super(most, new DefaultThreadFactory("http", true), Sockets.handlers());
     forEach(thread -> threads.add((IoThread) thread));
     staffing = new Staffing(most);
+    threads.forEach(IoThread::watchForStalls); // Last, since it starts them.
   }
 
   @Override

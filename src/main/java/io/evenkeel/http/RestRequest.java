@@ -3,6 +3,7 @@ package io.evenkeel.http;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.MemoryBudget;
+import io.evenkeel.runtime.Permit;
 import java.util.concurrent.Executor;
 
 /**
@@ -12,6 +13,7 @@ import java.util.concurrent.Executor;
  * @param body whole and decompressed; empty if there was none
  * @param startNanos when its first line was read, on {@link System#nanoTime}
  * @param memory what it holds of the budget until the response is sent. A refusal must end it
+ * @param permit ends when the client hangs up
  * @param home where to go on after waiting, which is never a network thread
  * @param workers for work that may take long
  */
@@ -20,6 +22,7 @@ public record RestRequest(
     byte[] body,
     long startNanos,
     MemoryBudget.Claim memory,
+    Permit permit,
     Executor home,
     Executor workers) {
   /** The body as an object, which is empty if there is no body. */

@@ -1,10 +1,12 @@
 package io.evenkeel.replication;
 
 import io.evenkeel.runtime.MemoryBudget;
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.store.Excerpt;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +16,24 @@ import org.jspecify.annotations.Nullable;
  * thread.
  */
 public interface DocumentClient {
-  /** Writes, and gives one result per write, in order. Writes to one id apply in order. */
-  CompletableFuture<List<WriteResult>> write(List<WriteOp> ops);
+  /**
+   * Writes, and gives one result per write, in order. Writes to one id apply in order, within a
+   * call and from one call to the next. Nothing is sent, or sent again, unless the permit holds.
+   */
+  CompletableFuture<List<WriteResult>> write(List<WriteOp> ops, Permit permit);
+
+  default CompletableFuture<List<WriteResult>> write(List<WriteOp> ops) {
+    return write(ops, Permit.ALWAYS);
+  }
+
+  /**
+   * Settles every write to these groups whose outcome is unknown to its client: reads that follow
+   * see it, or it is never applied. Each group commits an empty part for that.
+   *
+   * @return why, for each group that did not
+   */
+  CompletableFuture<Map<Integer, WriteResult.Failed>> settle(
+      long indexId, Collection<Integer> groups, Permit permit);
 
   /**
    * Reads, and gives one result per id, in order, by the timeout at the latest. It fails with a 413

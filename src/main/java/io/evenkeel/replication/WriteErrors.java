@@ -19,6 +19,11 @@ public final class WriteErrors {
     return new WriteResult.Failed(503, "unavailable_shards_exception", reason);
   }
 
+  /** Its permit has ended. */
+  public static WriteResult.Failed unwanted() {
+    return unavailable("its client or its task was given up; the write was not applied");
+  }
+
   public static WriteResult.Failed refused(int group, Obstacle obstacle) {
     String suffix = "; the write was not applied";
     return switch (obstacle) {

@@ -2,15 +2,19 @@ package io.evenkeel.tasks;
 
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Clock;
+import io.evenkeel.runtime.Permit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A task on its own router. The work asks {@link #mayGoOn} before each step. */
+/**
+ * A task on its own router. The work asks {@link #mayGoOn} before each step, and its writes carry
+ * its {@link #permit}.
+ */
 public final class Task {
-  /** Shorter than the board waits, so that a task starts no step once it has been given up. */
+  /** So much shorter than the board waits that no write can be admitted once the task is lost. */
   private static final Duration UNREPORTED = TaskBoard.SILENCE.multipliedBy(2).dividedBy(3);
 
   final TaskState.Label label;
@@ -23,6 +27,7 @@ public final class Task {
   private final CompletableFuture<Boolean> cancelled = new CompletableFuture<>();
   private Supplier<String> progress;
   private long reportedNanos;
+  private boolean lapsed;
   private @Nullable TaskState end;
 
   Task(TaskState.Label label, Supplier<String> progress, Clock clock) {
@@ -39,10 +44,20 @@ public final class Task {
 
   /** Returns false if it has been cancelled. Throws if nobody could see or cancel it any more. */
   public synchronized boolean mayGoOn() {
-    if (label.background() && clock.nowNanos() - reportedNanos > UNREPORTED.toNanos()) {
+    if (hasLapsed()) {
       throw ApiException.unanswered("the task stopped, since no server has heard its reports");
     }
     return !cancelled.isDone();
+  }
+
+  /** Ends when no board has heard of the task for too long, whatever it hears afterwards. */
+  public Permit permit() {
+    return () -> hasLapsed() ? Permit.State.ENDED : Permit.State.HOLDS;
+  }
+
+  private synchronized boolean hasLapsed() {
+    lapsed |= clock.nowNanos() - reportedNanos > UNREPORTED.toNanos();
+    return lapsed;
   }
 
   /** Blocks for that long, or until it is cancelled. */
@@ -66,10 +81,10 @@ public final class Task {
 
   /** A board has answered a report that was sent at that time. */
   synchronized void reported(long sentNanos, boolean cancel) {
-    reportedNanos = sentNanos;
-    if (cancel) {
+    if (hasLapsed() || cancel) {
       cancelled.complete(true);
     }
+    reportedNanos = sentNanos;
     posted.complete(true);
   }
 }

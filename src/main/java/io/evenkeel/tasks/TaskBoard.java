@@ -44,7 +44,8 @@ public final class TaskBoard {
     }
   }
 
-  private record Posted(TaskState state, long heardNanos, boolean cancel) {}
+  /** A task that was shown as lost never runs again, though it may still report its end. */
+  private record Posted(TaskState state, long heardNanos, boolean cancel, boolean shownLost) {}
 
   private final Clock clock;
   private final long number = ThreadLocalRandom.current().nextLong();
@@ -71,7 +72,11 @@ public final class TaskBoard {
   }
 
   /** Lists a task that this server runs as the root, and returns whether it is to be cancelled. */
-  public boolean post(TaskState task) {
+  public synchronized boolean post(TaskState task) {
+    // Such a task goes on under whichever server is the root, so it is not lost for good.
+    posted.computeIfPresent(
+        task.label().id(),
+        (_, old) -> new Posted(old.state(), old.heardNanos(), old.cancel(), false));
     return !post(new Report(List.of(task))).cancel().isEmpty();
   }
 
@@ -93,8 +98,9 @@ public final class TaskBoard {
         continue; // This report was overtaken.
       }
       boolean unwanted = before != null && before.cancel();
-      posted.putLast(id, new Posted(state, clock.nowNanos(), unwanted));
-      if (unwanted) {
+      boolean lost = before != null && before.shownLost();
+      posted.putLast(id, new Posted(state, clock.nowNanos(), unwanted, lost));
+      if (unwanted || lost) {
         cancel.add(id);
       }
     }
@@ -113,6 +119,7 @@ public final class TaskBoard {
   }
 
   synchronized Found find(Lookup lookup) {
+    boolean settled = tickNanos - rootSinceNanos >= SETTLING.toNanos();
     var entries = new ArrayList<Entry>();
     for (String id : lookup.ids().isEmpty() ? List.copyOf(posted.keySet()) : lookup.ids()) {
       Posted task = posted.get(id);
@@ -120,14 +127,14 @@ public final class TaskBoard {
         continue;
       }
       boolean silent = clock.nowNanos() - task.heardNanos() > SILENCE.toNanos();
-      var entry = new Entry(task.state(), silent && !task.state().ended());
+      var entry = new Entry(task.state(), (silent || task.shownLost()) && !task.state().ended());
       if (entry.running() || !lookup.ids().isEmpty()) {
         entries.add(entry);
       }
-      if (lookup.cancel()) {
-        posted.put(id, new Posted(task.state(), task.heardNanos(), true));
-      }
+      boolean cancel = task.cancel() || lookup.cancel();
+      boolean shownLost = task.shownLost() || (entry.lost() && settled);
+      posted.put(id, new Posted(task.state(), task.heardNanos(), cancel, shownLost));
     }
-    return new Found(entries, tickNanos - rootSinceNanos >= SETTLING.toNanos());
+    return new Found(entries, settled);
   }
 }

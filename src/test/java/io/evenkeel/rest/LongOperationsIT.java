@@ -77,6 +77,20 @@ class LongOperationsIT {
   }
 
   @Test
+  void aDeleteByQueryChecksEachKindOfQueryAgainstTheStoredSource() {
+    String query =
+        "{'query': {'bool': {'must': {'match': {'title': {'query': 'nurze', 'fuzziness': 1}}},"
+            + " 'filter': {'prefix': {'title': 'nig'}}, 'must_not': {'term': {'n': 0}}}}}";
+
+    assertThat(
+            send("POST", "/jobs/_delete_by_query?refresh&scroll_size=7", query)
+                .get("deleted")
+                .asInt())
+        .isEqualTo(2 * LISTINGS / 3);
+    assertThat(count("*")).isEqualTo(count("n:0")).isEqualTo(LISTINGS / 3);
+  }
+
+  @Test
   void anUpdateByQueryUndoesNoEditOrDeleteMadeMeanwhile() {
     String task =
         send("POST", "/jobs/_update_by_query" + SLOWLY + "40&conflicts=proceed", "")

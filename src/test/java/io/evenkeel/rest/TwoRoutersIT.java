@@ -1,11 +1,16 @@
 package io.evenkeel.rest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.Request;
+import io.evenkeel.local.NodeFolder;
+import io.evenkeel.local.Wait;
 import io.evenkeel.testing.TestCluster;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,6 +84,35 @@ class TwoRoutersIT {
     }
     assertThat(cluster.send("DELETE", "/jobs", "").text()).contains("matches an alias");
     assertThat(cluster.send("PUT", "/jobs", "").text()).contains("already exists as alias");
+  }
+
+  @Test
+  @Order(1)
+  void aFrozenRouterDropsTheRequestsWhoseClientsHungUp() throws IOException {
+    cluster.deleteIndex();
+    cluster.send("PUT", "/jobs/_doc/kept", "{}").orThrow();
+    cluster.send("PUT", "/fairs", "").orThrow();
+    NodeFolder router = cluster.local().node("router-0");
+    router.pause();
+    try {
+      sendAndHangUp("DELETE /fairs");
+      sendAndHangUp("DELETE /jobs/_doc/kept");
+      sendAndHangUp("POST /jobs/_delete_by_query?q=*");
+      Wait.sleep(Duration.ofSeconds(1));
+    } finally {
+      router.resume();
+    }
+    Wait.sleep(Duration.ofSeconds(2));
+
+    assertThat(cluster.send("GET", "/jobs/_doc/kept", "").status()).isEqualTo(200);
+    assertThat(cluster.send("GET", "/fairs", "").status()).isEqualTo(200);
+  }
+
+  private static void sendAndHangUp(String methodAndPath) throws IOException {
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), cluster.url().getPort())) {
+      String head = methodAndPath + " HTTP/1.1\r\nHost: localhost\r\n\r\n";
+      socket.getOutputStream().write(head.getBytes(UTF_8));
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.evenkeel.tasks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.tasks.TaskBoard.Entry;
 import io.evenkeel.tasks.TaskBoard.Lookup;
 import io.evenkeel.tasks.TaskBoard.Report;
@@ -26,6 +27,32 @@ class TaskBoardTest {
     nowNanos++;
     assertThat(find("r:1").lost()).isTrue();
     assertThat(board.find(new Lookup(List.of(), false)).entries()).isEmpty();
+  }
+
+  @Test
+  void aTaskThatWasNotHeardForTooLongStaysStoppedWhenItIsHeardAgain() {
+    for (boolean background : List.of(true, false)) {
+      var task = new Task(state(1, background, null).label(), () -> "{}", () -> nowNanos);
+      nowNanos += TaskBoard.SILENCE.toNanos();
+      task.reported(nowNanos, false);
+
+      assertThatThrownBy(task::mayGoOn).hasMessageContaining("no server has heard");
+      assertThat(task.permit().state()).isEqualTo(Permit.State.ENDED);
+    }
+  }
+
+  @Test
+  void aTaskThatWasShownAsLostIsNeverShownAsRunning() {
+    var report = new Report(List.of(state(1, true, null)));
+    board.post(report);
+    while (nowNanos <= TaskBoard.SILENCE.toNanos()) {
+      nowNanos += TaskBoard.TICK.toNanos();
+      board.tick(true);
+    }
+    assertThat(find("r:1").lost()).isTrue();
+
+    assertThat(board.post(report).cancel()).containsExactly("r:1");
+    assertThat(find("r:1").running()).isFalse();
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,15 +23,25 @@ final class Bulk {
 
   private static final int FEW_WRITES = 32;
 
+  /** A group, and what completes once all its writes have their results. */
+  private record Queue(int group, CompletableFuture<Boolean> over) {}
+
   private final WriteSender sender;
   private final List<WriteOp> ops;
+  private final Permit permit;
   private final WriteResult[] results;
+
   private final CompletableFuture<List<WriteResult>> done;
   private int unanswered;
 
-  private Bulk(WriteSender sender, List<WriteOp> ops, CompletableFuture<List<WriteResult>> done) {
+  private Bulk(
+      WriteSender sender,
+      List<WriteOp> ops,
+      Permit permit,
+      CompletableFuture<List<WriteResult>> done) {
     this.sender = sender;
     this.ops = ops;
+    this.permit = permit;
     this.done = done;
     results = new WriteResult[ops.size()];
     unanswered = ops.size();
@@ -48,14 +59,31 @@ final class Bulk {
 
   static void send(
       WriteSender sender,
+      Turns turns,
       List<WriteOp> ops,
       Map<Integer, List<Integer>> slotsByGroup,
+      Permit permit,
       CompletableFuture<List<WriteResult>> done) {
-    var bulk = new Bulk(sender, ops, done);
-    slotsByGroup.forEach((group, slots) -> bulk.sendNext(group, slots, slots.size()));
+    var bulk = new Bulk(sender, ops, permit, done);
+    slotsByGroup.forEach((group, slots) -> bulk.sendInTurn(turns, group, slots));
   }
 
-  private void sendNext(int group, List<Integer> slots, int most) {
+  private void sendInTurn(Turns turns, int group, List<Integer> slots) {
+    var over = new CompletableFuture<Boolean>();
+    turns
+        .take(group, slots.stream().map(ops::get).toList(), permit, over)
+        .thenAccept(
+            inTime -> {
+              if (inTime) {
+                sendNext(new Queue(group, over), slots, slots.size());
+              } else {
+                refuse(slots, WriteErrors.refused(group, Obstacle.OVERLOADED));
+                over.complete(true);
+              }
+            });
+  }
+
+  private void sendNext(Queue queue, List<Integer> slots, int most) {
     var taken = new ArrayList<WriteOp>();
     long indexId = ops.get(slots.getFirst()).indexId();
     long bytes = 0;
@@ -68,24 +96,30 @@ final class Bulk {
       bytes += bytes(op);
     }
     sender
-        .send(group, indexId, taken, bytes, ops.size() > FEW_WRITES)
-        .thenAccept(some -> answered(group, slots, some));
+        .send(queue.group, indexId, taken, bytes, ops.size() > FEW_WRITES, permit)
+        .thenAccept(some -> answered(queue, slots, some));
   }
 
-  private void answered(int group, List<Integer> slots, List<WriteResult> some) {
+  private void answered(Queue queue, List<Integer> slots, List<WriteResult> some) {
     List<Integer> rest = record(slots, some);
     if (rest.isEmpty()) {
+      queue.over.complete(true);
       return;
     }
     // Waiting as long again for each later part would hold up the whole bulk for minutes. And
     // a client that resends the failed writes would put them after later ones to the same ids.
     if (some.getFirst() instanceof WriteResult.Failed failed && failed.status() > 409) {
-      WriteResult refused =
-          failed.isUnknown() ? WriteErrors.refused(group, Obstacle.NOT_LEADER) : failed;
-      var _ = record(rest, Collections.nCopies(rest.size(), refused));
+      refuse(
+          rest,
+          failed.isUnknown() ? WriteErrors.refused(queue.group, Obstacle.NOT_LEADER) : failed);
+      queue.over.complete(true);
     } else {
-      sendNext(group, rest, Math.max(LEAST_WRITES, 4 * some.size()));
+      sendNext(queue, rest, Math.max(LEAST_WRITES, 4 * some.size()));
     }
+  }
+
+  private void refuse(List<Integer> slots, WriteResult why) {
+    var _ = record(slots, Collections.nCopies(slots.size(), why));
   }
 
   /** Returns the slots that are still to be sent, in their order. */

@@ -7,6 +7,7 @@ import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.Versions;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteResult;
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.store.Receipt;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +23,7 @@ final class PendingPart {
   final Part part;
   final long bytes;
   final long createdNanos;
+  final Permit permit;
   final CompletableFuture<List<WriteResult>> results = new CompletableFuture<>();
 
   /** The attempts that were not declined, and so may have been admitted. */
@@ -37,7 +39,8 @@ final class PendingPart {
   private long sentEpoch;
   private Obstacle obstacle = Obstacle.NOT_LEADER;
 
-  PendingPart(Part part, long bytes, long nowNanos) {
+  PendingPart(Part part, long bytes, Permit permit, long nowNanos) {
+    this.permit = permit;
     this.part = part;
     this.bytes = bytes;
     createdNanos = nowNanos;
@@ -52,7 +55,9 @@ final class PendingPart {
 
   /** Whether to send it: it was declined, or got no answer, or its group has changed since. */
   boolean due(long nowNanos, long epoch) {
-    return !overdue(nowNanos) && (nowNanos - dueNanos >= 0 || epoch != sentEpoch);
+    return (nowNanos - dueNanos >= 0 || epoch != sentEpoch)
+        && !overdue(nowNanos)
+        && permit.state() == Permit.State.HOLDS;
   }
 
   void sent(long attempt, long epoch, long nowNanos) {
@@ -109,17 +114,19 @@ final class PendingPart {
 
   /** The failure to report, once no attempt is worth making and none can still be admitted. */
   WriteResult.@Nullable Failed failure(long nowNanos) {
-    if (!overdue(nowNanos)) {
+    boolean unwanted = permit.state() == Permit.State.ENDED;
+    if (!unwanted && !overdue(nowNanos)) {
       return null;
     }
     if (open.isEmpty()) {
-      return WriteErrors.refused(part.group(), obstacle);
+      return unwanted ? WriteErrors.unwanted() : WriteErrors.refused(part.group(), obstacle);
     }
     return nowNanos - lastExpiryNanos >= 0 ? WriteErrors.unknown(part.group()) : null;
   }
 
+  /** A part with no writes has a result only if it fails. */
   void fail(WriteResult.Failed failure) {
-    results.complete(Collections.nCopies(part.ops().size(), failure));
+    results.complete(Collections.nCopies(Math.max(1, part.ops().size()), failure));
   }
 
   void acknowledge(Verdict.Done done) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.MapSource;
+import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.ScanGroup;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.ReadResult;
@@ -14,9 +15,11 @@ import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Network;
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.store.Excerpt;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
@@ -24,6 +27,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -42,6 +46,7 @@ public final class RemoteDocuments implements DocumentClient {
   private final MapSource maps;
   private final MemoryBudget memory;
   private final WriteSender writes;
+  private final Turns turns;
   private final ReadSender reads;
   private final RefreshSender refreshes;
   private final Excerpts excerpts = new Excerpts();
@@ -66,6 +71,7 @@ public final class RemoteDocuments implements DocumentClient {
     this.maps = maps;
     this.memory = memory;
     writes = new WriteSender(loop, network, maps);
+    turns = new Turns(loop);
     reads =
         new ReadSender(
             loops.reads,
@@ -79,15 +85,48 @@ public final class RemoteDocuments implements DocumentClient {
   }
 
   @Override
-  public CompletableFuture<List<WriteResult>> write(List<WriteOp> ops) {
+  public CompletableFuture<List<WriteResult>> write(List<WriteOp> ops, Permit permit) {
     ClusterMap map = maps.current();
     if (ops.isEmpty() || !map.laidOut()) {
       return completedFuture(Collections.nCopies(ops.size(), notLaidOut()));
     }
     var done = new CompletableFuture<List<WriteResult>>();
     Map<Integer, List<Integer>> slots = Bulk.split(ops, map);
-    loop.execute(() -> Bulk.send(writes, ops, slots, done));
+    loop.execute(() -> Bulk.send(writes, turns, ops, slots, permit, done));
     return done;
+  }
+
+  @Override
+  public CompletableFuture<Map<Integer, WriteResult.Failed>> settle(
+      long indexId, Collection<Integer> groups, Permit permit) {
+    var failures = new TreeMap<Integer, WriteResult.Failed>();
+    return completedFuture(groups)
+        .thenComposeAsync(
+            all ->
+                Futures.all(
+                    all.stream().map(group -> settle(indexId, group, permit, failures)).toList()),
+            loop)
+        .thenApply(_ -> failures);
+  }
+
+  private CompletableFuture<Void> settle(
+      long indexId, int group, Permit permit, Map<Integer, WriteResult.Failed> failures) {
+    return turns
+        .afterUnwanted(group)
+        .thenCompose(
+            inTime ->
+                inTime
+                    ? writes.send(group, indexId, List.of(), 0, false, permit)
+                    : completedFuture(List.of(WriteErrors.refused(group, Obstacle.OVERLOADED))))
+        .thenAccept(
+            results -> {
+              if (!results.isEmpty() && results.getFirst() instanceof WriteResult.Failed failed) {
+                // Whether or not the empty part is logged, nothing was written.
+                failures.put(
+                    group,
+                    failed.isUnknown() ? WriteErrors.refused(group, Obstacle.NOT_LEADER) : failed);
+              }
+            });
   }
 
   @Override

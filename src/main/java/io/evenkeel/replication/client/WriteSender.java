@@ -18,6 +18,7 @@ import io.evenkeel.replication.WriteResult;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Network;
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.store.RequestId;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -76,9 +77,9 @@ final class WriteSender {
   }
 
   CompletableFuture<List<WriteResult>> send(
-      int group, long indexId, List<WriteOp> ops, long bytes, boolean bulk) {
+      int group, long indexId, List<WriteOp> ops, long bytes, boolean bulk, Permit permit) {
     var part = new Part(new RequestId(router, nextNumber++), group, indexId, ops, bulk);
-    var pending = new PendingPart(part, bytes, loop.nowNanos());
+    var pending = new PendingPart(part, bytes, permit, loop.nowNanos());
     Window window = windows.computeIfAbsent(new Lane(group, bulk), _ -> new Window());
     window.waiting.add(pending);
     fill(window);
@@ -92,7 +93,9 @@ final class WriteSender {
   private void fill(Window window) {
     while (window.bytes < WINDOW_BYTES && !window.waiting.isEmpty()) {
       PendingPart pending = window.waiting.remove();
-      if (loop.nowNanos() - pending.createdNanos > Timing.WRITE_DEADLINE) {
+      if (pending.permit.state() == Permit.State.ENDED) {
+        pending.fail(WriteErrors.unwanted());
+      } else if (loop.nowNanos() - pending.createdNanos > Timing.WRITE_DEADLINE) {
         pending.fail(WriteErrors.refused(pending.part.group(), Obstacle.OVERLOADED));
       } else {
         window.bytes += pending.bytes;
@@ -137,6 +140,7 @@ final class WriteSender {
   }
 
   private void sendTo(ClusterMap map, ServerInfo leader, List<PendingPart> all) {
+    // Before any permit is asked, so that a stall after that leaves the attempt expired.
     long now = loop.nowNanos();
     Long expiry = clocks.before(leader.replica(), now + Timing.ADMISSION);
     if (expiry == null) {

@@ -32,6 +32,7 @@ public final class Admissions {
   private final Host host;
   private final IntFunction<@Nullable Leader> leaders;
   private final Parked parked;
+  private final RecentDeletes deletes = new RecentDeletes();
   private final LinkedHashMap<RequestId, Long> expiries = new LinkedHashMap<>();
 
   public Admissions(Host host, IntFunction<@Nullable Leader> leaders) {
@@ -109,6 +110,7 @@ public final class Admissions {
       if (receipt == null) {
         return Obstacle.UNEVEN;
       }
+      deletes.logged(part.ops().subList(0, receipt.items().size()), host.now());
     } else if (!leader.writable()) {
       return Obstacle.TOO_FEW_REPLICAS;
     }
@@ -124,6 +126,9 @@ public final class Admissions {
     }
     if (hasLaterMapping(part)) {
       return Obstacle.OLD_MAPPING;
+    }
+    if (deletes.overtook(part.ops(), attempt.expiresNanos())) {
+      return Obstacle.EXPIRED;
     }
     if (!leader.admits()) {
       return Obstacle.TOO_FEW_REPLICAS;
@@ -195,6 +200,7 @@ public final class Admissions {
 
   public void tick() {
     parked.retry();
+    deletes.forgetOld(host.now());
     while (!expiries.isEmpty()
         && host.now() - expiries.firstEntry().getValue() > Timing.ATTEMPT_MEMORY) {
       expiries.pollFirstEntry();

@@ -7,6 +7,7 @@ import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls.Standing;
 import io.evenkeel.map.RemoteCoordinators;
@@ -35,7 +36,8 @@ public final class Operations {
         Route.blocking("drain", Role.ADMIN, this::drain).on("POST", "/_evenkeel/drain/{server}"),
         Route.blocking("declare_lost", Role.ADMIN, this::declareLost)
             .on("POST", "/_evenkeel/lost/{node}"),
-        Route.immediate("pinned", Role.READ, _ -> pinned()).on("GET", PINNED),
+        Route.blocking("pinned", Role.READ, _ -> pinned(coordination.latest().join()))
+            .on("GET", PINNED),
         Route.blocking("pin", Role.ADMIN, request -> pin(words(request), List.of()))
             .on("PUT POST", PINNED)
             .body(Limits.JSON_BODY_BYTES),
@@ -73,11 +75,11 @@ public final class Operations {
 
   private RestResponse pin(List<String> added, List<String> removed) {
     coordination.apply(new Command.PinWords(added, removed));
-    return pinned();
+    return pinned(coordination.map());
   }
 
-  private RestResponse pinned() {
-    return RestResponse.ok(Json.object().putPOJO("words", coordination.map().pinnedWords()));
+  private static RestResponse pinned(ClusterMap map) {
+    return RestResponse.ok(Json.object().putPOJO("words", map.pinnedWords()));
   }
 
   private static List<String> words(RestRequest request) {

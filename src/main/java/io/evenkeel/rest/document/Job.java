@@ -32,6 +32,7 @@ final class Job {
   private @Nullable SourceFilter shown;
   private boolean upserts;
   private boolean refusedByMapping;
+  private boolean settled;
   private int retriesLeft;
   private @Nullable OpenIndex index;
   private WriteOp.Kind kind;
@@ -112,6 +113,7 @@ final class Job {
 
   /** Notes the index that the action's name or alias stands for. */
   void aimAt(OpenIndex meant) {
+    settled &= index != null && index.id() == meant.id();
     index = meant;
   }
 
@@ -238,9 +240,25 @@ final class Job {
     return refusedByMapping;
   }
 
+  /**
+   * Whether an update has been judged by a read alone, which an earlier write might yet outdate.
+   */
+  boolean restsOnUnsettledRead() {
+    return !settled && outcome != null && passingFailure() == 0;
+  }
+
+  /** Notes that the earlier writes to its id are settled, or else why they are not. */
+  void settled(WriteResult.@Nullable Failed failure) {
+    settled = failure == null;
+    if (failure != null) {
+      fail(failure.toException());
+    }
+  }
+
   void reopen() {
     outcome = null;
     refusedByMapping = false;
+    newFields = null;
   }
 
   /** As in OpenSearch, an external delete does, so that its tombstone bars older versions. */

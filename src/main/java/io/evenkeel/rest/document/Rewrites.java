@@ -11,6 +11,7 @@ import io.evenkeel.rest.Bytes;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.store.Listing;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,13 +19,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes that follow from listings which a search found in an index, and not in a later one of its
  * name. Every method blocks, and returns the results by id.
  */
-public record Rewrites(Indexes indexes, DocumentClient documents, OpenIndex index) {
+public record Rewrites(Indexes indexes, DocumentClient documents, OpenIndex index, Permit permit) {
+  private static final Logger LOG = LoggerFactory.getLogger(Rewrites.class);
+
   /** About the most memory that it holds for sources, unless the listings are huge. */
   public static final int HELD_BYTES = 8 << 20;
 
@@ -36,11 +42,25 @@ public record Rewrites(Indexes indexes, DocumentClient documents, OpenIndex inde
   /** What became of one listing: an error, or else whether its write made a new one. */
   public record Result(@Nullable ApiException error, boolean created) {}
 
-  /** Each delete holds only for the version that was found. */
-  public Map<String, Result> delete(List<Listing> found) {
-    return apply(
+  /**
+   * Each delete holds only for the version that was found, and only if its stored source matches
+   * too. A hit is one server's word, whose search index may be damaged. One that does not match has
+   * no result.
+   */
+  public Map<String, Result> delete(List<Listing> found, Predicate<Listing> matches) {
+    return withSources(
+        found,
         index,
-        found.stream().map(each -> ifUnchanged(Action.Type.DELETE, each, Action.NO_BODY)).toList());
+        (hit, stored) -> {
+          if (stored != null && stored.seqNo() == hit.seqNo() && !matches.test(stored)) {
+            LOG.warn(
+                "A delete by query spared a hit that does not match: the search index of [{}] may be damaged on server {}",
+                index.name(),
+                stored.owner().server());
+            return null;
+          }
+          return ifUnchanged(Action.Type.DELETE, hit, Action.NO_BODY);
+        });
   }
 
   /** Writes each listing again as it is, if it is still the version that was found. */
@@ -122,7 +142,7 @@ public record Rewrites(Indexes indexes, DocumentClient documents, OpenIndex inde
   }
 
   private Map<String, Result> apply(OpenIndex target, List<Action> actions) {
-    List<Outcome> outcomes = new Writer(indexes, documents, target).apply(actions, null);
+    List<Outcome> outcomes = new Writer(indexes, documents, target, permit).apply(actions, null);
     var results = new HashMap<String, Result>();
     for (int i = 0; i < actions.size(); i++) {
       Outcome outcome = outcomes.get(i);

@@ -9,11 +9,14 @@ import io.evenkeel.rest.index.Catalog;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Permit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -38,6 +41,7 @@ final class Writer {
   private final Indexes indexes;
   private final DocumentClient documents;
   private final @Nullable OpenIndex only;
+  private final Permit permit;
   private final List<Job> slice = new ArrayList<>();
   private final Setbacks setbacks = new Setbacks();
 
@@ -49,7 +53,8 @@ final class Writer {
   private boolean confirmed;
 
   /** Takes the one index to write to, or null to find or create each action's by name. */
-  Writer(Indexes indexes, DocumentClient documents, @Nullable OpenIndex only) {
+  Writer(Indexes indexes, DocumentClient documents, @Nullable OpenIndex only, Permit permit) {
+    this.permit = permit;
     this.only = only;
     this.indexes = indexes;
     this.documents = documents;
@@ -110,6 +115,7 @@ final class Writer {
   /** Takes jobs that all give one name. */
   private void findOrCreate(List<Job> jobs) {
     try {
+      permit.require(); // Or a bulk could create an index that was deleted after its client left.
       indexes.toWrite(jobs.getFirst().action().index(), jobs.stream().anyMatch(Job::createsIndex));
     } catch (RuntimeException e) {
       fail(jobs, e);
@@ -186,16 +192,46 @@ final class Writer {
   private boolean attempt(OpenIndex index, List<Job> jobs) {
     // Before an update is judged by a listing that lacks the failed write.
     setbacks.holdBack(slice);
-    if (!readForUpdates(index, stillOpen(jobs).stream().filter(Job::isUpdate).toList())) {
+    List<Job> updates = stillOpen(jobs).stream().filter(Job::isUpdate).toList();
+    if (!readForUpdates(index, updates)) {
       return false;
     }
     check(index, jobs);
     boolean meant = jobs.stream().allMatch(this::mapNewFields);
-    if (!confirmRefusals(index, jobs) || !meant) {
+    Set<Job> unsure =
+        updates.stream().filter(Job::restsOnUnsettledRead).collect(Collectors.toSet());
+    unsure.forEach(Job::reopen);
+    if (!confirmRefusals(index, jobs) || !meant || !settle(index, unsure)) {
       return false;
     }
     setbacks.holdBack(slice);
-    return send(index, stillOpen(jobs));
+    return send(index, stillOpen(jobs).stream().filter(job -> !unsure.contains(job)).toList());
+  }
+
+  /**
+   * An update that ends without a write has no place in the log, and its read passes over earlier
+   * writes of unknown outcome. So those are settled, and it starts again. Returns false if it has
+   * met a change to the index.
+   */
+  private boolean settle(OpenIndex index, Set<Job> updates) {
+    if (updates.isEmpty()) {
+      return true;
+    }
+    Map<Integer, List<Job>> byGroup =
+        updates.stream().collect(Collectors.groupingBy(job -> indexes.groupOf(job.action().id())));
+    Map<Integer, WriteResult.Failed> failures =
+        documents.settle(index.id(), byGroup.keySet(), permit).join();
+    if (failures.values().stream().anyMatch(failed -> showsChange(index, failed))) {
+      return false;
+    }
+    byGroup.forEach((group, some) -> some.forEach(job -> job.settled(failures.get(group))));
+    return true;
+  }
+
+  private boolean showsChange(OpenIndex index, WriteResult result) {
+    return result instanceof WriteResult.Failed failed
+        && failed.isIndexChange()
+        && !indexes.isCurrent(index);
   }
 
   private boolean send(OpenIndex index, List<Job> jobs) {
@@ -203,12 +239,10 @@ final class Writer {
       return true;
     }
     List<WriteResult> results =
-        documents.write(jobs.stream().map(job -> job.op(!confirmed)).toList()).join();
+        documents.write(jobs.stream().map(job -> job.op(!confirmed)).toList(), permit).join();
     boolean unchanged = true;
     for (int i = 0; i < jobs.size(); i++) {
-      if (results.get(i) instanceof WriteResult.Failed failed
-          && failed.isIndexChange()
-          && !indexes.isCurrent(index)) {
+      if (showsChange(index, results.get(i))) {
         unchanged = false;
       } else {
         jobs.get(i).finish(results.get(i));

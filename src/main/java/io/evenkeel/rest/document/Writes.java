@@ -100,7 +100,8 @@ public final class Writes {
             ? SourceFilter.fromParameters(params.values())
             : null;
 
-    List<Outcome> outcomes = new Writer(indexes, documents, null).apply(actions, shown);
+    List<Outcome> outcomes =
+        new Writer(indexes, documents, null, request.permit()).apply(actions, shown);
     List<String> done = idsDone(actions, outcomes);
     traffic.record(done.size(), actions.size() - done.size(), request.startNanos());
     if (refresh.equals("false") || done.isEmpty()) {

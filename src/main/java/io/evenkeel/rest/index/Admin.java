@@ -68,7 +68,7 @@ public final class Admin {
     String name = params.require("index");
     Duration timeout = params.duration("timeout", DEFAULT_TIMEOUT);
     Health.Status wanted = wantedHealth(params);
-    indexes.create(name, request.body());
+    indexes.create(name, request.body(), request.permit());
     Predicate<Coordination.Checkup> enough = checkup -> checkup.health().status().atLeast(wanted);
     boolean ready = enough.test(coordination.awaitHealth(enough, timeout));
     return RestResponse.ok(acknowledged().put("shards_acknowledged", ready).put("index", name));
@@ -87,7 +87,8 @@ public final class Admin {
 
   private RestResponse delete(RestRequest request) {
     IndexExpression doomed = IndexExpression.of(request.params()).withoutAliases();
-    indexes.change(change -> doomed.select(change.before()).forEach(change::delete));
+    indexes.change(
+        request.permit(), change -> doomed.select(change.before()).forEach(change::delete));
     return RestResponse.ok(acknowledged());
   }
 

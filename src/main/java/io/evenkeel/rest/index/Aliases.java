@@ -80,7 +80,7 @@ public record Aliases(Indexes indexes, Coordination coordination) {
       throw ApiException.badRequest(
           "[actions] must be an array of 1 to " + MOST_ACTIONS + " actions");
     }
-    return apply(actions.valueStream().map(Aliases::parse).toList());
+    return apply(request, actions.valueStream().map(Aliases::parse).toList());
   }
 
   private static AliasChange parse(JsonNode action) {
@@ -102,17 +102,18 @@ public record Aliases(Indexes indexes, Coordination coordination) {
     if (!action.has("alias") && params.has("name")) {
       action.put("alias", params.get("name"));
     }
-    return apply(List.of(AliasChange.parse("add", action)));
+    return apply(request, List.of(AliasChange.parse("add", action)));
   }
 
   private RestResponse delete(RestRequest request) {
     Params params = request.params();
     return apply(
+        request,
         List.of(new AliasChange(false, params.names("index"), params.names("name"), null, true)));
   }
 
-  private RestResponse apply(List<AliasChange> actions) {
-    indexes.change(change -> plan(actions, change));
+  private RestResponse apply(RestRequest request, List<AliasChange> actions) {
+    indexes.change(request.permit(), change -> plan(actions, change));
     return RestResponse.ok(Json.object().put("acknowledged", coordination.spread()));
   }
 

@@ -11,8 +11,10 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.wire.Hashes;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
@@ -127,6 +129,11 @@ public final class Indexes {
     return index == null ? name : index.name();
   }
 
+  /** The group that holds the id, in every index. */
+  public int groupOf(String id) {
+    return coordination.map().groupOf(Hashes.of(id)).id();
+  }
+
   /** Whether this router knows of no later mapping, and no deletion. */
   public boolean isCurrent(OpenIndex index) {
     return index.info().equals(coordination.map().index(index.id()));
@@ -161,20 +168,21 @@ public final class Indexes {
   }
 
   /** Creates an index from a body of settings, mappings and aliases. Blocks. */
-  void create(String name, byte[] body) {
+  void create(String name, byte[] body, Permit permit) {
     ObjectNode request = StrictJson.body(body, "parse_exception");
     ObjectNode aliases = AliasChange.ofNewIndex(request.remove("aliases"));
     Schema schema = Schema.parse(Schema.define(request.toString().getBytes(UTF_8)));
-    change(change -> change.create(name, schema, aliases, clock.millis()));
+    change(permit, change -> change.create(name, schema, aliases, clock.millis()));
   }
 
   /** Plans a change and makes it, planning again for as long as another comes between. Blocks. */
-  void change(Consumer<CatalogChange> plan) {
+  void change(Permit permit, Consumer<CatalogChange> plan) {
     catchUp();
     CatalogChange change;
     do {
       change = new CatalogChange(catalog());
       plan.accept(change);
+      permit.require(); // After the catalog was read, so that no later index is in the plan.
     } while (!submit(change));
   }
 

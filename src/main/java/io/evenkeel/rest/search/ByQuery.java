@@ -7,7 +7,12 @@ import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
+import io.evenkeel.index.Recheck;
+import io.evenkeel.map.Group;
 import io.evenkeel.query.SearchParser;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.replication.DocumentClient;
+import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Refresher;
 import io.evenkeel.rest.Shards;
@@ -18,6 +23,7 @@ import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.rest.search.ByQueryRequest.Kind;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.store.Listing;
 import io.evenkeel.tasks.Operation;
@@ -43,11 +49,22 @@ public final class ByQuery implements Operation {
   private static final List<Duration> BACK_OFF =
       Stream.of(50, 200, 500, 1000, 2000, 5000, 5000, 5000).map(Duration::ofMillis).toList();
 
+  /** Some hits, without their sources, and the search that found them. */
+  private record Page(OpenIndex index, Plan plan, long total, List<Listing> listings) {
+    boolean matches(Listing stored) {
+      return Recheck.hit(index.schema(), plan, stored) != null;
+    }
+  }
+
   private final ByQueryRequest request;
   private final Indexes indexes;
   private final List<Matches> sources;
   private final Refresher refresher;
   private final ByQueryTally tally;
+  private final boolean waitedFor;
+
+  /** That of the client, if it waits for the end. */
+  private final Permit client;
 
   /** The index that a reindex writes to, from its first write on. */
   private @Nullable OpenIndex target;
@@ -59,7 +76,7 @@ public final class ByQuery implements Operation {
           Route.blocking(
                   kind.endpoint.substring(1),
                   Role.WRITE,
-                  http -> new ByQuery(kind, http, searcher, refresher).answer(http, tasks))
+                  http -> new ByQuery(kind, http, searcher, refresher).answer(tasks))
               .params(ByQueryRequest.PARAMETERS)
               .body(SearchParser.MAX_BODY_BYTES);
       routes.add(
@@ -75,11 +92,13 @@ public final class ByQuery implements Operation {
 
   private ByQuery(Kind kind, RestRequest http, Searcher searcher, Refresher refresher) {
     http.memory().add((long) Searches.PARSED_BYTES_PER_BYTE * http.body().length);
-    http.memory().add(kind == Kind.DELETE ? 0 : Rewrites.HELD_BYTES);
+    http.memory().add(Rewrites.HELD_BYTES);
     this.refresher = refresher;
     indexes = searcher.indexes();
     request = ByQueryRequest.parse(kind, http);
     tally = new ByQueryTally(request);
+    waitedFor = http.params().flag("wait_for_completion", true);
+    client = waitedFor ? http.permit() : Permit.ALWAYS;
     long nowMillis = searcher.clock().millis();
     List<OpenIndex> selected = indexes.selectLatest(request.indexes());
     sources =
@@ -102,8 +121,8 @@ public final class ByQuery implements Operation {
     }
   }
 
-  private RestResponse answer(RestRequest http, Tasks tasks) {
-    if (http.params().flag("wait_for_completion", true)) {
+  private RestResponse answer(Tasks tasks) {
+    if (waitedFor) {
       tasks.run(this);
       return tally.response();
     }
@@ -129,11 +148,8 @@ public final class ByQuery implements Operation {
   public String run(Task task) {
     String doing = "";
     try {
-      if (request.kind() == Kind.REINDEX) {
-        refresher
-            .documents()
-            .refreshAll()
-            .join(); // So that it finds every write that came before it.
+      if (!sources.isEmpty()) {
+        showEarlierWrites(task);
       }
       for (Matches matches : sources) {
         doing = matches.index().name();
@@ -156,40 +172,70 @@ public final class ByQuery implements Operation {
     return tally.result().toString();
   }
 
+  /** Makes every earlier write searchable, or sure never to be applied. Throws if it cannot. */
+  private void showEarlierWrites(Task task) {
+    DocumentClient documents = refresher.documents();
+    List<Integer> groups = refresher.coordination().map().groups().stream().map(Group::id).toList();
+    // The indexes share each group's log, so one will do for all.
+    Map<Integer, WriteResult.Failed> unsettled =
+        documents.settle(sources.getFirst().index().id(), groups, permit(task)).join();
+    if (!unsettled.isEmpty()) {
+      throw unsettled.values().iterator().next().toException();
+    }
+    List<String> missing = documents.refreshAll().join();
+    if (!missing.isEmpty()) {
+      throw ApiException.unanswered(
+          missing + " did not confirm that earlier writes are searchable");
+    }
+  }
+
+  private Permit permit(Task task) {
+    return client.and(task.permit());
+  }
+
   private void writePages(Matches matches, Task task) {
-    SearchResult first = search(matches, null, task);
-    tally.matched(first.merged().total());
-    List<Listing> page = listings(first);
-    while (!page.isEmpty()) {
-      JsonNode last = Json.MAPPER.createArrayNode().add(page.getLast().id());
+    Page page = search(matches, null, task);
+    tally.matched(page.total());
+    while (!page.listings().isEmpty()) {
+      List<Listing> found = page.listings();
+      JsonNode last = Json.MAPPER.createArrayNode().add(found.getLast().id());
       var next =
           CompletableFuture.supplyAsync(
               () -> search(matches, last, task), Thread::startVirtualThread);
       // A conflict does not count towards max_docs, so the page's rest may be needed after all.
-      for (int from = 0; from < page.size() && mayGoOn(task); ) {
-        int to = (int) Math.min(page.size(), from + tally.room());
-        writeBatch(matches, page.subList(from, to), task);
+      for (int from = 0; from < found.size() && mayGoOn(task); ) {
+        int to = (int) Math.min(found.size(), from + tally.room());
+        writeBatch(page, found.subList(from, to), task);
         from = to;
       }
-      page = mayGoOn(task) ? listings(next.join()) : List.of();
+      if (!mayGoOn(task)) {
+        return;
+      }
+      page = next.join();
     }
   }
 
   private boolean mayGoOn(Task task) {
+    client.require();
     if (!task.mayGoOn()) {
       tally.cancel();
     }
     return tally.room() > 0;
   }
 
-  private static List<Listing> listings(SearchResult result) {
-    return result.page().stream().map(SearchResult.Shown::listing).toList();
+  private Page page(Matches matches, @Nullable JsonNode after) {
+    SearchResult result = matches.page(after);
+    return new Page(
+        indexes.reopen(matches.index()),
+        result.request().plan().withAfter(List.of()),
+        result.merged().total(),
+        result.page().stream().map(SearchResult.Shown::listing).toList());
   }
 
-  private SearchResult search(Matches matches, @Nullable JsonNode after, Task task) {
+  private Page search(Matches matches, @Nullable JsonNode after, Task task) {
     for (Duration pause : BACK_OFF) {
       try {
-        return matches.page(after);
+        return page(matches, after);
       } catch (RuntimeException e) {
         ApiException error = Errors.explain(e);
         if (error.status() != 429) {
@@ -199,16 +245,16 @@ public final class ByQuery implements Operation {
         task.pause(pause);
       }
     }
-    return matches.page(after);
+    return page(matches, after);
   }
 
-  private void writeBatch(Matches matches, List<Listing> batch, Task task) {
+  private void writeBatch(Page page, List<Listing> batch, Task task) {
     long startNanos = System.nanoTime();
     tally.beginBatch();
 
     List<Listing> left = batch;
     for (int tries = 0; !left.isEmpty(); tries++) {
-      Map<String, Rewrites.Result> results = write(matches.index(), left);
+      Map<String, Rewrites.Result> results = write(page, left, task);
       var again = new ArrayList<Listing>();
       for (Listing listing : left) {
         Rewrites.Result result = results.get(listing.id());
@@ -216,8 +262,7 @@ public final class ByQuery implements Operation {
         if (error != null && error.status() == 429 && tries < BACK_OFF.size()) {
           again.add(listing);
         } else if (result != null) {
-          tally.add(
-              Objects.requireNonNullElse(target, matches.index()).name(), listing.id(), result);
+          tally.add(Objects.requireNonNullElse(target, page.index()).name(), listing.id(), result);
         }
       }
       if (!again.isEmpty()) {
@@ -237,11 +282,13 @@ public final class ByQuery implements Operation {
     }
   }
 
-  private Map<String, Rewrites.Result> write(OpenIndex source, List<Listing> found) {
-    var rewrites = new Rewrites(indexes, refresher.documents(), source);
+  private Map<String, Rewrites.Result> write(Page page, List<Listing> found, Task task) {
+    var rewrites = new Rewrites(indexes, refresher.documents(), page.index(), permit(task));
     Destination destination = request.destination();
     if (destination == null) {
-      return request.kind() == Kind.DELETE ? rewrites.delete(found) : rewrites.index(found);
+      return request.kind() == Kind.DELETE
+          ? rewrites.delete(found, page::matches)
+          : rewrites.index(found);
     }
     if (target == null) {
       target = indexes.toWrite(destination.index(), true);

@@ -6,13 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.WriteResult;
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.store.RequestId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PendingPartTest {
   private final PendingPart pending =
-      new PendingPart(new Part(new RequestId(1, 1), 0, 1, List.of(), true), 0, 0);
+      new PendingPart(new Part(new RequestId(1, 1), 0, 1, List.of(), true), 0, Permit.ALWAYS, 0);
 
   @Test
   void aPartThatWaitedForBalanceStillOutlastsAFailover() {

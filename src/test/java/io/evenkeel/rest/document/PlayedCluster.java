@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.CoordinatorClient;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
@@ -20,12 +21,14 @@ import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.schema.Schema;
 import java.lang.reflect.Proxy;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * A router's writer before the real map rules and made-up servers. The router's map trails until a
@@ -37,6 +40,7 @@ final class PlayedCluster {
   private final RouterMaps maps = new RouterMaps();
   private final Function<WriteOp, WriteResult> writes;
   private final Function<String, ReadResult> reads;
+  private Supplier<Map<Integer, WriteResult.Failed>> settling = Map::of;
 
   private final class RouterMaps extends MapHistory {
     RouterMaps() {
@@ -95,16 +99,23 @@ final class PlayedCluster {
         .orElseThrow();
   }
 
+  /** What happens when the router asks for earlier writes to be settled. */
+  void onSettling(Supplier<Map<Integer, WriteResult.Failed>> failures) {
+    settling = failures;
+  }
+
   List<Outcome> apply(List<Action> actions) {
-    var coordination =
-        new Coordination(
-            null,
-            maps,
-            command -> coordinator.submit(command).whenComplete((_, _) -> maps.fetch()),
-            null,
-            null);
-    return new Writer(new Indexes(coordination, InstantSource.system()), documents(), null)
-        .apply(actions, null);
+    return new Writer(indexes(), documents(), null, Permit.ALWAYS).apply(actions, null);
+  }
+
+  Rewrites rewrites(String name) {
+    return new Rewrites(indexes(), documents(), indexes().toWrite(name, false), Permit.ALWAYS);
+  }
+
+  private Indexes indexes() {
+    CoordinatorClient client =
+        command -> coordinator.submit(command).whenComplete((_, _) -> maps.fetch());
+    return new Indexes(new Coordination(null, maps, client, null, null), InstantSource.system());
   }
 
   private DocumentClient documents() {
@@ -115,10 +126,12 @@ final class PlayedCluster {
             (_, method, arguments) -> completedFuture(answer(method.getName(), arguments)));
   }
 
-  private List<?> answer(String method, Object[] arguments) {
-    return method.equals("write")
-        ? ((List<?>) arguments[0]).stream().map(op -> admit((WriteOp) op)).toList()
-        : ((List<?>) arguments[1]).stream().map(id -> reads.apply((String) id)).toList();
+  private Object answer(String method, Object[] arguments) {
+    return switch (method) {
+      case "write" -> ((List<?>) arguments[0]).stream().map(op -> admit((WriteOp) op)).toList();
+      case "settle" -> settling.get();
+      default -> ((List<?>) arguments[1]).stream().map(id -> reads.apply((String) id)).toList();
+    };
   }
 
   private WriteResult admit(WriteOp op) {

@@ -1,0 +1,86 @@
+package io.evenkeel.replication.client;
+
+import io.evenkeel.replication.Timing;
+import io.evenkeel.replication.WriteOp;
+import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Permit;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Keeps a router's writes to one id in order. Parts are retried each at its own pace, so a later
+ * one could otherwise be admitted first. A turn is one call's writes to one group. Confined to the
+ * loop.
+ */
+final class Turns {
+  private record Key(long indexId, String id) {}
+
+  /** It is over once its own writes and all those that it followed have their results. */
+  private record Turn(Permit permit, CompletableFuture<?> over) {}
+
+  private final Loop loop;
+  private final Map<Key, Turn> lastById = new HashMap<>();
+  private final Map<Integer, Set<Turn>> openByGroup = new HashMap<>();
+
+  Turns(Loop loop) {
+    this.loop = loop;
+  }
+
+  /**
+   * Completes once the earlier writes to these ids have their results, or with false if that takes
+   * too long. Later ones wait until {@code answered} completes too.
+   */
+  CompletableFuture<Boolean> take(
+      int group, List<WriteOp> ops, Permit permit, CompletableFuture<?> answered) {
+    List<Key> keys = ops.stream().map(op -> new Key(op.indexId(), op.id())).toList();
+    CompletableFuture<?> clear =
+        allOver(keys.stream().map(lastById::get).filter(Objects::nonNull).distinct().toList());
+    var turn = new Turn(permit, CompletableFuture.allOf(clear, answered));
+    Set<Turn> open = openByGroup.computeIfAbsent(group, _ -> new LinkedHashSet<>());
+    open.add(turn);
+    keys.forEach(key -> lastById.put(key, turn));
+    turn.over.thenRun(
+        () -> {
+          open.remove(turn);
+          keys.forEach(key -> lastById.remove(key, turn));
+        });
+    return inTime(clear);
+  }
+
+  /** The same for the writes to a group that nobody may be waiting for any more. */
+  CompletableFuture<Boolean> afterUnwanted(int group) {
+    return inTime(
+        allOver(
+            openByGroup.getOrDefault(group, Set.of()).stream()
+                .filter(turn -> turn.permit.state() != Permit.State.HOLDS)
+                .toList()));
+  }
+
+  private static CompletableFuture<?> allOver(Collection<Turn> turns) {
+    return CompletableFuture.allOf(
+        turns.stream().map(Turn::over).toArray(CompletableFuture[]::new));
+  }
+
+  private CompletableFuture<Boolean> inTime(CompletableFuture<?> clear) {
+    if (clear.isDone()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    var result = new CompletableFuture<Boolean>();
+    Loop.Timer timer =
+        loop.schedule(Duration.ofNanos(Timing.WRITE_DEADLINE), () -> result.complete(false));
+    clear.thenRunAsync(
+        () -> {
+          timer.cancel();
+          result.complete(true);
+        },
+        loop);
+    return result;
+  }
+}

@@ -1,0 +1,44 @@
+package io.evenkeel.runtime;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Whether anybody still expects some work to be done. A client that has hung up, or been told that
+ * its task is lost, goes on to other writes, which the work must not undo. Any thread may ask.
+ */
+@FunctionalInterface
+public interface Permit {
+  /** For work that nobody can give up on. */
+  Permit ALWAYS = () -> State.HOLDS;
+
+  /** From best to worst. */
+  enum State {
+    HOLDS,
+    /** This node has stalled, and has yet to learn what happened meanwhile. */
+    IN_DOUBT,
+    /** For good. */
+    ENDED
+  }
+
+  State state();
+
+  /** The worse of the two. */
+  default Permit and(Permit other) {
+    return () -> {
+      State mine = state();
+      State theirs = other.state();
+      return mine.compareTo(theirs) >= 0 ? mine : theirs;
+    };
+  }
+
+  /** Blocks while it is in doubt, and throws a 503 if it has ended. */
+  default void require() {
+    for (State now = state(); now != State.HOLDS; now = state()) {
+      if (now == State.ENDED) {
+        throw ApiException.unanswered("the request stopped, since its client has hung up");
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+    }
+  }
+}

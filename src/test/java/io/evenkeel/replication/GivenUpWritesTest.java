@@ -1,0 +1,128 @@
+package io.evenkeel.replication;
+
+import static io.evenkeel.replication.Rig.status;
+import static io.evenkeel.replication.Rig.written;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.replication.ClientMessage.WriteAttempt;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Permit;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Writes whose client has stopped waiting, or was told that the outcome is unknown. */
+class GivenUpWritesTest {
+  private final Rig rig = new Rig();
+  private Permit.State client = Permit.State.HOLDS;
+
+  @BeforeEach
+  void store() {
+    rig.put("a", "first");
+    written(rig.await(rig.otherRouter.write(List.of(rig.op("b", "first")))).getFirst());
+  }
+
+  @Test
+  void aRouterSendsADeleteOnlyAfterAnEditThatItIsStillRetrying() {
+    loseAttempts();
+    var edit = edit();
+    rig.run(1.5);
+    rig.heal();
+
+    rig.delete("a", Condition.NONE);
+    rig.await(edit);
+    assertThat(rig.get("a")).isEqualTo("absent");
+  }
+
+  @Test
+  void aWriteIsNotSentAgainOnceItsClientHasHungUp() {
+    loseAttempts();
+    var edit = edit();
+    rig.run(0.5);
+    client = Permit.State.ENDED;
+    rig.heal();
+
+    assertThat(status(rig.await(edit))).as("an attempt is open").isEqualTo(500);
+    assertThat(rig.get("a")).isEqualTo("first");
+  }
+
+  @Test
+  void aWriteWaitsWhileItsRouterCannotTellWhetherTheClientIsThere() {
+    client = Permit.State.IN_DOUBT;
+    var edit = edit();
+    rig.run(1);
+    assertThat(rig.get("a")).isEqualTo("first");
+
+    client = Permit.State.HOLDS;
+    written(rig.await(edit));
+  }
+
+  @Test
+  void anAttemptOnItsWayDoesNotUndoADeleteThroughAnotherRouter() {
+    var edit = delayedEdit();
+    client = Permit.State.ENDED;
+    deleteThroughTheOtherRouter();
+
+    assertThat(status(rig.await(edit))).isEqualTo(503);
+    assertThat(rig.get("a")).isEqualTo("absent");
+  }
+
+  @Test
+  void anOvertakenWriteIsSentAgainIfItsClientStillWaits() {
+    var edit = delayedEdit();
+    deleteThroughTheOtherRouter();
+
+    written(rig.await(edit));
+    assertThat(rig.get("a")).isEqualTo("edited");
+  }
+
+  @Test
+  void settlingFailsWhileAWriteIsLoggedButNotCommitted() {
+    List.of(rig.follower(0), rig.follower(1)).forEach(id -> rig.server(id).node().pause());
+    assertThat(status(rig.await(edit()))).isEqualTo(500);
+
+    assertThat(settle().get(0).status()).isEqualTo(503);
+    List.of(rig.follower(0), rig.follower(1)).forEach(id -> rig.server(id).node().resume());
+    rig.settle();
+    assertThat(settle()).isEmpty();
+  }
+
+  @Test
+  void settlingOutwaitsAnAttemptThatTheRoutersOwnClientGaveUp() {
+    var edit = edit();
+    loseAttempts();
+    rig.run(0.1);
+    rig.heal();
+    client = Permit.State.ENDED;
+
+    assertThat(settle()).isEmpty();
+    assertThat(edit).isDone();
+  }
+
+  private CompletableFuture<WriteResult> edit() {
+    return rig.router.write(List.of(rig.op("a", "edited")), () -> client).thenApply(List::getFirst);
+  }
+
+  private CompletableFuture<WriteResult> delayedEdit() {
+    rig.world.holdBulk(new Address("router-0", 1), Duration.ofMillis(500));
+    var edit = edit();
+    rig.run(0.1);
+    return edit;
+  }
+
+  private void deleteThroughTheOtherRouter() {
+    WriteOp delete = WriteOp.delete(rig.indexId(), 1, "a", Condition.NONE);
+    written(rig.await(rig.otherRouter.write(List.of(delete))).getFirst());
+  }
+
+  private void loseAttempts() {
+    rig.drop(WriteAttempt.class, rig.leader());
+  }
+
+  private Map<Integer, WriteResult.Failed> settle() {
+    return rig.await(rig.router.settle(rig.indexId(), List.of(0), Permit.ALWAYS));
+  }
+}

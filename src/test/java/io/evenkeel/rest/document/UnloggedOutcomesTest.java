@@ -1,0 +1,87 @@
+package io.evenkeel.rest.document;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.replication.Condition;
+import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.WriteErrors;
+import io.evenkeel.replication.WriteOp;
+import io.evenkeel.replication.WriteResult;
+import io.evenkeel.rest.Bytes;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.Owner;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a router decides from a read or a hit, with no leader to check it. */
+class UnloggedOutcomesTest {
+  private final List<WriteOp> sent = new ArrayList<>();
+  private ReadResult stored = new ReadResult.Found(listing("a", "{\"open\":true}"));
+  private final PlayedCluster cluster = new PlayedCluster(this::write, _ -> stored);
+
+  @BeforeEach
+  void createIndex() {
+    cluster.createIndex("jobs", "{}");
+  }
+
+  @Test
+  void anUpdateThatSeemsANoopIsWrittenIfAnEarlierEditThenCommits() {
+    commitOnSettling(new ReadResult.Found(listing("a", "{\"open\":false}")));
+
+    assertThat(reopen().status()).isEqualTo(200);
+    assertThat(sent).hasSize(1);
+  }
+
+  @Test
+  void anUpdateThatSeemsToLackItsListingFindsItIfAnEarlierWriteThenCommits() {
+    stored = ReadResult.ABSENT;
+    commitOnSettling(new ReadResult.Found(listing("a", "{}")));
+
+    assertThat(reopen().status()).isEqualTo(200);
+  }
+
+  @Test
+  void aNoopIsRefusedWhileItsGroupCannotCommit() {
+    cluster.onSettling(() -> Map.of(0, WriteErrors.unavailable("too few replicas")));
+
+    assertThat(reopen().status()).isEqualTo(503);
+    assertThat(sent).isEmpty();
+  }
+
+  @Test
+  void aDeleteByQuerySparesAHitWhoseStoredSourceDoesNotMatch() {
+    List<Listing> hits = List.of(listing("a", "{}"));
+
+    assertThat(cluster.rewrites("jobs").delete(hits, _ -> false)).isEmpty();
+    assertThat(sent).isEmpty();
+    assertThat(cluster.rewrites("jobs").delete(hits, _ -> true)).containsOnlyKeys("a");
+  }
+
+  private void commitOnSettling(ReadResult earlier) {
+    cluster.onSettling(
+        () -> {
+          stored = earlier;
+          return Map.of();
+        });
+  }
+
+  private Outcome reopen() {
+    Bytes body = Bytes.of("{\"doc\": {\"open\": true}}".getBytes(UTF_8));
+    return cluster
+        .apply(List.of(new Action(Action.Type.UPDATE, "jobs", "a", Condition.NONE, body, 0)))
+        .getFirst();
+  }
+
+  private WriteResult write(WriteOp op) {
+    sent.add(op);
+    return new WriteResult.Written(WriteResult.Effect.UPDATED, 2, 2, 1, 3);
+  }
+
+  private static Listing listing(String id, String source) {
+    return new Listing(1, 0, id, source.getBytes(UTF_8), 1, false, 1, 1, 1, Owner.of(0));
+  }
+}
