@@ -13,8 +13,8 @@ import java.io.InputStream;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.InflaterInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers one request's body within its route's limit and the memory budget. */
@@ -113,7 +113,12 @@ final class BodyCollector {
   private InputStream inflater() throws IOException {
     var compressed = new ByteArrayInputStream(bytes, 0, size);
     return switch (encoding) {
-      case "gzip", "x-gzip" -> new GZIPInputStream(compressed, 8192);
+      case "gzip", "x-gzip" ->
+          // The JDK's reader takes a later member with a damaged header for the end.
+          GzipCompressorInputStream.builder()
+              .setInputStream(compressed)
+              .setDecompressConcatenated(true)
+              .get();
       case "deflate" -> new InflaterInputStream(compressed);
       default ->
           throw new ApiException(

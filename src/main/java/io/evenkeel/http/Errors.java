@@ -32,11 +32,6 @@ public final class Errors {
         500, "exception", "internal error, see the router's log: " + cause.getClass().getName());
   }
 
-  /** The whole response for a failed request. */
-  public static RestResponse response(ApiException error) {
-    return RestResponse.json(error.status(), json -> write(json, error));
-  }
-
   /** Writes {@code {"error": {...}, "status": N}}. */
   public static void write(JsonGenerator json, ApiException error) throws IOException {
     json.writeStartObject();

@@ -1,7 +1,5 @@
 package io.evenkeel.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.MemoryBudget;
@@ -36,8 +34,6 @@ final class Exchange {
   /** Bodies up to this size are parsed on the I/O thread, which saves two thread switches. */
   private static final int INLINE_BODY_BYTES = 16 * 1024;
 
-  private static final int MAX_PARAMS = 1024;
-
   /** What a waiting request holds besides its URL and body. */
   private static final int OVERHEAD_BYTES = 1024;
 
@@ -57,7 +53,8 @@ final class Exchange {
     }
   }
 
-  private record Accepted(Route route, Params params, BodyCollector body, Allowance allowance) {}
+  private record Accepted(
+      Route route, Role role, Params params, BodyCollector body, Allowance allowance) {}
 
   private final long startNanos = System.nanoTime();
   private final HttpLimits limits;
@@ -93,7 +90,7 @@ final class Exchange {
   }
 
   private Accepted accept(HttpRequest head, Role role, RouteTable routes) {
-    var url = new QueryStringDecoder(head.uri(), UTF_8, true, MAX_PARAMS, true);
+    QueryStringDecoder url = Urls.parse(head.uri());
     Map<String, String> values = new HashMap<>();
     url.parameters().forEach((name, given) -> values.put(name, given.getLast()));
     var params = new Params(values);
@@ -101,16 +98,13 @@ final class Exchange {
     RouteTable.Match match = routes.find(head.method().name(), url.rawPath());
     Route route = match.route();
     routeName = route.name();
-    if (!role.includes(route.role())) {
-      throw Gate.forbidden(
-          "[%s] needs %s credentials, but these are for %s"
-              .formatted(route.name(), route.role().label(), role.label()));
-    }
+    Gate.require(role, route.role(), route.name());
     route.refuseUnknown(url.rawPath(), values.keySet());
     values.putAll(match.placeholders());
     claim.add(OVERHEAD_BYTES + head.uri().length());
     return new Accepted(
         route,
+        role,
         params,
         new BodyCollector(head, route.maxBodyBytes(), claim),
         new Allowance(claim, limits.rendering(), route.role() == Role.READ));
@@ -177,6 +171,7 @@ final class Exchange {
           .handler()
           .handle(
               new RestRequest(
+                  request.role(),
                   request.params(),
                   request.body().take(),
                   startNanos,

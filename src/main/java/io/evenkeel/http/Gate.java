@@ -71,7 +71,16 @@ final class Gate {
     return role;
   }
 
-  static ApiException forbidden(String reason) {
+  /** Throws a 403 unless the role includes the one that is needed. */
+  static void require(Role role, Role needed, String what) {
+    if (!role.includes(needed)) {
+      throw forbidden(
+          "[%s] needs %s credentials, but these are for %s"
+              .formatted(what, needed.label(), role.label()));
+    }
+  }
+
+  private static ApiException forbidden(String reason) {
     return new ApiException(403, "security_exception", reason);
   }
 }

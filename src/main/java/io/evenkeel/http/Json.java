@@ -17,13 +17,17 @@ public final class Json {
     return MAPPER.createObjectNode();
   }
 
-  /** An object's strings, numbers and booleans, as text. */
+  /**
+   * An object's fields as text, but for nulls. An array or object is a placeholder, so that whoever
+   * reads it as a number, a flag or a choice refuses it.
+   */
   public static Params scalars(JsonNode object) {
     var values = new HashMap<String, String>();
     object.forEachEntry(
         (name, value) -> {
-          if (value.isValueNode() && !value.isNull()) {
-            values.put(name, value.asText());
+          if (!value.isNull()) {
+            values.put(
+                name, value.isValueNode() ? value.asText() : value.isArray() ? "[...]" : "{...}");
           }
         });
     return new Params(values);

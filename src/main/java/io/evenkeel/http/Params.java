@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public record Params(Map<String, String> values) {
   private static final Pattern DURATION = Pattern.compile("(\\d{1,9})(nanos|micros|ms|s|m|h|d)");
 
+  /** Languages with one type of number write a whole one so. */
+  private static final Pattern ZERO_FRACTION = Pattern.compile("\\.0{1,20}$");
+
   public boolean has(String name) {
     return values.containsKey(name);
   }
@@ -55,7 +58,9 @@ public record Params(Map<String, String> values) {
   public long number(String name, long otherwise) {
     String value = values.get(name);
     try {
-      return value == null ? otherwise : Long.parseLong(value);
+      return value == null
+          ? otherwise
+          : Long.parseLong(ZERO_FRACTION.matcher(value).replaceFirst(""));
     } catch (NumberFormatException e) {
       throw ApiException.badRequest(
           "Failed to parse [" + name + "] with value [" + value + "] as a whole number");

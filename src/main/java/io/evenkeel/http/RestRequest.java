@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 /**
  * A request that passed every check of its route.
  *
+ * @param role that of its credentials, which may be more than the route needs
  * @param params the URL's parameters and the path's placeholders
  * @param body whole and decompressed; empty if there was none
  * @param startNanos when its first line was read, on {@link System#nanoTime}
@@ -18,6 +19,7 @@ import java.util.concurrent.Executor;
  * @param workers for work that may take long
  */
 public record RestRequest(
+    Role role,
     Params params,
     byte[] body,
     long startNanos,
@@ -25,6 +27,11 @@ public record RestRequest(
     Permit permit,
     Executor home,
     Executor workers) {
+  /** Throws a 403 unless its credentials include the role. */
+  public void require(Role needed, String what) {
+    Gate.require(role, needed, what);
+  }
+
   /** The body as an object, which is empty if there is no body. */
   public ObjectNode json() {
     return Json.parseObject(body);

@@ -11,6 +11,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -109,6 +110,31 @@ class HttpServerTest {
     client.close();
     server.close();
     workers.close();
+  }
+
+  @Test
+  void aUrlIsReadWholeOrRefused() throws IOException {
+    byte[] raw = "GET /jobs/_doc/caf\u00e9 HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(UTF_8);
+    assertThat(client.send(raw).reply().body()).isEqualTo("caf\u00e9");
+    for (String id : List.of("job#2", "job%ff", "job?" + "pretty&".repeat(1024) + "unknown")) {
+      assertThat(client.head("GET /jobs/_doc/" + id).reply().status()).as(id).isEqualTo(400);
+    }
+  }
+
+  @Test
+  void aGzipBodyWithADamagedSecondMemberIsRefused() throws IOException {
+    var member = new ByteArrayOutputStream();
+    try (var gzip = new GZIPOutputStream(member)) {
+      gzip.write("{} ".getBytes(UTF_8));
+    }
+    byte[] body = Arrays.copyOf(member.toByteArray(), 2 * member.size());
+    System.arraycopy(body, 0, body, member.size(), member.size());
+    assertThat(client.post("/_echo", body, "Content-Encoding: gzip").reply().body())
+        .isEqualTo("{} {} ");
+
+    body[member.size()]++;
+    assertThat(client.post("/_echo", body, "Content-Encoding: gzip").reply().status())
+        .isEqualTo(400);
   }
 
   @Test

@@ -29,7 +29,7 @@ class GivenUpWritesTest {
   void aRouterSendsADeleteOnlyAfterAnEditThatItIsStillRetrying() {
     loseAttempts();
     var edit = edit();
-    rig.run(1.5);
+    rig.run(0.5);
     rig.heal();
 
     rig.delete("a", Condition.NONE);

@@ -23,6 +23,7 @@ class BlankNamesIT {
           POST   | /,/_delete_by_query?q=nurse |
           POST   | /jobs/_delete_by_query | {"query": null}
           POST   | /jobs/_delete_by_query | {"query": {"bool": {"filter": null}}}
+          POST   | /jobs/_delete_by_query?q=nurse | {"max_docs": [0]}
           POST   | /jobs/_update_by_query | {"query": null}
           POST   | /_reindex | {"source": {"index": "jobs", "query": null}, "dest": {"index": "copy"}}
           POST   | /_tasks/_cancel?actions= |

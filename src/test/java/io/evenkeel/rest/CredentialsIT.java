@@ -79,6 +79,28 @@ class CredentialsIT {
   }
 
   @Test
+  void aWriterCannotCancelTheAdminsTask() throws IOException {
+    cluster.send("PUT", "/fairs", "").orThrow();
+    cluster.local().node("server-1").kill(); // The redefinition waits for it.
+    try {
+      String task =
+          cluster
+              .send("POST", "/fairs/_redefine?wait_for_completion=false", "")
+              .orThrow()
+              .json()
+              .get("task")
+              .asText();
+      List<Request> cancels =
+          List.of(Request.post("/_tasks/" + task + "/_cancel"), Request.post("/_tasks/_cancel"));
+
+      assertThat(statuses(login("write"), cancels)).containsExactly(403, 200);
+      assertThat(cluster.send("GET", "/_tasks/" + task, "").text()).contains("\"cancelled\":false");
+    } finally {
+      cluster.local().up();
+    }
+  }
+
+  @Test
   void plainHttpGetsNoAnswer() {
     try (var client =
         new ClusterClient(

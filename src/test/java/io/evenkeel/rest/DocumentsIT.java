@@ -27,6 +27,38 @@ class DocumentsIT {
   }
 
   @Test
+  void aFilterDoesNotHideTheErrorOfAWrite() {
+    cluster.send("PUT", "/jobs/_doc/1", "{}").orThrow();
+
+    assertThat(cluster.send("PUT", "/jobs/_create/1?filter_path=result", "{}").text())
+        .contains("version_conflict_engine_exception");
+  }
+
+  @Test
+  void anActionLineMayHaveNullsDefaultsAndAVersionWithAZeroFraction() {
+    String lines =
+        """
+        {"index": {"routing": null, "require_alias": false}}
+        {}
+        {"index": {"_id": "1", "version_type": "external", "version": 1700000000000.0}}
+        {}
+        """;
+
+    JsonNode bulk = cluster.client().send(Request.ndjson("/jobs/_bulk", lines)).orThrow().json();
+    assertThat(bulk.at("/items/1/index/_version").asLong()).isEqualTo(1_700_000_000_000L);
+  }
+
+  @Test
+  void aMultiGetAnswersInTheOrderAskedAndFindsNoListingForHalfAnEmoji() {
+    cluster.send("PUT", "/jobs/_doc/job%3F", "{}").orThrow();
+
+    String asked = "{\"ids\": [\"job\\ud83d\"], \"docs\": [{\"_id\": \"job?\"}]}";
+    assertThat(
+            cluster.send("POST", "/jobs/_mget", asked).orThrow().json().findValuesAsText("found"))
+        .containsExactly("false", "true");
+  }
+
+  @Test
   void aBadListingFailsOnlyItsOwnItemAndLeavesTheMappingAlone() {
     List<String> bad =
         List.of(

@@ -80,8 +80,15 @@ public final class TaskEndpoints {
     boolean waits = params.flag("wait_for_completion", false);
     List<Entry> found =
         params.has("task") ? tasks.find(id(params), Duration.ZERO) : tasks.running();
+    if (params.has("task")) {
+      found.forEach(task -> request.require(roleOf(task), task.state().label().action()));
+    }
     List<String> ids =
-        selected(found, params).stream().map(task -> task.state().label().id()).toList();
+        selected(found, params).stream()
+            .filter(task -> request.role().includes(roleOf(task)))
+            .map(task -> task.state().label().id())
+            .toList();
+
     ObjectNode body = grouped(tasks.cancel(ids), "nodes", false);
     for (String id : waits ? ids : List.<String>of()) {
       if (tasks.find(id, DEFAULT_WAIT).stream().anyMatch(Entry::running)) {
@@ -99,6 +106,13 @@ public final class TaskEndpoints {
           .set("caused_by", Errors.cause(ApiException.notFound("task [" + id + "] is not found")));
     }
     return RestResponse.ok(body);
+  }
+
+  /** The role that it takes to start the task, and so to cancel it. */
+  private static Role roleOf(Entry task) {
+    return task.state().label().action().startsWith("indices:data/write/")
+        ? Role.WRITE
+        : Role.ADMIN;
   }
 
   private static String id(Params params) {

@@ -30,6 +30,7 @@ final class BulkParser {
           "version",
           "version_type",
           "retry_on_conflict",
+          "require_alias",
           "op_type");
 
   /**
@@ -66,11 +67,16 @@ final class BulkParser {
   private static Action action(Bytes line, Lines lines, @Nullable String defaultIndex) {
     int number = lines.number();
     Map.Entry<String, JsonNode> entry = onlyField(line, number);
+    if (entry.getValue() instanceof ObjectNode fields) {
+      fields.properties().removeIf(field -> field.getValue().isNull());
+    }
     Invalid.refuseUnknownFields("Action/metadata line [" + number + "]", entry.getValue(), FIELDS);
     Params params = Json.scalars(entry.getValue());
     if (entry.getValue().valueStream().anyMatch(JsonNode::isContainerNode)) {
       throw malformed(number, "expected a simple value for each field");
     }
+    params.choice("require_alias", "false");
+
     Action.Type type = type(entry.getKey(), params, number);
     if (type != Action.Type.DELETE && !lines.hasNext()) {
       throw malformed(number, "no listing follows it");

@@ -255,6 +255,14 @@ final class Job {
     }
   }
 
+  /** Lets go of an update's listing, and returns the size of what its outcome still shows of it. */
+  int forgetListing() {
+    source = null;
+    checked = null;
+    byte[] kept = outcome instanceof Outcome.Done done ? done.source() : null;
+    return kept == null ? 0 : kept.length;
+  }
+
   void reopen() {
     outcome = null;
     refusedByMapping = false;

@@ -1,5 +1,7 @@
 package io.evenkeel.rest.document;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -7,6 +9,7 @@ import io.evenkeel.http.Errors;
 import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.query.render.SourceFilter;
+import io.evenkeel.replication.ReadResult;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Limits;
 import io.evenkeel.runtime.ApiException;
@@ -40,25 +43,30 @@ final class MultiGet {
     String index = request.params().get("index");
     SourceFilter filter = SourceFilter.fromParameters(request.params().values());
     var get = new MultiGet();
-    for (JsonNode doc : array(body, "docs")) {
-      Invalid.refuseUnknownFields("[docs]", doc, Set.of("_index", "_id", "_source"));
-      get.add(
-          doc.hasNonNull("_index") ? doc.get("_index").asText() : index,
-          doc.path("_id"),
-          doc.has("_source") ? SourceFilter.parse(doc.get("_source")) : filter);
+    for (Map.Entry<String, JsonNode> field : body.properties()) {
+      if (!field.getValue().isArray()) {
+        throw ApiException.badRequest("[" + field.getKey() + "] must be an array");
+      }
+      for (JsonNode item : field.getValue()) {
+        if (field.getKey().equals("ids")) {
+          get.add(index, item, filter);
+        } else {
+          get.addDoc(item, index, filter);
+        }
+      }
     }
-    array(body, "ids").forEach(id -> get.add(index, id, filter));
     if (get.wanted.isEmpty()) {
       throw Invalid.request("no documents to get");
     }
     return get;
   }
 
-  private static JsonNode array(ObjectNode body, String field) {
-    if (body.has(field) && !body.get(field).isArray()) {
-      throw ApiException.badRequest("[" + field + "] must be an array");
-    }
-    return body.path(field);
+  private void addDoc(JsonNode doc, @Nullable String index, SourceFilter filter) {
+    Invalid.refuseUnknownFields("[docs]", doc, Set.of("_index", "_id", "_source"));
+    add(
+        doc.hasNonNull("_index") ? doc.get("_index").asText() : index,
+        doc.path("_id"),
+        doc.has("_source") ? SourceFilter.parse(doc.get("_source")) : filter);
   }
 
   private void add(@Nullable String index, JsonNode id, SourceFilter filter) {
@@ -120,7 +128,9 @@ final class MultiGet {
       JsonGenerator json, Wanted one, CompletableFuture<Reads.Read> finished) throws IOException {
     Listing listing;
     try {
-      listing = Reads.listing(finished.join().results().get(one.position()), one.id());
+      ReadResult result = finished.join().results().get(one.position());
+      // An id with half a surrogate pair is never stored, and travels as another.
+      listing = UTF_8.newEncoder().canEncode(one.id()) ? Reads.listing(result, one.id()) : null;
     } catch (RuntimeException e) {
       Errors.writeErrorField(json, Errors.explain(e));
       return;

@@ -19,10 +19,10 @@ record Receipt(
     List<Outcome> outcomes,
     boolean forcedRefresh,
     List<Shards.Failure> unrefreshed) {
-  /** The response to a request for one action. */
+  /** The response to a request for one action. A failure is thrown, so that no filter hides it. */
   RestResponse single() {
     return switch (outcomes.getFirst()) {
-      case Outcome.Failed failed -> Errors.response(failed.error());
+      case Outcome.Failed failed -> throw failed.error();
       case Outcome.Done done ->
           RestResponse.object(done.status(), json -> writeFields(json, actions.getFirst(), done));
     };

@@ -11,6 +11,7 @@ import io.evenkeel.rest.Bytes;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.store.Listing;
 import java.util.ArrayList;
@@ -28,7 +29,12 @@ import org.slf4j.LoggerFactory;
  * Writes that follow from listings which a search found in an index, and not in a later one of its
  * name. Every method blocks, and returns the results by id.
  */
-public record Rewrites(Indexes indexes, DocumentClient documents, OpenIndex index, Permit permit) {
+public record Rewrites(
+    Indexes indexes,
+    DocumentClient documents,
+    OpenIndex index,
+    Permit permit,
+    MemoryBudget.Claim memory) {
   private static final Logger LOG = LoggerFactory.getLogger(Rewrites.class);
 
   /** About the most memory that it holds for sources, unless the listings are huge. */
@@ -142,7 +148,8 @@ public record Rewrites(Indexes indexes, DocumentClient documents, OpenIndex inde
   }
 
   private Map<String, Result> apply(OpenIndex target, List<Action> actions) {
-    List<Outcome> outcomes = new Writer(indexes, documents, target, permit).apply(actions, null);
+    List<Outcome> outcomes =
+        new Writer(indexes, documents, target, permit, memory).apply(actions, null);
     var results = new HashMap<String, Result>();
     for (int i = 0; i < actions.size(); i++) {
       Outcome outcome = outcomes.get(i);

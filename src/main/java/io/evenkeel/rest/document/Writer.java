@@ -4,11 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.http.Errors;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.DocumentClient;
+import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.index.Catalog;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -42,6 +44,7 @@ final class Writer {
   private final DocumentClient documents;
   private final @Nullable OpenIndex only;
   private final Permit permit;
+  private final Bases bases;
   private final List<Job> slice = new ArrayList<>();
   private final Setbacks setbacks = new Setbacks();
 
@@ -52,9 +55,18 @@ final class Writer {
    */
   private boolean confirmed;
 
+  /** Why the map could not be changed or confirmed. Each further try would wait as long again. */
+  private @Nullable ApiException uncoordinated;
+
   /** Takes the one index to write to, or null to find or create each action's by name. */
-  Writer(Indexes indexes, DocumentClient documents, @Nullable OpenIndex only, Permit permit) {
+  Writer(
+      Indexes indexes,
+      DocumentClient documents,
+      @Nullable OpenIndex only,
+      Permit permit,
+      MemoryBudget.Claim memory) {
     this.permit = permit;
+    bases = new Bases(documents, memory);
     this.only = only;
     this.indexes = indexes;
     this.documents = documents;
@@ -114,9 +126,11 @@ final class Writer {
 
   /** Takes jobs that all give one name. */
   private void findOrCreate(List<Job> jobs) {
+    String name = jobs.getFirst().action().index();
     try {
-      permit.require(); // Or a bulk could create an index that was deleted after its client left.
-      indexes.toWrite(jobs.getFirst().action().index(), jobs.stream().anyMatch(Job::createsIndex));
+      if (indexes.catalog().toWrite(name) == null) {
+        coordinate(() -> indexes.toWrite(name, jobs.stream().anyMatch(Job::createsIndex)));
+      }
     } catch (RuntimeException e) {
       fail(jobs, e);
     }
@@ -137,6 +151,21 @@ final class Writer {
       fail(jobs, e);
     }
     return true;
+  }
+
+  /** Takes a step that changes or confirms the map, unless an earlier one found no answer. */
+  private void coordinate(Runnable step) {
+    if (uncoordinated != null) {
+      throw uncoordinated;
+    }
+    permit.require(); // Or it could create an index that was deleted after its client left.
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      ApiException error = Errors.explain(e);
+      uncoordinated = error.status() >= 500 ? error : null;
+      throw error;
+    }
   }
 
   private void fail(List<Job> jobs, RuntimeException cause) {
@@ -188,14 +217,39 @@ final class Writer {
     return rounds;
   }
 
-  /** Returns false if it has met a change to the index. */
+  /** Takes on the first of the jobs, or all. Returns false if it has met a change to the index. */
   private boolean attempt(OpenIndex index, List<Job> jobs) {
     // Before an update is judged by a listing that lacks the failed write.
     setbacks.holdBack(slice);
     List<Job> updates = stillOpen(jobs).stream().filter(Job::isUpdate).toList();
-    if (!readForUpdates(index, updates)) {
-      return false;
+    List<ReadResult> stored;
+    try {
+      stored = updates.isEmpty() ? List.of() : bases.read(index, updates);
+    } catch (RuntimeException e) {
+      fail(updates, e);
+      return true;
     }
+
+    List<Job> based = updates.subList(0, stored.size());
+    try {
+      // An update may end with no write, which would have shown a change to the index.
+      if (!based.isEmpty() && !confirmed && !indexes.isCurrentOnServers(index)) {
+        return false;
+      }
+      for (int i = 0; i < based.size(); i++) {
+        Job job = based.get(i);
+        ReadResult listing = stored.get(i);
+        job.step(() -> job.baseOn(listing));
+      }
+      int end =
+          based.size() < updates.size() ? jobs.indexOf(updates.get(based.size())) : jobs.size();
+      return checkAndSend(index, jobs.subList(0, end), based);
+    } finally {
+      bases.release(based);
+    }
+  }
+
+  private boolean checkAndSend(OpenIndex index, List<Job> jobs, List<Job> updates) {
     check(index, jobs);
     boolean meant = jobs.stream().allMatch(this::mapNewFields);
     Set<Job> unsure =
@@ -272,7 +326,7 @@ final class Writer {
       return true;
     }
     try {
-      indexes.catchUp();
+      coordinate(indexes::catchUp);
     } catch (RuntimeException e) {
       refused.forEach(job -> job.fail(e));
       return true;
@@ -283,26 +337,6 @@ final class Writer {
     }
     refused.forEach(Job::reopen);
     return false;
-  }
-
-  /** Returns false if it has met a change to the index, which no write may follow to show. */
-  private boolean readForUpdates(OpenIndex index, List<Job> updates) {
-    if (updates.isEmpty()) {
-      return true;
-    }
-    List<String> ids = updates.stream().map(job -> job.action().id()).toList();
-    // Joined inside each step, so that a refused read fails only the updates of a bulk.
-    var stored = documents.read(index.id(), ids, Reads.TIMEOUT);
-    stored.exceptionally(_ -> List.of()).join();
-    if (!confirmed && !indexes.isCurrentOnServers(index)) {
-      return false;
-    }
-    for (int i = 0; i < updates.size(); i++) {
-      Job job = updates.get(i);
-      int at = i;
-      job.step(() -> job.baseOn(stored.join().get(at)));
-    }
-    return true;
   }
 
   /**
@@ -319,7 +353,7 @@ final class Writer {
         job.check(index);
         JsonNode fields = job.newFields();
         if (fields != null) {
-          indexes.proposeMappings(index, fields);
+          coordinate(() -> indexes.proposeMappings(index, fields));
         }
       }
     } catch (RuntimeException e) {

@@ -101,7 +101,8 @@ public final class Writes {
             : null;
 
     List<Outcome> outcomes =
-        new Writer(indexes, documents, null, request.permit()).apply(actions, shown);
+        new Writer(indexes, documents, null, request.permit(), request.memory())
+            .apply(actions, shown);
     List<String> done = idsDone(actions, outcomes);
     traffic.record(done.size(), actions.size() - done.size(), request.startNanos());
     if (refresh.equals("false") || done.isEmpty()) {

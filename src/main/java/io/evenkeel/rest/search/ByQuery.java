@@ -23,6 +23,7 @@ import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.rest.search.ByQueryRequest.Kind;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.store.Listing;
@@ -61,6 +62,7 @@ public final class ByQuery implements Operation {
   private final List<Matches> sources;
   private final Refresher refresher;
   private final ByQueryTally tally;
+  private final MemoryBudget.Claim memory;
   private final boolean waitedFor;
 
   /** That of the client, if it waits for the end. */
@@ -93,6 +95,7 @@ public final class ByQuery implements Operation {
   private ByQuery(Kind kind, RestRequest http, Searcher searcher, Refresher refresher) {
     http.memory().add((long) Searches.PARSED_BYTES_PER_BYTE * http.body().length);
     http.memory().add(Rewrites.HELD_BYTES);
+    memory = http.memory();
     this.refresher = refresher;
     indexes = searcher.indexes();
     request = ByQueryRequest.parse(kind, http);
@@ -283,7 +286,7 @@ public final class ByQuery implements Operation {
   }
 
   private Map<String, Rewrites.Result> write(Page page, List<Listing> found, Task task) {
-    var rewrites = new Rewrites(indexes, refresher.documents(), page.index(), permit(task));
+    var rewrites = new Rewrites(indexes, refresher.documents(), page.index(), permit(task), memory);
     Destination destination = request.destination();
     if (destination == null) {
       return request.kind() == Kind.DELETE

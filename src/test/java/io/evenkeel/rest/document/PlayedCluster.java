@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
-import io.evenkeel.map.CoordinatorClient;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
@@ -21,12 +20,14 @@ import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.schema.Schema;
 import java.lang.reflect.Proxy;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -37,10 +38,13 @@ import java.util.function.Supplier;
 final class PlayedCluster {
   private final LocalCoordinator coordinator =
       new LocalCoordinator(Layout.example(3, 1, 3, 1), () -> 0);
+  private final MemoryBudget memory = new MemoryBudget(64 << 20);
   private final RouterMaps maps = new RouterMaps();
   private final Function<WriteOp, WriteResult> writes;
   private final Function<String, ReadResult> reads;
   private Supplier<Map<Integer, WriteResult.Failed>> settling = Map::of;
+  private boolean coordinated = true;
+  private int unansweredChanges;
 
   private final class RouterMaps extends MapHistory {
     RouterMaps() {
@@ -88,6 +92,19 @@ final class PlayedCluster {
     coordinator.apply(new Command.DeleteIndex(index(name).id()));
   }
 
+  void stopCoordinators() {
+    coordinated = false;
+  }
+
+  int unansweredChanges() {
+    return unansweredChanges;
+  }
+
+  /** The router's, of 64 MiB. */
+  MemoryBudget memory() {
+    return memory;
+  }
+
   ClusterMap map() {
     return coordinator.current();
   }
@@ -105,17 +122,26 @@ final class PlayedCluster {
   }
 
   List<Outcome> apply(List<Action> actions) {
-    return new Writer(indexes(), documents(), null, Permit.ALWAYS).apply(actions, null);
+    return new Writer(indexes(), documents(), null, Permit.ALWAYS, memory.new Claim())
+        .apply(actions, null);
   }
 
   Rewrites rewrites(String name) {
-    return new Rewrites(indexes(), documents(), indexes().toWrite(name, false), Permit.ALWAYS);
+    return new Rewrites(
+        indexes(), documents(), indexes().toWrite(name, false), Permit.ALWAYS, memory.new Claim());
   }
 
   private Indexes indexes() {
-    CoordinatorClient client =
-        command -> coordinator.submit(command).whenComplete((_, _) -> maps.fetch());
-    return new Indexes(new Coordination(null, maps, client, null, null), InstantSource.system());
+    return new Indexes(
+        new Coordination(null, maps, this::submit, null, null), InstantSource.system());
+  }
+
+  private CompletableFuture<io.evenkeel.map.Outcome> submit(Command command) {
+    if (!coordinated) {
+      unansweredChanges++;
+      return completedFuture(new io.evenkeel.map.Outcome.Unknown());
+    }
+    return coordinator.submit(command).whenComplete((_, _) -> maps.fetch());
   }
 
   private DocumentClient documents() {

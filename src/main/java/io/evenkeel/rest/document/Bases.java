@@ -1,0 +1,76 @@
+package io.evenkeel.rest.document;
+
+import io.evenkeel.replication.DocumentClient;
+import io.evenkeel.replication.ReadResult;
+import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.runtime.MemoryBudget;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+
+/**
+ * Reads the stored listings that one request's updates are based on. An update's size does not tell
+ * how large its listing is, so it takes as many at a time as the last ones leave room for, and
+ * charges them to the request. It blocks.
+ */
+final class Bases {
+  private static final int MOST_BYTES = 4 << 20;
+  private static final int MOST_UPDATES = 512;
+
+  /** So many fit in any read. */
+  private static final int FEW_UPDATES = 8;
+
+  /** A listing is held as it was read, as it is merged, and as it is analysed. */
+  private static final int COPIES = 3;
+
+  private final DocumentClient documents;
+  private final MemoryBudget.Claim memory;
+  private int most = MOST_UPDATES;
+  private long heldBytes;
+
+  Bases(DocumentClient documents, MemoryBudget.Claim memory) {
+    this.documents = documents;
+    this.memory = memory;
+  }
+
+  /**
+   * The listings of the first of these updates, or of all, which are held until {@link #release}.
+   * Throws a 429 if the router has no room for them.
+   */
+  List<ReadResult> read(OpenIndex index, List<Job> updates) {
+    List<ReadResult> read = readSome(index, updates);
+    int taken = 0;
+    long bytes = 0;
+    while (taken < read.size() && bytes < MOST_BYTES) {
+      bytes += read.get(taken++) instanceof ReadResult.Found found ? found.listing().bytes() : 0;
+    }
+    most = Math.clamp((long) MOST_BYTES * taken / Math.max(1, bytes), 1, MOST_UPDATES);
+
+    // A refusal by the claim itself would end the whole request, of which some may be applied.
+    if (memory.shortfall(COPIES * bytes) > 0) {
+      throw MemoryBudget.full();
+    }
+    heldBytes = COPIES * bytes;
+    memory.addRegardless(heldBytes);
+    return List.copyOf(read.subList(0, taken));
+  }
+
+  /** Gives back what the last read took, but for the listings that the response is to show. */
+  void release(List<Job> updates) {
+    long shownBytes = updates.stream().mapToLong(Job::forgetListing).sum();
+    memory.addRegardless(2 * shownBytes - heldBytes); // Rendering copies them.
+    heldBytes = 0;
+  }
+
+  private List<ReadResult> readSome(OpenIndex index, List<Job> updates) {
+    List<String> ids = updates.stream().limit(most).map(job -> job.action().id()).toList();
+    try {
+      return documents.read(index.id(), ids, Reads.TIMEOUT).join();
+    } catch (CompletionException tooLargeTogether) {
+      if (ids.size() <= FEW_UPDATES) {
+        throw tooLargeTogether;
+      }
+      most = FEW_UPDATES;
+      return readSome(index, updates);
+    }
+  }
+}

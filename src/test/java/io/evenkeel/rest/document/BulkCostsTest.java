@@ -1,0 +1,79 @@
+package io.evenkeel.rest.document;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.replication.Condition;
+import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.WriteOp;
+import io.evenkeel.replication.WriteResult;
+import io.evenkeel.rest.Bytes;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.Owner;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Small bulks that could take a long time or much memory. Every stored listing has 400 kB. */
+class BulkCostsTest {
+  private static final byte[] LARGE =
+      ("{\"text\":\"" + " ".repeat(400_000) + "\"}").getBytes(UTF_8);
+
+  private final PlayedCluster cluster =
+      new PlayedCluster(
+          this::write,
+          id -> new ReadResult.Found(new Listing(1, 0, id, LARGE, 1, false, 1, 1, 1, Owner.of(0))));
+  private long leastChargedBytes = Long.MAX_VALUE;
+
+  @BeforeEach
+  void createIndex() {
+    cluster.createIndex("jobs", "{}");
+  }
+
+  @Test
+  void newFieldsWaitForTheCoordinatorsOnlyOnce() {
+    cluster.stopCoordinators();
+
+    assertThat(apply(4, Action.Type.INDEX, i -> i < 3 ? "{\"pay" + i + "\": 1}" : "{}"))
+        .containsExactly(503, 503, 503, 200);
+    assertThat(cluster.unansweredChanges()).isEqualTo(1);
+  }
+
+  @Test
+  void updatesOfMoreThanFitsAreChargedAPartAtATime() {
+    assertThat(apply(200, Action.Type.UPDATE, _ -> "{\"doc\": {\"pay\": 1}}")).containsOnly(200);
+    assertThat(leastChargedBytes).isGreaterThan(LARGE.length);
+    assertThat(cluster.memory().usedBytes()).isZero();
+  }
+
+  @Test
+  void updatesAreRefusedOnceTheListingsThatTheyShowFillTheMemory() {
+    assertThat(apply(200, Action.Type.UPDATE, _ -> "{\"doc\": {}, \"_source\": true}"))
+        .startsWith(200)
+        .endsWith(429);
+    assertThat(cluster.memory().usedBytes()).isLessThan(cluster.memory().capacityBytes());
+  }
+
+  private List<Integer> apply(int count, Action.Type type, IntFunction<String> body) {
+    List<Action> actions =
+        IntStream.range(0, count)
+            .mapToObj(
+                i ->
+                    new Action(
+                        type,
+                        "jobs",
+                        "id" + i,
+                        Condition.NONE,
+                        Bytes.of(body.apply(i).getBytes(UTF_8)),
+                        0))
+            .toList();
+    return cluster.apply(actions).stream().map(Outcome::status).toList();
+  }
+
+  private WriteResult write(WriteOp unused) {
+    leastChargedBytes = Math.min(leastChargedBytes, cluster.memory().usedBytes());
+    return new WriteResult.Written(WriteResult.Effect.UPDATED, 2, 2, 1, 3);
+  }
+}
