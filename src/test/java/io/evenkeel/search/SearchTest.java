@@ -31,6 +31,7 @@ import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.MemoryBudget;
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
@@ -179,7 +180,13 @@ class SearchTest {
     }
 
     @Override
-    public CompletableFuture<List<WriteResult>> write(List<WriteOp> ops) {
+    public CompletableFuture<List<WriteResult>> write(List<WriteOp> ops, Permit permit) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Map<Integer, WriteResult.Failed>> settle(
+        long indexId, Collection<Integer> groups, Permit permit) {
       throw new UnsupportedOperationException();
     }
 
