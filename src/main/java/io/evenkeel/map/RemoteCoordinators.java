@@ -3,6 +3,7 @@ package io.evenkeel.map;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.map.CoordinatorCalls.Standing;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
@@ -90,7 +91,14 @@ public final class RemoteCoordinators implements CoordinatorClient {
    * leader. It reaches only those that are running now, so the operator reads their standings.
    */
   public CompletableFuture<List<Standing>> declareLost(int coordinator) {
-    return askAll(new CoordinatorCalls.Excuse(coordinator));
+    return askAll(new CoordinatorCalls.Excuse(coordinator))
+        .thenApply(
+            answers -> {
+              if (answers.stream().allMatch(each -> each.equals(Standing.silent(each.name())))) {
+                throw ApiException.blocked("no coordinator answered; start the others first");
+              }
+              return answers;
+            });
   }
 
   private CompletableFuture<List<Standing>> askAll(Request<Standing> request) {

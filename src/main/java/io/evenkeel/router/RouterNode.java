@@ -190,7 +190,7 @@ public final class RouterNode implements AutoCloseable {
             new Analyze(indexes).routes(),
             new Writes(indexes, documents, refresher, writes).routes(),
             new Reads(indexes, documents, refresher).routes(),
-            new Export(indexes, documents, cluster.groups()).routes(),
+            new Export(indexes, documents, coordination).routes(),
             new Searches(searcher, log).routes(),
             ByQuery.routes(searcher, refresher, tasks),
             new TaskEndpoints(tasks).routes(),

@@ -158,6 +158,16 @@ class LostMapTest {
   }
 
   @Test
+  void aDeclarationThatNoCoordinatorHearsFails() {
+    THREE.forEach(rig.coordinators::kill);
+
+    var declared = client.coordinators().declareLost(2);
+    rig.world.runFor(LONG);
+
+    assertThat(declared).isCompletedExceptionally();
+  }
+
+  @Test
   void withEveryStoreLostTheMapComesFromTheServersDisksOnTheOperatorsWord() {
     ClusterMap kept = restore(List.of(EMPTY, EMPTY, EMPTY));
     rig.await(client.coordinators().declareLost(0));

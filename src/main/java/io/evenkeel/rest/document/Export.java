@@ -7,6 +7,7 @@ import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
 import io.evenkeel.replication.DocumentClient;
+import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.RawJson;
 import io.evenkeel.rest.document.ExportPager.Cursor;
 import io.evenkeel.rest.index.Indexes;
@@ -28,10 +29,10 @@ public final class Export {
 
   private final Indexes indexes;
   private final DocumentClient documents;
-  private final int groups;
+  private final Coordination coordination;
 
-  public Export(Indexes indexes, DocumentClient documents, int groups) {
-    this.groups = groups;
+  public Export(Indexes indexes, DocumentClient documents, Coordination coordination) {
+    this.coordination = coordination;
     this.indexes = indexes;
     this.documents = documents;
   }
@@ -50,6 +51,10 @@ public final class Export {
     }
     OpenIndex index = indexes.named(params.require("index")).join();
     boolean deleted = params.choice("deleted", "false", "true").equals("true");
+    int groups = coordination.map().groups().size();
+    if (groups == 0) {
+      throw ApiException.blocked("the cluster's first servers have not all started yet");
+    }
     String prefix = index.id() + "-";
     ExportPager.Page page =
         ExportPager.page(
