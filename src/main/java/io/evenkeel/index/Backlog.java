@@ -1,7 +1,6 @@
 package io.evenkeel.index;
 
 import io.evenkeel.store.Change;
-import io.evenkeel.store.Listing;
 import io.evenkeel.store.LogPoint;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * whose changes do not fit is reset instead, and so read back from the store. Thread-safe.
  */
 final class Backlog {
-  private static final int BYTES_PER_CHANGE = 200;
+  private static final int BYTES_PER_ENTRY = 200;
 
   /** One log entry's changes, with what had been heard of its group once it came. */
   record Entry(
@@ -46,11 +45,9 @@ final class Backlog {
   }
 
   synchronized void add(int group, LogPoint point, List<Change> changes, long nowNanos) {
-    long size = BYTES_PER_CHANGE;
+    long size = BYTES_PER_ENTRY + Change.bytes(changes);
     long generation = 0;
     for (Change change : changes) {
-      size += BYTES_PER_CHANGE + sourceBytes(change.before()) + sourceBytes(change.after());
-      size += change.analysis().length;
       generation = Math.max(generation, change.latest().owner().generation());
     }
     Heard heard = heard(group);
@@ -98,10 +95,5 @@ final class Backlog {
   private void note(int group, Heard heard) {
     groups.put(group, heard);
     revision.incrementAndGet();
-  }
-
-  private static int sourceBytes(@Nullable Listing listing) {
-    byte[] source = listing == null ? null : listing.source();
-    return source == null ? 0 : source.length;
   }
 }

@@ -91,7 +91,7 @@ final class Admitter implements Placer {
     if (op.source() == null) {
       known.remove(id);
     } else {
-      known.add(new KnownListings.Known(id, write.seqNo(), owner, op.words()));
+      known.add(new KnownListings.Known(id, write.seqNo(), owner, op.words(), op.source().length));
     }
     return owner.server();
   }

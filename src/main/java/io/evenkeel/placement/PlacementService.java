@@ -11,7 +11,9 @@ import io.evenkeel.placement.census.Answers;
 import io.evenkeel.placement.census.CensusTaker;
 import io.evenkeel.placement.claims.Desk;
 import io.evenkeel.placement.claims.Tickets;
+import io.evenkeel.placement.counts.Inflow;
 import io.evenkeel.placement.counts.Reporter;
+import io.evenkeel.placement.counts.Scratch;
 import io.evenkeel.placement.counts.ShareCounter;
 import io.evenkeel.placement.moves.MoveDriver;
 import io.evenkeel.placement.rule.Loads;
@@ -28,6 +30,7 @@ import io.evenkeel.store.Listing;
 import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.tree.Tree;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -50,15 +53,18 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
       Calls calls,
       Tree tree,
       RecordReader records,
-      ShareCounter.Holdings holdings) {}
+      ShareCounter.Holdings holdings,
+      Path scratchFolder) {}
 
   private final Host host;
   private final boolean steers;
   private final ThreadLoop counting = new ThreadLoop("word-counts");
   private final ThreadLoop planning = new ThreadLoop("move-plans");
   private final Loads loads;
+  private final Scratch scratch;
   private final ShareCounter counter;
   private final Desk desk;
+  private final Inflow inflow;
   private final Intents intents;
   private final Reporter reporter;
   private final Watcher watcher;
@@ -81,7 +87,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     steers = cluster.placement() == ClusterConfig.Placement.TWO_CHOICE;
     ownGroups = new OwnGroups(host.server());
     loads = new Loads(host.server());
-
+    scratch = new Scratch(host.scratchFolder());
     counter =
         new ShareCounter(
             host.server(),
@@ -89,6 +95,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
             host.maps(),
             host.records(),
             host.holdings(),
+            scratch,
             () -> loads.means().words());
     var tickets =
         new Tickets(host.calls(), host.network(), host.maps(), new SecureRandom().nextLong());
@@ -103,7 +110,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
         new CensusTaker(
             counting, host.tree(), host.maps(), host.coordinators(), host.network(), steers);
     desk = new Desk(counting, counter.ledger(), () -> counter.exact().isDone(), census::hurry);
-
+    inflow = new Inflow(counter, desk::landed);
     intents = new Intents(planning, tickets, loads, waits);
     admitter = new Admitter(host.maps(), loads, moves, desk, intents);
   }
@@ -162,11 +169,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     if (!served.isEmpty()) {
       Executor when =
           served.size() == 1 && reporter.canWait() ? counting::executeUnhurried : counting;
-      when.execute(
-          () -> {
-            counter.apply(group, point.position(), served);
-            desk.landed(group, served);
-          });
+      inflow.add(when, group, point.position(), served);
     }
   }
 
@@ -253,5 +256,6 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     counting.execute(counter::close);
     planning.close();
     counting.close();
+    scratch.close();
   }
 }

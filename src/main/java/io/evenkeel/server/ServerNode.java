@@ -152,7 +152,15 @@ public final class ServerNode implements AutoCloseable {
         PlacementService.start(
             cluster,
             new PlacementService.Host(
-                self.server(), maps, coordinators, network, calls, tree, store, index::readHeld));
+                self.server(),
+                maps,
+                coordinators,
+                network,
+                calls,
+                tree,
+                store,
+                index::readHeld,
+                node.data()));
     closers.push(placement::close);
     var replication =
         new Replication(

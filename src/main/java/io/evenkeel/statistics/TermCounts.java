@@ -1,16 +1,13 @@
 package io.evenkeel.statistics;
 
-import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongLongHashMap;
 import io.evenkeel.index.segment.Children;
 import io.evenkeel.index.segment.LiveSegment;
-import io.evenkeel.index.segment.MergedTerms;
 import io.evenkeel.schema.LuceneLayout;
-import io.evenkeel.wire.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.apache.lucene.util.BytesRef;
 
 /**
  * The term counts of some servers.
@@ -21,35 +18,19 @@ record TermCounts(Map<String, FieldCounts> fields, long floor) {
   /** More than are published, so that words near the cut are still summed over most servers. */
   static final int TERMS_PASSED_UP = 250_000;
 
-  private static final int MAX_TERM_BYTES = 256;
+  /** A limit on terms allows this many bytes for each, which is four times a usual word. */
+  private static final int MEAN_TERM_BYTES = 32;
 
   /** The counts of the live slots, so they are the same however the segments are folded. */
   static TermCounts of(List<LiveSegment> listings) {
     List<LiveSegment> segments = Children.withAllWithin(listings);
-    Map<String, FieldCounts> fields = new TreeMap<>();
-    for (LiveSegment live : segments) {
-      for (String field : live.segment().termFields().keySet()) {
-        if (!field.equals(LuceneLayout.ID)) {
-          fields.computeIfAbsent(field, _ -> count(segments, field));
-        }
-      }
-    }
-    fields.values().removeIf(field -> field.docCount() == 0);
-    return new TermCounts(fields, 0).commonest(TERMS_PASSED_UP);
-  }
-
-  private static FieldCounts count(List<LiveSegment> segments, String field) {
-    var out = new ByteWriter();
-    MergedTerms.Sums sums =
-        MergedTerms.visit(
-            segments,
-            field,
-            (term, listings) -> {
-              if (term.length <= MAX_TERM_BYTES) {
-                FieldCounts.pack(out, BytesRef.deepCopyOf(term).bytes, listings);
-              }
-            });
-    return new FieldCounts(sums.listings(), sums.tokens(), out.toByteArray());
+    var sieve = new Sieve(segments, TERMS_PASSED_UP);
+    segments.stream()
+        .flatMap(live -> live.segment().termFields().keySet().stream())
+        .distinct()
+        .filter(field -> !field.equals(LuceneLayout.ID))
+        .forEach(sieve::count);
+    return sieve.result();
   }
 
   TermCounts plus(TermCounts other) {
@@ -58,15 +39,39 @@ record TermCounts(Map<String, FieldCounts> fields, long floor) {
     return new TermCounts(sum, Math.max(floor, other.floor)).commonest(TERMS_PASSED_UP);
   }
 
-  /** Keeps at most that many terms. Terms that tie at the cut all go. */
+  /** Whether so many terms, of so many bytes in all, are within a limit. */
+  static boolean fits(long terms, long bytes, int limit) {
+    return terms <= limit && bytes <= (long) MEAN_TERM_BYTES * limit;
+  }
+
+  /**
+   * Keeps at most that many terms, and fewer if they are long. Terms that tie at the cut all go.
+   */
   TermCounts commonest(int limit) {
-    var frequencies = new LongArrayList();
-    fields.values().forEach(field -> field.forEach((_, docFreq) -> frequencies.add(docFreq)));
-    if (frequencies.size() <= limit) {
-      return this;
+    var termsOf = new LongLongHashMap();
+    var bytesOf = new LongLongHashMap();
+    for (FieldCounts field : fields.values()) {
+      field.forEach(
+          (term, docFreq) -> {
+            termsOf.addTo(docFreq, 1);
+            bytesOf.addTo(docFreq, term.length);
+          });
     }
-    Arrays.sort(frequencies.buffer, 0, frequencies.size());
-    long cut = frequencies.get(frequencies.size() - limit - 1);
+    long[] frequencies = termsOf.keys().toArray();
+    Arrays.sort(frequencies);
+    long terms = 0;
+    long bytes = 0;
+    for (int i = frequencies.length - 1; i >= 0; i--) {
+      terms += termsOf.get(frequencies[i]);
+      bytes += bytesOf.get(frequencies[i]);
+      if (!fits(terms, bytes, limit)) {
+        return above(frequencies[i]);
+      }
+    }
+    return this;
+  }
+
+  private TermCounts above(long cut) {
     Map<String, FieldCounts> kept = new TreeMap<>();
     fields.forEach((field, counts) -> kept.put(field, counts.above(cut)));
     return new TermCounts(kept, Math.max(floor, cut));

@@ -13,8 +13,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Turns a run of committed entries into one batch for the disk, and the changes that it makes. It
  * reads the listings that are replaced, so it runs on the disk's thread.
+ *
+ * <p>A delete or a move is small in the log however large its listing is. So the run is cut short,
+ * even to nothing, once enough replaced listings are on the heap.
  */
 final class Application {
+  private static final long MOST_REPLACED_BYTES = 1 << 20;
+  private static final long MOST_REPLACED_BYTES_OF_ALL_GROUPS = 16 << 20;
+
   private final RecordStore store;
   private final int slot;
   private final List<LiveEntry> entries;
@@ -25,6 +31,7 @@ final class Application {
   private LogPoint applied;
   private Marks marks;
   private long moved;
+  private long replacedBytes;
 
   /** The store must show exactly that state. */
   Application(RecordStore store, int slot, GroupState state, List<LiveEntry> entries) {
@@ -38,12 +45,24 @@ final class Application {
   }
 
   List<Disk.Step> batch() {
-    entries.forEach(this::add);
+    for (int i = 0; i < entries.size() && hasRoom(); i++) {
+      add(entries.get(i));
+    }
     steps.add(RecordStore.put(Keys.of(slot, Keys.STATE), RecordStore.STATE.encode(state())));
     return steps;
   }
 
-  /** Each entry's, once the batch is made. */
+  private boolean hasRoom() {
+    return replacedBytes < MOST_REPLACED_BYTES
+        && store.replacedBytes.get() < MOST_REPLACED_BYTES_OF_ALL_GROUPS;
+  }
+
+  /** Gives other groups the room that its changes took. */
+  void release() {
+    store.replacedBytes.addAndGet(-replacedBytes);
+  }
+
+  /** Those of each entry that the batch took, once it is made. */
   List<List<Change>> changes() {
     return changes;
   }
@@ -120,6 +139,8 @@ final class Application {
     if (before == null) {
       throw store.condemn("group " + Keys.groupIn(slot) + " lacks a listing that its log edits");
     }
+    replacedBytes += before.bytes();
+    store.replacedBytes.addAndGet(before.bytes());
     return before;
   }
 

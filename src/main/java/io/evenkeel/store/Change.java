@@ -1,5 +1,6 @@
 package io.evenkeel.store;
 
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +16,22 @@ public record Change(@Nullable Listing before, @Nullable Listing after, byte[] a
   @SuppressWarnings("MutablePublicArray") // It is empty.
   public static final byte[] UNANALYSED = {};
 
+  private static final int BYTES_BESIDES_SOURCES = 128;
+
   public Change(@Nullable Listing before, @Nullable Listing after) {
     this(before, after, UNANALYSED);
+  }
+
+  /** Roughly how much of the heap they take. */
+  public static long bytes(List<Change> changes) {
+    long bytes = 0;
+    for (Change change : changes) {
+      bytes += BYTES_BESIDES_SOURCES + change.analysis.length + change.latest().bytes();
+      if (change.before != null && change.after != null && !change.isMove()) {
+        bytes += change.before.bytes(); // The sides of a move share their source.
+      }
+    }
+    return bytes;
   }
 
   /** Whichever side exists, the later if both do: the place to read the id and its hash from. */

@@ -310,25 +310,27 @@ public final class GroupLog {
     }
     if (!entries.isEmpty()) {
       applying = true;
-      bytesAfterNextStart += bytes;
       var application = new Application(store, slot, state, entries);
       // Knowing that an epoch has committed spares a recovery the wait for old leases.
       boolean sync = entries.getLast().entry().point().epoch() != state.applied().epoch();
       store
           .disk()
-          .submit(
-              application::batch,
-              sync,
-              onLoop(() -> finish(application.state(), application.changes())));
+          .submit(application::batch, sync, () -> loop.executeHere(() -> finish(application)));
     }
   }
 
-  private void finish(GroupState newState, List<List<Change>> changes) {
+  private void finish(Application application) {
+    application.release();
+    if (closed) {
+      return;
+    }
+    List<List<Change>> changes = application.changes();
     List<LiveEntry> done = tail.subList(0, changes.size());
     List<LogPoint> points = done.stream().map(live -> live.entry().point()).toList();
+    bytesAfterNextStart += done.stream().mapToLong(live -> live.entry().bytes()).sum();
     done.forEach(entry -> release(entry, true));
     done.clear();
-    state = newState;
+    state = application.state();
     applying = false;
     runIfStopped();
     for (int i = 0; i < points.size(); i++) {

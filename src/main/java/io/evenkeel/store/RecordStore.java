@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,9 @@ public final class RecordStore implements RecordReader, AutoCloseable {
 
   /** By group, the slot that has its state. A group with no entry uses its own number. */
   private final Map<Integer, Integer> slots = new ConcurrentHashMap<>();
+
+  /** The bytes of the replaced listings that all groups have read, and have yet to report. */
+  final AtomicLong replacedBytes = new AtomicLong();
 
   /** Takes over the disk. It refuses one of another format or another cluster. */
   public RecordStore(Disk disk, String clusterId) {

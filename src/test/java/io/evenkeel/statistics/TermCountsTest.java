@@ -1,11 +1,18 @@
 package io.evenkeel.statistics;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.index.Edition;
 import io.evenkeel.index.SmallIndex;
 import io.evenkeel.index.segment.LiveSegment;
+import io.evenkeel.testing.SmallHeap;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TermCountsTest {
@@ -46,6 +53,49 @@ class TermCountsTest {
 
   private static Published published(TermCounts counts) {
     return Published.of(EDITION, counts, 0);
+  }
+
+  @Test
+  void siftingOnTheWayKeepsWhatChoosingAtTheEndDoes() {
+    var random = new Random(1);
+    String[] titles = new String[300];
+    Arrays.setAll(
+        titles,
+        _ ->
+            random
+                .ints(20, 1, 2000)
+                .mapToObj(most -> "w" + random.nextInt(most))
+                .collect(joining(" ")));
+    for (int limit : List.of(1, 10, 100, 500)) {
+      var sieve = new Sieve(SmallIndex.ofTitles(titles), limit);
+      sieve.count("title");
+
+      assertThat(published(sieve.result()).version())
+          .isEqualTo(published(count(titles).commonest(limit)).version());
+    }
+  }
+
+  @Test
+  void moreTermsThanTheHeapHoldsAreCounted() throws IOException {
+    SmallHeap.assertRuns(96, ManyTerms.class);
+  }
+
+  static final class ManyTerms {
+    private ManyTerms() {}
+
+    public static void main(String[] args) {
+      var bases = new ArrayList<LiveSegment>();
+      for (int base = 0; base < 40; base++) {
+        String[] titles =
+            IntStream.range(4000 * base, 4000 * (base + 1))
+                .mapToObj("nurse a%0230d b%<0230d c%<0230d"::formatted)
+                .toArray(String[]::new);
+        bases.addAll(SmallIndex.folded(SmallIndex.ofTitles(titles)));
+      }
+      var statistics = new Statistics(published(TermCounts.of(bases)));
+      assertThat(statistics.terms("title")).containsExactly("nurse");
+      assertThat(statistics.docFreq("title", "nurse")).isEqualTo(160_000);
+    }
   }
 
   private static TermCounts count(String... titles) {

@@ -25,6 +25,11 @@ import org.apache.lucene.util.IntsRef;
 /** A segment that takes listings one at a time, up to one run of them. One thread adds. */
 public final class Delta {
   private static final long MAX_BYTES = 40 << 20;
+
+  /** Its objects and maps, and those of a view. */
+  private static final int BYTES_PER_DELTA = 1024;
+
+  private static final int BYTES_PER_ROLE = 96;
   private static final int TIE_BREAK = 0;
   private static final int SEQ_NO = 1;
   private static final int STAMP = 2;
@@ -39,13 +44,24 @@ public final class Delta {
   private Role[] roles = {};
   private long[] rows = {};
   private int size;
-  private long bytes;
-  private long roomBytes;
+  private final Weight weight;
+
+  public Delta() {
+    this(new Weight());
+  }
+
+  /** One that adds to the weight of the delta that it is within. */
+  Delta(Weight weight) {
+    this.weight = weight;
+    weight.add(0, BYTES_PER_DELTA);
+  }
 
   /** Puts a listing, which must not be a tombstone, in the next slot. */
   public void add(int group, Listing listing, AnalysedListing values) {
     int slot = size++;
+    int rowsBefore = rows.length;
     rows = ArrayUtil.grow(rows, ROW * size);
+    weight.add(0, 8L * (rows.length - rowsBefore));
     rows[ROW * slot + TIE_BREAK] = Hashes.tieBreak(listing.hash());
     rows[ROW * slot + SEQ_NO] = listing.seqNo();
     rows[ROW * slot + STAMP] = Identity.stamp(listing);
@@ -55,31 +71,27 @@ public final class Delta {
       add(slot, tokens);
     }
     for (AnalysedListing.Numbers field : values.numbers()) {
-      bytes +=
-          numbers
-              .computeIfAbsent(field.field(), _ -> new GrowingNumbers(field.points()))
-              .add(slot, field.values());
+      numbers
+          .computeIfAbsent(field.field(), _ -> new GrowingNumbers(field.points()))
+          .add(slot, field.values(), weight);
     }
     values
         .children()
         .forEach(
             (path, objects) ->
-                bytes +=
-                    children
-                        .computeIfAbsent(path, _ -> new GrowingChildren())
-                        .add(slot, group, listing, objects));
+                children
+                    .computeIfAbsent(path, _ -> new GrowingChildren(weight))
+                    .add(slot, group, listing, objects));
   }
 
   private void add(int slot, FieldTokens tokens) {
-    bytes +=
-        terms
-            .computeIfAbsent(
-                tokens.field(),
-                _ ->
-                    new GrowingTerms(
-                        tokens.isText(),
-                        rooms.getOrDefault(tokens.field(), GrowingTerms.Room.NONE)))
-            .add(slot, tokens);
+    terms
+        .computeIfAbsent(
+            tokens.field(),
+            _ ->
+                new GrowingTerms(
+                    tokens.isText(), rooms.getOrDefault(tokens.field(), GrowingTerms.Room.NONE)))
+        .add(slot, tokens, weight);
   }
 
   private int placeOf(Role role) {
@@ -89,6 +101,7 @@ public final class Delta {
       rolePlaces.put(role, place);
       roles = ArrayUtil.grow(roles, place + 1);
       roles[place] = role;
+      weight.add(0, BYTES_PER_ROLE);
     }
     return place;
   }
@@ -100,7 +113,6 @@ public final class Delta {
   public Delta nextAsLarge() {
     var next = new Delta();
     terms.forEach((name, field) -> next.rooms.put(name, field.room()));
-    next.roomBytes = bytes;
     return next;
   }
 
@@ -113,13 +125,9 @@ public final class Delta {
     return size;
   }
 
-  long bytes() {
-    return bytes;
-  }
-
-  /** About how much of the heap it takes, with the room that it has yet to fill. */
+  /** How much of the heap it takes, with the room that it has yet to fill. */
   public long heapBytes() {
-    return size == 0 ? 0 : Math.max(bytes, roomBytes);
+    return size == 0 ? 0 : weight.heapBytes();
   }
 
   /** Whether some slot has the id, whose hash is given. */
@@ -130,7 +138,7 @@ public final class Delta {
 
   /** How full it is, from 0 up. At 1 it must take no more. */
   public double fullness() {
-    return Math.max((double) size / Slots.RUN, (double) bytes / MAX_BYTES);
+    return Math.max((double) size / Slots.RUN, (double) weight.usedBytes() / MAX_BYTES);
   }
 
   /** The listings added so far. Any thread may read it while more are added. */
@@ -142,7 +150,7 @@ public final class Delta {
     List<Role> known = Arrays.asList(roles).subList(0, rolePlaces.size());
     Map<String, List<Children>> childViews = HashMap.newHashMap(children.size());
     children.forEach((path, objects) -> childViews.put(path, objects.view()));
-    return new View(size, bytes, termViews, numberViews, childViews, known, rows);
+    return new View(size, heapBytes(), termViews, numberViews, childViews, known, rows);
   }
 
   private static final class View extends Segment {

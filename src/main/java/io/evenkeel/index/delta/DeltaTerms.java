@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** {@link GrowingTerms} as they were at one moment. */
 final class DeltaTerms extends TermField {
-  record Texts(int[] tokens, int[] starts, byte[] norms, int slots) {}
+  /** The starts and the norms are by rank among the holders. */
+  record Texts(int[] tokens, int[] starts, byte[] norms, Holders holders) {}
 
   private final boolean text;
   private final Dictionary dictionary;
@@ -54,7 +55,7 @@ final class DeltaTerms extends TermField {
 
   @Override
   public int slots() {
-    return texts.slots;
+    return texts.holders.end();
   }
 
   @Override
@@ -151,9 +152,9 @@ final class DeltaTerms extends TermField {
 
   @Override
   public IntsRef tokens(int slot, TokenBuffer buffer) {
-    return slot < texts.slots
-        ? buffer.view(texts.tokens, texts.starts[slot], texts.starts[slot + 1])
-        : buffer.view(texts.tokens, 0, 0);
+    int rank = texts.holders.rank(slot);
+    int next = texts.holders.has(slot) ? rank + 1 : rank;
+    return buffer.view(texts.tokens, texts.starts[rank], texts.starts[next]);
   }
 
   @Override
@@ -163,7 +164,7 @@ final class DeltaTerms extends TermField {
 
   @Override
   public byte norm(int slot) {
-    return slot < texts.slots ? texts.norms[slot] : 0;
+    return texts.holders.has(slot) ? texts.norms[texts.holders.rank(slot)] : 0;
   }
 
   @Override

@@ -58,6 +58,10 @@ final class Dictionary {
     return starts[size];
   }
 
+  long heapBytes() {
+    return 8L * cells.length + bytes.length + 4L * starts.length + 8L * hashes.length;
+  }
+
   /** The cell that has the term, or else the one where it would go. */
   int cellOf(byte[] term, int from, int to, long hash) {
     long key = key(term, from, to, hash);

@@ -19,29 +19,31 @@ final class GrowingChildren {
   private static final byte[] NO_SOURCE = {};
 
   private final List<Children> full = new ArrayList<>();
-  private Delta open = new Delta();
+  private final Weight weight;
+  private Delta open;
   private int[] parents = {};
 
-  /**
-   * Takes the objects of a slot that is above all earlier ones, and returns the bytes they take.
-   */
-  long add(int parent, int group, Listing listing, List<AnalysedListing> children) {
+  /** Its objects add to that weight. */
+  GrowingChildren(Weight weight) {
+    this.weight = weight;
+    open = new Delta(weight);
+  }
+
+  /** Takes the objects of a slot that is above all earlier ones. */
+  void add(int parent, int group, Listing listing, List<AnalysedListing> children) {
     // Each would otherwise have the whole source hashed for a stamp that nothing reads.
     Listing bare = listing.cutTo(_ -> NO_SOURCE);
-    long bytes = 0;
     for (AnalysedListing child : children) {
       if (open.size() == Slots.RUN) {
         full.add(new View(open.view(), parents));
-        open = new Delta();
+        open = new Delta(weight);
         parents = new int[0];
       }
       parents = ArrayUtil.grow(parents, open.size() + 1);
       parents[open.size()] = parent;
-      long before = open.bytes();
       open.add(group, bare, child);
-      bytes += BYTES_PER_CHILD + open.bytes() - before;
+      weight.add(BYTES_PER_CHILD, 2 * Integer.BYTES);
     }
-    return bytes;
   }
 
   List<Children> view() {

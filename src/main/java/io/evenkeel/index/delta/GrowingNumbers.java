@@ -7,24 +7,30 @@ import org.apache.lucene.util.ArrayUtil;
 
 /** A number or place field of a delta. */
 final class GrowingNumbers {
+  /** Its objects and the headers of its arrays, with a view of them and their entries in maps. */
+  private static final int BYTES_PER_FIELD = 320;
+
   private final boolean points;
+  private final Holders holders = new Holders();
+
+  /** By rank among the holders. */
   private int[] starts = {0};
+
   private long[] values = {};
   private float[] coordinates = {};
-  private int slots;
+  private long weighedBytes;
 
   GrowingNumbers(boolean points) {
     this.points = points;
   }
 
-  /** Takes the values of a slot that is above all earlier ones, and returns the bytes they take. */
-  long add(int slot, long[] given) {
-    int start = starts[slots];
+  /** Takes the values of a slot that is above all earlier ones, and adds what they weigh. */
+  void add(int slot, long[] given, Weight weight) {
+    int rank = holders.add(slot);
+    int start = starts[rank];
     int end = start + given.length;
-    starts = ArrayUtil.grow(starts, slot + 2);
-    Arrays.fill(starts, slots + 1, slot + 1, start);
-    starts[slot + 1] = end;
-    slots = slot + 1;
+    starts = ArrayUtil.grow(starts, rank + 2);
+    starts[rank + 1] = end;
     values = ArrayUtil.grow(values, end);
     System.arraycopy(given, 0, values, start, given.length);
     Arrays.sort(values, start, end);
@@ -34,7 +40,16 @@ final class GrowingNumbers {
         Balls.locate(values[index], coordinates, 3 * index);
       }
     }
-    return given.length * (points ? 20L : 8L);
+    weight.add(given.length * (points ? 20L : 8L), heapBytes() - weighedBytes);
+    weighedBytes = heapBytes();
+  }
+
+  private long heapBytes() {
+    return BYTES_PER_FIELD
+        + holders.heapBytes()
+        + 4L * starts.length
+        + 8L * values.length
+        + 4L * coordinates.length;
   }
 
   NumberField view() {
@@ -46,14 +61,14 @@ final class GrowingNumbers {
     private final int[] starts;
     private final long[] values;
     private final float[] coordinates;
-    private final int slots;
+    private final Holders holders;
 
     View(GrowingNumbers field) {
       points = field.points;
       starts = field.starts;
       values = field.values;
       coordinates = field.coordinates;
-      slots = field.slots;
+      holders = field.holders.copy();
     }
 
     @Override
@@ -63,7 +78,7 @@ final class GrowingNumbers {
 
     @Override
     public int start(int slot) {
-      return starts[Math.min(slot, slots)];
+      return starts[holders.rank(slot)];
     }
 
     @Override

@@ -15,7 +15,11 @@ final class GrowingTerms {
   /** The chain of the slots that have any value. A term's chain is its number plus one. */
   static final int PRESENT = 0;
 
-  private static final int BYTES_PER_TERM = 64;
+  private static final int BYTES_PER_TERM = 128;
+
+  /** Its objects and the headers of its arrays, with a view of them and their entries in maps. */
+  private static final int BYTES_PER_FIELD = 900;
+
   private static final int TERMS_AT_ONCE = 512;
 
   private final boolean text;
@@ -31,11 +35,15 @@ final class GrowingTerms {
 
   private int presentTail;
   private int[] tokens;
+  private final Holders holders = new Holders();
+
+  // By rank among the holders.
   private int[] starts = {0};
   private byte[] norms = {};
-  private int slots;
+
   private TermField.Totals totals = new TermField.Totals(0, 0);
   private @Nullable TermField view;
+  private long weighedBytes;
 
   /** The sizes that a field starts with. */
   record Room(int terms, int termBytes, int links, int tokens) {
@@ -55,16 +63,16 @@ final class GrowingTerms {
         ample(dictionary.size()),
         ample(dictionary.termBytes()),
         ample(links.count()),
-        ample(starts[slots]));
+        ample(tokenCount()));
   }
 
   private static int ample(int used) {
     return used + used / 8;
   }
 
-  /** Takes the terms of a slot that is above all earlier ones, and returns the bytes they take. */
-  long add(int slot, FieldTokens field) {
-    long bytesBefore = bytes();
+  /** Takes the terms of a slot that is above all earlier ones, and adds what they weigh. */
+  void add(int slot, FieldTokens field, Weight weight) {
+    long usedBefore = usedBytes();
     given.read(field);
     numbers = ArrayUtil.growNoCopy(numbers, field.terms() + 1);
     for (int from = 0; from < field.terms(); from += TERMS_AT_ONCE) {
@@ -72,7 +80,7 @@ final class GrowingTerms {
       prepare(from, to);
       link(slot, field.spellings(), from, to);
     }
-    int start = starts[slots];
+    int start = tokenCount();
     tokens = room(tokens, start + 2 * field.size() + 1);
     int end = start + field.size();
     if (text) {
@@ -90,7 +98,8 @@ final class GrowingTerms {
     totals =
         new TermField.Totals(
             totals.listings() + Math.min(1, field.size()), totals.tokens() + field.size());
-    return bytes() - bytesBefore;
+    weight.add(usedBytes() - usedBefore, heapBytes() - weighedBytes);
+    weighedBytes = heapBytes();
   }
 
   /** Makes room for some of the given terms, and brings them into the cache. */
@@ -132,12 +141,11 @@ final class GrowingTerms {
   }
 
   private void finish(int slot, int end, byte norm) {
-    starts = room(starts, slot + 2);
-    Arrays.fill(starts, slots + 1, slot + 1, starts[slots]);
-    starts[slot + 1] = end;
-    norms = ArrayUtil.grow(norms, slot + 1);
-    norms[slot] = norm;
-    slots = slot + 1;
+    int rank = holders.add(slot);
+    starts = room(starts, rank + 2);
+    starts[rank + 1] = end;
+    norms = ArrayUtil.grow(norms, rank + 1);
+    norms[rank] = norm;
     view = null;
   }
 
@@ -145,8 +153,24 @@ final class GrowingTerms {
     return length <= array.length ? array : Arrays.copyOf(array, length + length / 2);
   }
 
-  private long bytes() {
-    return 4L * starts[slots]
+  private int tokenCount() {
+    return starts[holders.count()];
+  }
+
+  private long heapBytes() {
+    return BYTES_PER_FIELD
+        + dictionary.heapBytes()
+        + links.heapBytes()
+        + holders.heapBytes()
+        + 4L * dictionary.size() // Their order, once it is asked for.
+        + 20L * numbers.length // With the given terms' arrays.
+        + 4L * tokens.length
+        + 4L * starts.length
+        + norms.length;
+  }
+
+  private long usedBytes() {
+    return 4L * tokenCount()
         + 16L * links.count()
         + (long) BYTES_PER_TERM * dictionary.size()
         + dictionary.termBytes();
@@ -154,9 +178,10 @@ final class GrowingTerms {
 
   TermField view() {
     if (view == null) {
-      var forward = new DeltaTerms.Texts(tokens, starts, norms, slots);
+      var forward = new DeltaTerms.Texts(tokens, starts, norms, holders.copy());
       view =
-          new DeltaTerms(text, dictionary.copy(), order, notes, links.copy(slots), forward, totals);
+          new DeltaTerms(
+              text, dictionary.copy(), order, notes, links.copy(holders.end()), forward, totals);
     }
     return view;
   }

@@ -53,6 +53,10 @@ final class Links {
     return count;
   }
 
+  long heapBytes() {
+    return 4L * firsts.length + 16L * slots.length;
+  }
+
   /** Makes room for that many chains in all, and that many more links. */
   void reserve(int chains, int more) {
     if (chains > firsts.length) {

@@ -23,6 +23,9 @@ import org.apache.lucene.util.IntsRef;
 
 /** Searches of the usual shapes, each made from a listing of a segment, whatever its fields. */
 public final class MadeUpPlans {
+  /** A facet on a field with more, such as one of links, would take much of the heap. */
+  private static final int MOST_FACET_VALUES = 10_000;
+
   private static final int MOST_TEXTS = 3;
 
   private final Segment segment;
@@ -148,7 +151,8 @@ public final class MadeUpPlans {
     List<AggPlan> facets = new ArrayList<>();
     for (int left = oneIn(3) ? 2 : 0; left > 0; left--) {
       String field = oneOf(keywords);
-      if (!field.equals(LuceneLayout.ID)) {
+      if (!field.equals(LuceneLayout.ID)
+          && Objects.requireNonNull(segment.terms(field)).size() <= MOST_FACET_VALUES) {
         facets.add(new AggPlan.Terms(field, false, 100, AggPlan.Order.COUNT_DESCENDING, List.of()));
       }
     }

@@ -1,36 +1,66 @@
 package io.evenkeel.index.segment;
 
 import io.evenkeel.query.result.FacetValue;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What facets note about a field's keywords as they meet them, which takes one lookup for each.
- * Threads may race to note the same thing, and then note it twice.
+ * Threads may race to note the same thing, and then note it twice. The notes of all fields share a
+ * sixteenth of the heap, and are all forgotten when that is full.
  */
 public final class KeywordNotes {
   private static final int LONGEST_KEPT = 256;
+  private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
+  /** A field with more keywords gets no notes, since its empty arrays would fill half the room. */
+  private static final long MOST_KEYWORDS = MOST_BYTES / 16;
+
+  /** What a value takes besides its bytes, and its text of up to two bytes for each. */
+  private static final int BYTES_PER_VALUE = 96;
+
+  /** What an array takes besides its cells, with the objects that it keeps from the collector. */
+  private static final int BYTES_PER_ARRAY = 512;
 
   private record Translation(@Nullable TermField into, int[] numbers) {}
 
-  private volatile @Nullable FacetValue[] values = {};
-  private volatile Translation translation = new Translation(null, new int[0]);
+  private static final @Nullable FacetValue[] NO_VALUES = {};
+  private static final Translation NO_TRANSLATION = new Translation(null, new int[0]);
+
+  /** The notes that have arrays. It guards itself, {@link #heldBytes} and changes of arrays. */
+  private static final List<KeywordNotes> HOLDERS = new ArrayList<>();
+
+  private static long heldBytes;
+
+  private volatile @Nullable FacetValue[] values = NO_VALUES;
+  private volatile Translation translation = NO_TRANSLATION;
 
   /** A keyword of the field that these notes are of. */
   public FacetValue value(TermField field, int number) {
     @Nullable FacetValue[] known = values;
     if (number >= known.length) {
-      known = Arrays.copyOf(known, Math.max(field.size(), 2 * known.length));
-      values = known;
+      if (field.size() > MOST_KEYWORDS) {
+        return read(field, number);
+      }
+      known = moreValues(field.size());
     }
     FacetValue value = known[number];
     if (value == null) {
-      value = new FacetValue(BytesRef.deepCopyOf(field.term(number, new BytesRefBuilder())).bytes);
-      known[number] = value.utf8().length <= LONGEST_KEPT ? value : null;
+      value = read(field, number);
+      if (value.utf8().length <= LONGEST_KEPT) {
+        known[number] = value;
+        hold(BYTES_PER_VALUE + 3L * value.utf8().length);
+      }
     }
     return value;
+  }
+
+  private static FacetValue read(TermField field, int number) {
+    return new FacetValue(BytesRef.deepCopyOf(field.term(number, new BytesRefBuilder())).bytes);
   }
 
   /**
@@ -41,18 +71,60 @@ public final class KeywordNotes {
   public int numberIn(TermField other, TermField field, int number) {
     Translation known = translation;
     if (known.into != other || number >= known.numbers.length) {
-      int[] kept = known.into == other ? known.numbers : new int[0];
-      known = new Translation(other, Arrays.copyOf(kept, Math.max(field.size(), 2 * kept.length)));
-      translation = known;
+      if (field.size() > MOST_KEYWORDS) {
+        return lookUp(other, field, number);
+      }
+      known = moreNumbers(other, known.into == other ? known : NO_TRANSLATION, field.size());
     }
     // The sign bit is flipped, so that 0 can stand for a keyword that has not been looked up.
     if (known.numbers[number] == 0) {
-      BytesRef keyword = field.term(number, new BytesRefBuilder());
-      int found = other.find(keyword);
-      known.numbers[number] =
-          Integer.MIN_VALUE
-              ^ (found >= 0 ? found : -1 - other.ceiling(keyword, new BytesRefBuilder()));
+      known.numbers[number] = Integer.MIN_VALUE ^ lookUp(other, field, number);
     }
     return Integer.MIN_VALUE ^ known.numbers[number];
+  }
+
+  private static int lookUp(TermField other, TermField field, int number) {
+    BytesRef keyword = field.term(number, new BytesRefBuilder());
+    int found = other.find(keyword);
+    return found >= 0 ? found : -1 - other.ceiling(keyword, new BytesRefBuilder());
+  }
+
+  private @Nullable FacetValue[] moreValues(int keywords) {
+    synchronized (HOLDERS) {
+      if (values.length < keywords) {
+        int length = Math.max(keywords, 2 * values.length);
+        holdArray(length);
+        values = Arrays.copyOf(values, length);
+      }
+      return values;
+    }
+  }
+
+  private Translation moreNumbers(TermField other, Translation kept, int keywords) {
+    synchronized (HOLDERS) {
+      int length = Math.max(keywords, 2 * kept.numbers.length);
+      holdArray(length);
+      translation = new Translation(other, Arrays.copyOf(kept.numbers, length));
+      return translation;
+    }
+  }
+
+  private void holdArray(int length) {
+    hold(BYTES_PER_ARRAY + 4L * length);
+    HOLDERS.add(this);
+  }
+
+  private static void hold(long bytes) {
+    synchronized (HOLDERS) {
+      heldBytes += bytes;
+      if (heldBytes > MOST_BYTES) {
+        for (KeywordNotes notes : HOLDERS) {
+          notes.values = NO_VALUES;
+          notes.translation = NO_TRANSLATION;
+        }
+        HOLDERS.clear();
+        heldBytes = bytes;
+      }
+    }
   }
 }

@@ -1,5 +1,9 @@
 package io.evenkeel.index.segment;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.util.List;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
@@ -25,7 +29,7 @@ public final class MergedTerms {
 
     private final int segment;
     private final TermField field;
-    private final int[] counts;
+    private final MemorySegment counts;
     private final BytesRefBuilder buffer = new BytesRefBuilder();
     private BytesRef term = buffer.get();
 
@@ -39,7 +43,7 @@ public final class MergedTerms {
     @SuppressWarnings("UnusedVariable")
     private int touched;
 
-    Cursor(int segment, TermField field, int[] counts) {
+    Cursor(int segment, TermField field, MemorySegment counts) {
       this.segment = segment;
       this.field = field;
       this.counts = counts;
@@ -64,18 +68,23 @@ public final class MergedTerms {
     private void touch(int from, int to) {
       int sum = field.touchTerms(from, to);
       for (int next = from; next < to; next++) {
-        sum += counts[field.numberAt(next)];
+        sum += count(field.numberAt(next));
       }
       touched += sum;
     }
 
+    int count(int of) {
+      return counts.getAtIndex(JAVA_INT, of);
+    }
+
     boolean advance() {
-      while (++rank < counts.length) {
+      int size = field.size();
+      while (++rank < size) {
         if (rank % TOUCHED_AT_ONCE == 0) {
-          touch(rank, Math.min(counts.length, rank + TOUCHED_AT_ONCE));
+          touch(rank, Math.min(size, rank + TOUCHED_AT_ONCE));
         }
         number = field.numberAt(rank);
-        if (counts[number] > 0) {
+        if (count(number) > 0) {
           term = field.termAt(rank, buffer);
           buffer.grow(Long.BYTES);
           long bytes = (long) BitUtil.VH_BE_LONG.get(buffer.bytes(), 0);
@@ -90,6 +99,13 @@ public final class MergedTerms {
   private MergedTerms() {}
 
   public static Sums visit(List<LiveSegment> segments, String name, Visitor visitor) {
+    // Each segment's counts fit the heap, but nothing bounds those of all together.
+    try (Arena arena = Arena.ofConfined()) {
+      return visit(segments, name, visitor, arena);
+    }
+  }
+
+  private static Sums visit(List<LiveSegment> segments, String name, Visitor visitor, Arena arena) {
     var cursors =
         new PriorityQueue<Cursor>(segments.size()) {
           @Override
@@ -105,7 +121,7 @@ public final class MergedTerms {
         LiveSegment.Counts counts = segments.get(i).count(field);
         listings += counts.listings();
         tokens += counts.tokens();
-        var cursor = new Cursor(i, field, counts.byTerm());
+        var cursor = new Cursor(i, field, arena.allocateFrom(JAVA_INT, counts.byTerm()));
         if (cursor.advance()) {
           cursors.add(cursor);
         }
@@ -118,7 +134,7 @@ public final class MergedTerms {
       int count = 0;
       do {
         Cursor cursor = cursors.top();
-        count += cursor.counts[cursor.number];
+        count += cursor.count(cursor.number);
         visitor.from(cursor.segment, cursor.number);
         if (cursor.advance()) {
           cursors.updateTop();

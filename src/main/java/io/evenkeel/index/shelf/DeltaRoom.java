@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * Thread-safe.
  */
 final class DeltaRoom {
-  static final DeltaRoom OF_HEAP = new DeltaRoom(Runtime.getRuntime().maxMemory() / 4);
+  static final DeltaRoom OF_HEAP = new DeltaRoom(Runtime.getRuntime().maxMemory() / 5);
 
   private final long mostBytes;
   private final AtomicLong heldBytes = new AtomicLong();

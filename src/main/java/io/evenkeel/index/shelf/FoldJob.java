@@ -28,11 +28,12 @@ final class FoldJob {
   private static final Executor URGENT =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("fold-urgent").daemon().factory());
 
-  /** The folds of all indexes together may need as much of the heap as two of the largest. */
-  private static final Semaphore HEAP_BYTES = new Semaphore((int) (2 * FoldPolicy.MOST_HEAP_BYTES));
-
   /** What any fold needs for its buffers. */
-  private static final long LEAST_HEAP_BYTES = 16 << 20;
+  static final long LEAST_HEAP_BYTES = 16 << 20;
+
+  /** The folds of all indexes together may need as much as the largest and two small ones. */
+  private static final Semaphore HEAP_BYTES =
+      new Semaphore((int) (FoldPolicy.MOST_HEAP_BYTES + 2 * LEAST_HEAP_BYTES));
 
   private static final Counter LISTINGS =
       Counter.builder()

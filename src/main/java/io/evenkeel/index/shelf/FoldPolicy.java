@@ -35,9 +35,13 @@ public record FoldPolicy(int deltaListings, double calmRatio) {
   private static final double CALM_RATE = 100;
 
   /** A fold holds one field's distinct terms, or all its numbers, on the heap. */
-  static final long MOST_HEAP_BYTES = 128 << 20;
+  static final long MOST_HEAP_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 4, FoldJob.LEAST_HEAP_BYTES, 128 << 20);
 
   private static final int HEAP_BYTES_PER_VALUE = 32;
+
+  /** This is besides its spelling, which is there twice while the array of those grows. */
+  private static final int HEAP_BYTES_PER_TERM = 56;
 
   /** This keeps the places within a section to an int. */
   private static final long MOST_BYTES = 1L << 30;
@@ -102,7 +106,7 @@ public record FoldPolicy(int deltaListings, double calmRatio) {
   static long heapToFold(Segment segment) {
     long most = 0;
     for (TermField field : segment.termFields().values()) {
-      most = Math.max(most, (long) HEAP_BYTES_PER_VALUE * field.size() + field.termBytes());
+      most = Math.max(most, (long) HEAP_BYTES_PER_TERM * field.size() + 2 * field.termBytes());
     }
     for (NumberField field : segment.numberFields().values()) {
       most = Math.max(most, (long) HEAP_BYTES_PER_VALUE * field.end(segment.size() - 1));

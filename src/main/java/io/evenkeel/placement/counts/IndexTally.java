@@ -14,9 +14,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
-import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.IntsRef;
@@ -26,13 +26,15 @@ import org.apache.lucene.util.IntsRef;
  * result is that of analysing each listing, at about a fiftieth of the cost. No word may be removed
  * from the counts while it is in use.
  */
-final class IndexTally {
+final class IndexTally implements AutoCloseable {
+  private static final long MET_BYTES = 3 * Integer.BYTES;
+
   /**
    * A field whose terms are placement words.
    *
-   * @param words each term's number in the counts, or 0 until it is first met
+   * @param from where its terms begin in {@link #numbers}
    */
-  private record Field(int place, TermField terms, BytesRef prefix, int[] words) {}
+  private record Field(int place, TermField terms, int space, BytesRef prefix, long from) {}
 
   /** The fields of a segment's listings or nested objects, and the objects within those. */
   private record Level(List<Field> fields, List<Nested> within) {}
@@ -40,28 +42,30 @@ final class IndexTally {
   private record Nested(Children objects, Level level) {}
 
   private final WordCounts counts;
-  private final List<LiveSegment> segments;
-  private final Schema schema;
-  private final int space;
   private final IdentityHashMap<Segment, Level> levels = new IdentityHashMap<>();
   private final List<Field> fields = new ArrayList<>();
   private final TokenBuffer tokens = new TokenBuffer();
   private final BytesRefBuilder term = new BytesRefBuilder();
   private final BytesRefBuilder word = new BytesRefBuilder();
 
-  /** For each word, the last listing that had it, above how many of this group's listings do. */
-  private long[] seen = {};
+  /** An int for each term of each field: its number in the counts, or 0 until it is first met. */
+  private final Scratch.Region numbers;
 
-  /** For each word, the place of a field that has it, above its number there. */
-  private long[] origins = {};
+  /** A long for each word: the last listing that had it, above how many of this group's do. */
+  private final Scratch.Region seen;
 
+  /** For each word of this group: its number, the place of a field that has it, and its term. */
+  private final Scratch.Region met;
+
+  private long numbersEnd;
+  private long metEnd;
   private int listings;
 
-  IndexTally(WordCounts counts, List<LiveSegment> segments, Schema schema) {
+  IndexTally(WordCounts counts, Scratch scratch) {
     this.counts = counts;
-    this.segments = segments;
-    this.schema = schema;
-    space = schema.wordSpace();
+    numbers = scratch.region();
+    seen = scratch.region();
+    met = scratch.region();
   }
 
   /** Runs the action on each live slot that has one of the wanted roles. */
@@ -80,25 +84,29 @@ final class IndexTally {
     }
   }
 
-  /** Adds the listings that have those roles to a group's counts, and returns how many they are. */
-  int add(int group, Predicate<Role> served) {
+  /** Adds an index's listings that have those roles to a group's counts, and returns how many. */
+  int add(int group, List<LiveSegment> segments, Schema schema, Predicate<Role> served) {
     listings = 0;
+    metEnd = 0;
+    Function<Segment, Level> levelOf = segment -> levelOf(segment, schema);
     for (LiveSegment live : segments) {
       forEachSlot(
           live,
           served,
           slot -> {
             listings++;
-            count(levels.computeIfAbsent(live.segment(), this::levelOf), slot);
+            count(levels.computeIfAbsent(live.segment(), levelOf), slot);
           });
     }
-    for (int number = 0; number < seen.length; number++) {
-      if (seen[number] != 0 && counts.add(group, number, (int) seen[number])) {
-        Field field = fields.get((int) (origins[number] >>> 32));
-        BytesRef spelling = spell(field, (int) origins[number]);
+    for (long at = 0; at < metEnd; at += MET_BYTES) {
+      int number = met.getInt(at);
+      long seenAt = (long) Long.BYTES * number;
+      if (counts.add(group, number, (int) seen.getLong(seenAt))) {
+        Field field = fields.get(met.getInt(at + Integer.BYTES));
+        BytesRef spelling = spell(field, met.getInt(at + 2 * Integer.BYTES));
         counts.name(number, Arrays.copyOf(spelling.bytes, spelling.length));
       }
-      seen[number] = 0;
+      seen.setLong(seenAt, 0);
     }
     if (listings > 0) {
       int every = counts.numberOf(SteeredWords.EVERY_LISTING);
@@ -109,7 +117,7 @@ final class IndexTally {
     return listings;
   }
 
-  private Level levelOf(Segment segment) {
+  private Level levelOf(Segment segment, Schema schema) {
     var found = new ArrayList<Field>();
     segment
         .termFields()
@@ -118,14 +126,16 @@ final class IndexTally {
               String prefix = schema.wordPrefix(name);
               if (prefix != null) {
                 var bytes = new BytesRef(prefix);
-                found.add(new Field(fields.size(), terms, bytes, new int[terms.size()]));
+                found.add(new Field(fields.size(), terms, schema.wordSpace(), bytes, numbersEnd));
                 fields.add(found.getLast());
+                numbersEnd += (long) Integer.BYTES * terms.size();
+                numbers.reserve(numbersEnd);
               }
             });
     List<Nested> within =
         segment.children().values().stream()
             .flatMap(List::stream)
-            .map(objects -> new Nested(objects, levelOf(objects.segment())))
+            .map(objects -> new Nested(objects, levelOf(objects.segment(), schema)))
             .toList();
     return new Level(found, within);
   }
@@ -143,32 +153,53 @@ final class IndexTally {
   }
 
   private void count(Field field, IntsRef terms) {
-    int[] words = field.words;
     long listing = (long) listings << 32;
     for (int at = terms.offset, end = at + terms.length; at < end; at++) {
       int token = terms.ints[at];
       if (token >= 0) {
-        int number = words[token] != 0 ? words[token] : meet(field, token);
-        long before = seen[number];
+        int number = numberOf(field, token);
+        long seenAt = (long) Long.BYTES * number;
+        long before = seen.getLong(seenAt);
+        if (before == 0) {
+          meet(number, field, token);
+        }
         // One more unless this listing had it already, which a branch would often mispredict.
-        seen[number] = listing | ((int) before + ((before - listing) >>> 63));
+        seen.setLong(seenAt, listing | ((int) before + ((before - listing) >>> 63)));
       }
     }
   }
 
-  private int meet(Field field, int token) {
-    BytesRef spelling = spell(field, token);
-    int number = counts.numberOf(WordKeys.of(space, Hashes.of(spelling.bytes, 0, spelling.length)));
-    seen = ArrayUtil.grow(seen, number + 1);
-    origins = ArrayUtil.grow(origins, number + 1);
-    origins[number] = (long) field.place << 32 | token;
-    field.words[token] = number;
+  private int numberOf(Field field, int token) {
+    long at = field.from + (long) Integer.BYTES * token;
+    int number = numbers.getInt(at);
+    if (number == WordRows.UNKNOWN) {
+      BytesRef spelling = spell(field, token);
+      long hash = Hashes.of(spelling.bytes, 0, spelling.length);
+      number = counts.numberOf(WordKeys.of(field.space, hash));
+      numbers.setInt(at, number);
+      seen.reserve(Long.BYTES * (number + 1L));
+    }
     return number;
+  }
+
+  private void meet(int number, Field field, int token) {
+    met.reserve(metEnd + MET_BYTES);
+    met.setInt(metEnd, number);
+    met.setInt(metEnd + Integer.BYTES, field.place);
+    met.setInt(metEnd + 2 * Integer.BYTES, token);
+    metEnd += MET_BYTES;
   }
 
   private BytesRef spell(Field field, int token) {
     word.copyBytes(field.prefix);
     word.append(field.terms.term(token, term));
     return word.get();
+  }
+
+  @Override
+  public void close() {
+    numbers.close();
+    seen.close();
+    met.close();
   }
 }

@@ -58,6 +58,8 @@ public final class ShareCounter implements Ledger.Counts {
   /** How often a recount looks whether the search index has caught up. */
   private static final Duration RETRY = Duration.ofMillis(50);
 
+  private static final long MOST_WAITING_BYTES = Inflow.MOST_BYTES / 2;
+
   private static final int LOOKED_AGAIN_ONE_IN = 2000;
   private static final int MOST_POLLS_BETWEEN_LOOKS = 10;
 
@@ -89,8 +91,17 @@ public final class ShareCounter implements Ledger.Counts {
     /** The changes that have come while the group waits to be recounted, by position. */
     final Map<Long, List<Change>> waiting = new TreeMap<>();
 
+    long waitingBytes;
+
     /** The index must show this position, since changes up to it may not be among those waiting. */
     long leastIndexed;
+
+    /** Drops the waiting changes, so that the recount has to cover them. */
+    void dropWaiting() {
+      leastIndexed = Math.max(leastIndexed, position);
+      waiting.clear();
+      waitingBytes = 0;
+    }
   }
 
   /** Lends out the search indexes, by id. */
@@ -106,7 +117,8 @@ public final class ShareCounter implements Ledger.Counts {
   private final Supplier<SteeredWords> steered;
   private final Map<Integer, Share> shares = new HashMap<>();
   private final SequencedSet<Integer> toRecount = new LinkedHashSet<>();
-  private final WordCounts counts = new WordCounts();
+  private final Scratch scratch;
+  private final WordCounts counts;
   private final Ledger ledger = new Ledger(this);
 
   /** The map whose indexes are counted. */
@@ -133,8 +145,11 @@ public final class ShareCounter implements Ledger.Counts {
       MapSource maps,
       RecordReader records,
       Holdings holdings,
+      Scratch scratch,
       Supplier<SteeredWords> steered) {
     this.holdings = holdings;
+    this.scratch = scratch;
+    counts = new WordCounts(scratch);
     this.self = self;
     this.loop = loop;
     this.maps = maps;
@@ -212,11 +227,22 @@ public final class ShareCounter implements Ledger.Counts {
     share.position = position;
     if (toRecount.contains(group)) {
       share.waiting.put(position, committed);
+      share.waitingBytes += Change.bytes(committed);
+      if (shares.values().stream().mapToLong(each -> each.waitingBytes).sum()
+          > MOST_WAITING_BYTES) {
+        share.dropWaiting();
+      }
       return;
     }
     publish(group, share, maps.current());
     count(group, share, position, committed);
     listener.run();
+  }
+
+  /** Takes the place of {@link #apply} for changes that were not kept. */
+  void missed(int group, long position) {
+    shareOf(group).position = position;
+    startRecount(group);
   }
 
   private void count(int group, Share share, long position, List<Change> committed) {
@@ -429,8 +455,8 @@ public final class ShareCounter implements Ledger.Counts {
 
   private void continueRecount() {
     followIndexes();
-    try {
-      holdings.read(this::recountFrom);
+    try (var tally = new IndexTally(counts, scratch)) {
+      holdings.read(lent -> recountFrom(lent, tally));
     } catch (StoreException | InternalError failure) {
       LOG.warn("Could not count the words of some groups; trying again", failure);
       toRecount.forEach(
@@ -453,17 +479,17 @@ public final class ShareCounter implements Ledger.Counts {
    * reconciled, since a tally first has to learn the segments' terms, and counts are of no use
    * before they are whole.
    */
-  private void recountFrom(Map<Long, HeldListings> lent) {
-    var tallies = new IdentityHashMap<HeldListings, IndexTally>();
+  private void recountFrom(Map<Long, HeldListings> lent, IndexTally tally) {
+    var schemas = new IdentityHashMap<HeldListings, Schema>();
     for (IndexInfo index : counted.indexes()) {
       HeldListings held = lent.get(index.id());
       if (held == null) {
         return;
       }
-      tallies.put(held, new IndexTally(counts, held.segments(), Schema.parse(index.definition())));
+      schemas.put(held, Schema.parse(index.definition()));
     }
     boolean reconciled =
-        tallies.keySet().stream()
+        schemas.keySet().stream()
             .allMatch(held -> held.positions().keySet().containsAll(toRecount));
     List<Integer> done = new ArrayList<>();
     for (int group : toRecount) {
@@ -472,19 +498,21 @@ public final class ShareCounter implements Ledger.Counts {
       share.moving.clear();
       if (!reconciled) {
         // Reconciling can take minutes, and will cover all of these.
-        share.leastIndexed = Math.max(share.leastIndexed, share.position);
-        share.waiting.clear();
-      } else if (tallies.keySet().stream()
+        share.dropWaiting();
+      } else if (schemas.keySet().stream()
           .allMatch(
               held ->
                   positionOf(held, group) >= share.leastIndexed
                       && findMoving(group, generation, held))) {
         share.generation = generation;
-        tallies.forEach(
-            (held, tally) -> {
+        schemas.forEach(
+            (held, schema) -> {
               int listings =
                   tally.add(
-                      group, role -> role.group() == group && role.owner().at(generation) == self);
+                      group,
+                      held.segments(),
+                      schema,
+                      role -> role.group() == group && role.owner().at(generation) == self);
               changes += listings;
               share.listings.put(held.indexId(), listings);
               share.countedAt.put(held.indexId(), positionOf(held, group));
@@ -495,7 +523,7 @@ public final class ShareCounter implements Ledger.Counts {
     for (int group : done) {
       catchUp(
           group,
-          tallies.keySet().stream().mapToLong(held -> positionOf(held, group)).min().orElse(0));
+          schemas.keySet().stream().mapToLong(held -> positionOf(held, group)).min().orElse(0));
     }
   }
 
@@ -538,6 +566,6 @@ public final class ShareCounter implements Ledger.Counts {
 
     share.position = Math.max(share.position, position);
     share.waiting.forEach((at, committed) -> count(group, share, at, committed));
-    share.waiting.clear();
+    share.dropWaiting();
   }
 }

@@ -1,74 +1,88 @@
 package io.evenkeel.placement.counts;
 
+import static io.evenkeel.placement.counts.WordRows.UNKNOWN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.carrotsearch.hppc.IntArrayList;
-import com.carrotsearch.hppc.IntIntHashMap;
 import com.carrotsearch.hppc.IntObjectHashMap;
-import com.carrotsearch.hppc.LongIntHashMap;
+import io.evenkeel.placement.steering.Floors;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.schema.WordKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.LongToIntFunction;
-import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One server's exact count of every word, so that a word can join the steered list with no recount.
  * Counts are also kept by group, so that one group can be recounted alone.
  *
- * <p>Words are numbered as they first come, so the common ones share a few cache lines.
+ * <p>Nothing bounds the number of words, so all that is kept for each is in {@link Scratch}. Most
+ * are <em>rare</em>: too rare to be steered. A census looks at none of those.
  */
 public final class WordCounts {
   /** Only a word this common on some server can be tracked, and so be named in a report. */
   private static final int NAMED_FROM = Means.FLOOR;
 
-  /** No word has this number, and its count is always 0. */
-  private static final int UNKNOWN = 0;
+  /** A word with a lower total is rare. */
+  static final int COMMON_FROM = Floors.NONE.steeredFrom(SteeredWords.EVERY_LISTING);
 
   /** One group's counts by word number. Nearly all are small, so they take a byte each. */
   private static final class GroupCounts {
-    private final IntIntHashMap carried = new IntIntHashMap();
-    private byte[] lowBytes = new byte[0];
+    private final ScratchMap carried;
+    private final Scratch.Region lowBytes;
+
+    GroupCounts(Scratch scratch) {
+      carried = new ScratchMap(scratch);
+      lowBytes = scratch.region();
+    }
 
     void add(int number, int amount) {
-      if (number >= lowBytes.length) {
-        lowBytes = ArrayUtil.grow(lowBytes, number + 1);
-      }
-      int sum = Byte.toUnsignedInt(lowBytes[number]) + amount;
-      lowBytes[number] = (byte) sum;
-      if (sum >> Byte.SIZE != 0 && carried.addTo(number, sum & ~0xFF) == 0) {
-        carried.remove(number);
+      lowBytes.reserve(number + 1L);
+      int sum = Byte.toUnsignedInt(lowBytes.getByte(number)) + amount;
+      lowBytes.setByte(number, (byte) sum);
+      if (sum >> Byte.SIZE != 0) {
+        carried.put(number, carried.get(number) + (sum & ~0xFF));
       }
     }
 
     int get(int number) {
-      return number < lowBytes.length
-          ? carried.get(number) + Byte.toUnsignedInt(lowBytes[number])
+      return number < lowBytes.size()
+          ? carried.get(number) + Byte.toUnsignedInt(lowBytes.getByte(number))
           : 0;
+    }
+
+    void close() {
+      carried.close();
+      lowBytes.close();
     }
   }
 
-  private final LongIntHashMap numbers = new LongIntHashMap();
-  private final IntArrayList freeNumbers = new IntArrayList();
+  private final Scratch scratch;
+  private final WordRows rows;
   private final IntObjectHashMap<GroupCounts> byGroup = new IntObjectHashMap<>();
-  private int[] totals = new int[1];
-  private byte[] @Nullable [] names = new byte[1][];
 
-  private long[] wordsByNumber = new long[1];
+  /** A bit for each number, which is set if its word is common. */
+  private final Scratch.Region common;
+
+  /** How many rare words each word space has of each total from 1 up. */
+  private final int[] rare = new int[WordKeys.SPACES * COMMON_FROM];
 
   // The last list that was counted, with each word's present number or UNKNOWN.
   private SteeredWords listed = SteeredWords.NONE;
   private int[] listedNumbers = {UNKNOWN};
-  private final BitSet isListed = new BitSet();
+
+  WordCounts(Scratch scratch) {
+    this.scratch = scratch;
+    rows = new WordRows(scratch);
+    common = scratch.region();
+  }
 
   /** Counts distinct words once more. Their names, in UTF-8, are asked for by index and seldom. */
   void add(int group, long[] words, IntFunction<byte[]> nameAt) {
@@ -79,24 +93,23 @@ public final class WordCounts {
     }
     GroupCounts counts = of(group);
     for (int i = 0; i < words.length; i++) {
-      if (change(counts, words[i], numbered[i], 1) == NAMED_FROM) {
-        names[numbered[i]] = nameAt.apply(i);
+      if (change(counts, numbered[i], 1) == NAMED_FROM) {
+        name(numbered[i], nameAt.apply(i));
       }
     }
   }
 
   /** Counts a {@linkplain #numberOf numbered} word. Returns whether it should now be named. */
   boolean add(int group, int number, int listings) {
-    int total = change(of(group), wordsByNumber[number], number, listings);
-    return total >= NAMED_FROM && names[number] == null;
+    return change(of(group), number, listings) >= NAMED_FROM && !rows.isNamed(number);
   }
 
   void name(int number, byte[] name) {
-    names[number] = name;
+    rows.setName(number, name);
   }
 
   void remove(int group, long word) {
-    change(of(group), word, numberOf(word), -1);
+    change(of(group), numberOf(word), -1);
   }
 
   /** Forgets a group, and returns the number of listings that were counted for it. */
@@ -105,27 +118,29 @@ public final class WordCounts {
     if (counts == null) {
       return 0;
     }
-    int listings = counts.get(numbers.get(SteeredWords.EVERY_LISTING));
-    for (long word : numbers.keys().toArray()) {
-      int number = numbers.get(word);
-      if (counts.get(number) != 0) {
-        change(counts, word, number, -counts.get(number));
-      }
+    int listings = counts.get(rows.find(SteeredWords.EVERY_LISTING));
+    for (int number = UNKNOWN + 1; number < rows.end(); number++) {
+      clear(counts, number);
     }
-    byGroup.remove(group);
+    byGroup.remove(group).close();
     return listings;
+  }
+
+  private void clear(GroupCounts group, int number) {
+    int count = group.get(number);
+    if (count != 0) {
+      change(group, number, -count);
+    }
   }
 
   /** Forgets a deleted index's words. */
   void clearSpace(int space) {
-    for (long word : numbers.keys().toArray()) {
+    GroupCounts[] groups = byGroup.values().toArray(GroupCounts.class);
+    for (int number = UNKNOWN + 1; number < rows.end(); number++) {
+      long word = rows.word(number);
       if (word != SteeredWords.EVERY_LISTING && WordKeys.spaceOf(word) == space) {
-        int number = numbers.get(word);
-        for (var group : byGroup) {
-          int count = group.value.get(number);
-          if (count != 0) {
-            change(group.value, word, number, -count);
-          }
+        for (GroupCounts group : groups) {
+          clear(group, number);
         }
       }
     }
@@ -133,11 +148,11 @@ public final class WordCounts {
 
   /** Changes the number of listings that are counted for a group. */
   void addListings(int group, int amount) {
-    change(of(group), SteeredWords.EVERY_LISTING, numberOf(SteeredWords.EVERY_LISTING), amount);
+    change(of(group), numberOf(SteeredWords.EVERY_LISTING), amount);
   }
 
   public int count(long word) {
-    return totals[numbers.get(word)];
+    return rows.total(rows.find(word));
   }
 
   /** The counts by slot. The same long list comes again and again, so its numbers are kept. */
@@ -145,38 +160,55 @@ public final class WordCounts {
     follow(list);
     int[] counts = new int[listedNumbers.length];
     for (int slot = 0; slot < counts.length; slot++) {
-      counts[slot] = totals[listedNumbers[slot]];
+      counts[slot] = rows.total(listedNumbers[slot]);
     }
     return counts;
   }
 
-  /** The words that the list lacks and that should be steered. */
+  /** The common words that the list lacks and that should be steered. */
   List<Long> unsteered(SteeredWords list, LongToIntFunction fromCount) {
-    follow(list);
     var found = new ArrayList<Long>();
-    for (int number = 0; number < totals.length; number++) {
-      if (totals[number] > 0
-          && !isListed.get(number)
-          && totals[number] >= fromCount.applyAsInt(wordsByNumber[number])) {
-        found.add(wordsByNumber[number]);
-      }
-    }
+    forEachCommonOutside(
+        list,
+        number -> {
+          if (rows.total(number) >= fromCount.applyAsInt(rows.word(number))) {
+            found.add(rows.word(number));
+          }
+        });
     return found;
   }
 
   /** By word space, the highest count of a word that the list lacks. */
   int[] mostOutside(SteeredWords list) {
-    follow(list);
+    int[] outside = rare.clone();
+    int[] counts = counts(list);
+    for (int slot = 0; slot < counts.length; slot++) {
+      addIfRare(outside, list.hashes()[slot], counts[slot], -1);
+    }
     int[] most = new int[WordKeys.SPACES];
-    for (int number = isListed.nextClearBit(0);
-        number < totals.length;
-        number = isListed.nextClearBit(number + 1)) {
-      if (totals[number] > 0) {
-        int space = WordKeys.spaceOf(wordsByNumber[number]);
-        most[space] = Math.max(most[space], totals[number]);
+    for (int at = 0; at < outside.length; at++) {
+      if (outside[at] > 0) {
+        most[at / COMMON_FROM] = at % COMMON_FROM;
       }
     }
+    forEachCommonOutside(
+        list,
+        number -> {
+          int space = WordKeys.spaceOf(rows.word(number));
+          most[space] = Math.max(most[space], rows.total(number));
+        });
     return most;
+  }
+
+  private void forEachCommonOutside(SteeredWords list, IntConsumer action) {
+    for (int at = 0; at + Long.BYTES <= common.size(); at += Long.BYTES) {
+      for (long bits = common.getLong(at); bits != 0; bits &= bits - 1) {
+        int number = at * Byte.SIZE + Long.numberOfTrailingZeros(bits);
+        if (list.slotOf(rows.word(number)) < 0) {
+          action.accept(number);
+        }
+      }
+    }
   }
 
   /** These words' counts in each group. */
@@ -184,8 +216,7 @@ public final class WordCounts {
     var found = new HashMap<Integer, int[]>();
     for (var group : byGroup) {
       GroupCounts counts = group.value;
-      found.put(
-          group.key, Arrays.stream(words).mapToInt(w -> counts.get(numbers.get(w))).toArray());
+      found.put(group.key, Arrays.stream(words).mapToInt(w -> counts.get(rows.find(w))).toArray());
     }
     return found;
   }
@@ -196,11 +227,9 @@ public final class WordCounts {
       int[] before = listedNumbers;
       listed = list;
       listedNumbers = new int[list.size()];
-      isListed.clear();
       for (int slot = 0; slot < oldSlots.length; slot++) {
         int old = oldSlots[slot];
-        listedNumbers[slot] = old >= 0 ? before[old] : numbers.get(list.hashes()[slot]);
-        isListed.set(listedNumbers[slot]);
+        listedNumbers[slot] = old >= 0 ? before[old] : rows.find(list.hashes()[slot]);
       }
     }
   }
@@ -209,8 +238,6 @@ public final class WordCounts {
   private void renumber(long word, int number) {
     int slot = listed.slotOf(word);
     if (slot >= 0) {
-      isListed.clear(listedNumbers[slot]);
-      isListed.set(number);
       listedNumbers[slot] = number;
     }
   }
@@ -221,39 +248,49 @@ public final class WordCounts {
   }
 
   public @Nullable String name(long word) {
-    byte[] name = names[numbers.get(word)];
+    byte[] name = rows.name(rows.find(word));
     return name == null ? null : new String(name, UTF_8);
   }
 
   /** A word keeps its number, which is never 0, until its count falls to 0. */
   int numberOf(long word) {
-    int number = numbers.get(word);
+    int number = rows.find(word);
     if (number == UNKNOWN) {
-      number = freeNumbers.isEmpty() ? numbers.size() + 1 : freeNumbers.removeLast();
-      numbers.put(word, number);
-      totals = ArrayUtil.grow(totals, number + 1);
-      names = names.length < totals.length ? Arrays.copyOf(names, totals.length) : names;
-      wordsByNumber = ArrayUtil.grow(wordsByNumber, number + 1);
-      wordsByNumber[number] = word;
+      number = rows.add(word);
       renumber(word, number);
     }
     return number;
   }
 
   /** Returns the word's new total. */
-  private int change(GroupCounts group, long word, int number, int amount) {
+  private int change(GroupCounts group, int number, int amount) {
     group.add(number, amount);
-    totals[number] += amount;
-    int total = totals[number];
-    if (total < NAMED_FROM && total - amount >= NAMED_FROM) {
-      names[number] = null;
+    int before = rows.total(number);
+    int total = before + amount;
+    rows.setTotal(number, total);
+    if (Math.min(before, total) >= NAMED_FROM) {
+      return total;
+    }
+    long word = rows.word(number);
+    rows.dropName(number);
+    addIfRare(rare, word, before, -1);
+    addIfRare(rare, word, total, 1);
+    if ((before < COMMON_FROM) != (total < COMMON_FROM)) {
+      long at = (long) (number / Long.SIZE) * Long.BYTES;
+      common.reserve(at + Long.BYTES);
+      common.setLong(at, common.getLong(at) ^ (1L << number));
     }
     if (total == 0 && isUnused(number)) {
-      numbers.remove(word);
-      freeNumbers.add(number);
+      rows.remove(number);
       renumber(word, UNKNOWN);
     }
     return total;
+  }
+
+  private static void addIfRare(int[] rare, long word, int total, int words) {
+    if (total > 0 && total < COMMON_FROM) {
+      rare[WordKeys.spaceOf(word) * COMMON_FROM + total] += words;
+    }
   }
 
   private boolean isUnused(int number) {
@@ -268,7 +305,7 @@ public final class WordCounts {
   private GroupCounts of(int group) {
     GroupCounts counts = byGroup.get(group);
     if (counts == null) {
-      counts = new GroupCounts();
+      counts = new GroupCounts(scratch);
       byGroup.put(group, counts);
     }
     return counts;

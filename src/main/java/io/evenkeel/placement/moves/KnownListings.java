@@ -20,7 +20,8 @@ public final class KnownListings {
   private static final int OVERHEAD = 24;
 
   /** One version of a listing. */
-  public record Known(ListingId id, long seqNo, Owner placed, long[] words) implements Movable {
+  public record Known(ListingId id, long seqNo, Owner placed, long[] words, int bytes)
+      implements Movable {
     @Override
     public int owner() {
       return placed.server();
@@ -95,7 +96,9 @@ public final class KnownListings {
       if (now.deleted() && known.seqNo() <= now.seqNo()) {
         remove(now.fullId());
       } else if (now.owner().generation() > known.placed().generation()) {
-        byId.put(now.fullId(), new Known(now.fullId(), known.seqNo(), now.owner(), known.words()));
+        byId.put(
+            now.fullId(),
+            new Known(now.fullId(), known.seqNo(), now.owner(), known.words(), known.bytes()));
       }
     }
   }

@@ -78,13 +78,13 @@ final class LedGroup {
   }
 
   Known learn(Listing listing, IndexInfo index) {
+    byte[] source = Objects.requireNonNull(listing.source());
     long[] words = known.wordsOf(listing);
     if (words == null) {
-      words =
-          Schema.parse(index.definition())
-              .wordHashes(Objects.requireNonNull(listing.source()), listing.mappingVersion());
+      words = Schema.parse(index.definition()).wordHashes(source, listing.mappingVersion());
     }
-    var learnt = new Known(listing.fullId(), listing.seqNo(), listing.owner(), words);
+    var learnt =
+        new Known(listing.fullId(), listing.seqNo(), listing.owner(), words, source.length);
     known.add(learnt);
     return learnt;
   }

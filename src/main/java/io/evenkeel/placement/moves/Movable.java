@@ -7,4 +7,9 @@ public interface Movable {
 
   /** Its word hashes. The array must not be changed. */
   long[] words();
+
+  /** The size of its source, which each member reads and indexes again if it moves. */
+  default int bytes() {
+    return 0;
+  }
 }

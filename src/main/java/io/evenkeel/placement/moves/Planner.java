@@ -32,6 +32,12 @@ public final class Planner<M extends Movable> {
   /** A batch of any size costs a sync and a map version, so paced moves are saved up this long. */
   private static final long PACED_EVERY_NANOS = Duration.ofMillis(500).toNanos();
 
+  /**
+   * A batch is one log entry, and every member holds all its listings at once. So it may for each
+   * of its groups. A larger listing moves alone.
+   */
+  private static final int MOST_BYTES = 1 << 20;
+
   private static final long FIRST_REST_NANOS = Duration.ofMillis(20).toNanos();
   private static final long LONGEST_REST_NANOS = Duration.ofSeconds(8).toNanos();
 
@@ -98,9 +104,8 @@ public final class Planner<M extends Movable> {
 
   /** Plans moves for balance. It reads nothing if all is level. */
   public List<Planned<M>> level(Situation now, Stock<M> stock, long nowNanos) {
-    var batch = new ArrayList<Planned<M>>();
     if (nowNanos - restingSinceNanos < restNanos) {
-      return batch;
+      return List.of();
     }
     int mostLevelling = now.leaving().isEmpty() ? allowance(now, nowNanos) : 0;
     var wanted = new Relief.Batch(group, now.generation(), now.candidates(), mostLevelling);
@@ -108,21 +113,17 @@ public final class Planner<M extends Movable> {
     content = relief.isAllLevel();
     if (!relief.isWanted()) {
       restNanos = 0;
-      return batch;
+      return List.of();
     }
+    var batch = new Batch<M>(listing -> relief.relieve(listing.owner(), listing.words()));
     stock
         .in(relief::isWantedIn)
-        .offer(
-            relief::isWantedFrom,
-            listing -> {
-              add(batch, listing, relief.relieve(listing.owner(), listing.words()));
-              return relief.isWanted();
-            });
+        .offer(relief::isWantedFrom, listing -> batch.plan(listing) && relief.isWanted());
     // An excess that no move can cure must not be searched for without end.
     restNanos =
-        batch.isEmpty() ? Math.clamp(2 * restNanos, FIRST_REST_NANOS, LONGEST_REST_NANOS) : 0;
+        batch.moves.isEmpty() ? Math.clamp(2 * restNanos, FIRST_REST_NANOS, LONGEST_REST_NANOS) : 0;
     restingSinceNanos = nowNanos;
-    return batch;
+    return batch.moves;
   }
 
   /** Chooses a new server for a listing. */
@@ -140,17 +141,12 @@ public final class Planner<M extends Movable> {
   /** Re-places, one by one, the next listings of the servers that are leaving. */
   public List<Planned<M>> evacuate(
       Situation now, Stock<M> stock, Replacer<M> replacer, long nowNanos) {
-    var batch = new ArrayList<Planned<M>>();
+    var batch = new Batch<>(replacer);
     int[] left = {allowance(now, nowNanos)};
     if (left[0] > 0) {
-      stock.offer(
-          now.leaving()::contains,
-          listing -> {
-            add(batch, listing, replacer.serverFor(listing));
-            return --left[0] > 0;
-          });
+      stock.offer(now.leaving()::contains, listing -> batch.plan(listing) && --left[0] > 0);
     }
-    return batch;
+    return batch.moves;
   }
 
   /** How many paced moves are due. */
@@ -167,9 +163,26 @@ public final class Planner<M extends Movable> {
             saved / 1e9 * Math.min(PACE * part, Math.max(most, PACE * LEAST_HEADROOM_IF_LOST)));
   }
 
-  private void add(List<Planned<M>> batch, M listing, int target) {
-    if (target != listing.owner()) {
-      batch.add(new Planned<>(listing, target));
+  private static final class Batch<M extends Movable> {
+    final List<Planned<M>> moves = new ArrayList<>();
+    private final Replacer<M> replacer;
+    private long bytes;
+
+    Batch(Replacer<M> replacer) {
+      this.replacer = replacer;
+    }
+
+    /** Moves the listing if it should go elsewhere. Returns false if there is no room for it. */
+    boolean plan(M listing) {
+      if (!moves.isEmpty() && bytes + listing.bytes() > MOST_BYTES) {
+        return false;
+      }
+      int target = replacer.serverFor(listing);
+      if (target != listing.owner()) {
+        moves.add(new Planned<>(listing, target));
+        bytes += listing.bytes();
+      }
+      return true;
     }
   }
 }

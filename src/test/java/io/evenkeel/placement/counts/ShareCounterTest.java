@@ -32,7 +32,9 @@ import io.evenkeel.store.Owner;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.tree.Gathered;
 import io.evenkeel.tree.Tree;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +45,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,6 +69,7 @@ class ShareCounterTest {
   private final LocalCoordinator maps = new LocalCoordinator(Layout.example(4, GROUPS, 3, 1), loop);
   private final int self = maps.current().group(0).members().getLast();
   private final Store store = new Store();
+  @AutoClose private final Scratch scratch = new Scratch(Path.of("target"));
   private final ShareCounter counter =
       new ShareCounter(
           self,
@@ -73,6 +77,7 @@ class ShareCounterTest {
           maps,
           store,
           reading -> reading.accept(Map.of(this.held.indexId(), this.held)),
+          scratch,
           () -> SteeredWords.NONE);
   private HeldListings held = new HeldListings(0, List.of(), new HashMap<>());
   private SplittableRandom random = new SplittableRandom(1);
@@ -107,6 +112,29 @@ class ShareCounterTest {
     }
     assertExact();
     assertThat(counter.counts().count(SteeredWords.EVERY_LISTING)).isPositive();
+  }
+
+  @Test
+  void changesThatComeFasterThanTheyAreCountedAreNotKeptAndTheCountsEndExact() {
+    assertExact();
+    var landed = new ArrayList<Change>();
+    var inflow = new Inflow(counter, (_, changes) -> landed.addAll(changes), 5_000);
+    int sent = 0;
+    for (int step = 0; step < 2_000; step++) {
+      int group = step % GROUPS;
+      Change change = change(group);
+      long position = ++store.positions[group];
+      if (counter.concerns(change)) {
+        inflow.add(loop, group, position, List.of(change));
+        sent++;
+      }
+    }
+
+    assertExact();
+    assertThat(landed).hasSize(sent);
+    assertThat(landed.stream().map(change -> change.latest().source()))
+        .filteredOn(source -> source != null && source.length > 0)
+        .hasSizeBetween(1, 50);
   }
 
   @Test

@@ -20,7 +20,7 @@ class PlannerTest {
   private static final long SECOND = 1_000_000_000;
   private static final Situation CALM = new Situation(1, SERVERS, List.of(), false, 1);
 
-  private record Listing(int owner, long[] words) implements Movable {}
+  private record Listing(int owner, long[] words, int bytes) implements Movable {}
 
   private final List<Listing> stock = new ArrayList<>();
   private int searches;
@@ -132,6 +132,17 @@ class PlannerTest {
     assertThat(evacuated(true)).hasSize(38);
   }
 
+  @Test
+  void aBatchHasFewLargeListingsAndAlwaysOne() {
+    stock.addAll(Collections.nCopies(500, new Listing(7, new long[0], 300_000)));
+    assertThat(evacuated(true)).hasSize(3);
+
+    stock.clear();
+    stock.addAll(Collections.nCopies(500, new Listing(0, new long[] {1}, 2_000_000)));
+    assertThat(level(new Leaders(counts(9_000, 129), counts(9_000, 91), counts(9_000, 80))))
+        .hasSize(1);
+  }
+
   private int filledInTenSeconds(float headroom) {
     var leader = new Leaders(counts(90_000), counts(90_000), counts(0));
     Planner<Listing> planner = planner(leader);
@@ -160,7 +171,7 @@ class PlannerTest {
   }
 
   private void stock(int owner, int count, long... words) {
-    stock.addAll(Collections.nCopies(count, new Listing(owner, words)));
+    stock.addAll(Collections.nCopies(count, new Listing(owner, words, 0)));
   }
 
   private void offer(IntPredicate wantedFrom, Predicate<Listing> visitor) {

@@ -1,0 +1,67 @@
+package io.evenkeel.statistics;
+
+import io.evenkeel.index.segment.LiveSegment;
+import io.evenkeel.index.segment.MergedTerms;
+import io.evenkeel.wire.ByteWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.lucene.util.BytesRef;
+
+/**
+ * Finds the commonest terms of some segments. The result is that of packing all and then calling
+ * {@link TermCounts#commonest}, but it never holds more than twice what that may keep.
+ */
+final class Sieve {
+  private static final int MAX_TERM_BYTES = 256;
+
+  private final List<LiveSegment> segments;
+  private final int limit;
+  private Map<String, FieldCounts> fields = new TreeMap<>();
+  private long floor;
+
+  /** The terms so far of the field that is being counted. */
+  private ByteWriter open = new ByteWriter();
+
+  private long termsSinceSifting;
+  private long bytesSinceSifting;
+
+  Sieve(List<LiveSegment> segments, int limit) {
+    this.segments = segments;
+    this.limit = limit;
+  }
+
+  void count(String field) {
+    MergedTerms.Sums sums =
+        MergedTerms.visit(segments, field, (term, listings) -> add(field, term, listings));
+    if (sums.listings() > 0) {
+      fields.put(field, new FieldCounts(sums.listings(), sums.tokens(), open.toByteArray()));
+    }
+    open = new ByteWriter();
+  }
+
+  private void add(String field, BytesRef term, int listings) {
+    if (listings > floor && term.length <= MAX_TERM_BYTES) {
+      FieldCounts.pack(open, BytesRef.deepCopyOf(term).bytes, listings);
+      bytesSinceSifting += term.length;
+      if (!TermCounts.fits(++termsSinceSifting, bytesSinceSifting, limit)) {
+        sift(field);
+      }
+    }
+  }
+
+  private void sift(String openField) {
+    fields.put(openField, new FieldCounts(0, 0, open.toByteArray()));
+    TermCounts kept = result();
+    floor = kept.floor();
+    fields = new TreeMap<>(kept.fields());
+    open = new ByteWriter();
+    fields.remove(openField).forEach((term, docFreq) -> FieldCounts.pack(open, term, docFreq));
+    termsSinceSifting = 0;
+    bytesSinceSifting = 0;
+  }
+
+  TermCounts result() {
+    return new TermCounts(fields, floor).commonest(limit);
+  }
+}
