@@ -39,6 +39,7 @@ abstract class NodeCommand implements Callable<Integer> {
   @Override
   public final Integer call() throws Exception {
     Lifetime.obey();
+    System.setErr(new LogLines(System.err));
     Thread.setDefaultUncaughtExceptionHandler(this::crash);
     AutoCloseable node = start(settings().cluster());
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));

@@ -173,7 +173,7 @@ final class Ask {
     peers.get(server).glossary = glossary;
     gather.slowest = got.coverage().slowest();
     List<Unit> leftOut = got.leftOut().stream().<Unit>map(Unit.Single::new).toList();
-    peers.outages.answered(units, leftOut);
+    peers.outages.answered(gather.frame.indexId(), units, leftOut);
     if (units.getFirst() instanceof Unit.Range range) {
       range.wasAnsweredBy(server);
       gather.failed(server, List.of(), got.coverage().outdated());

@@ -199,7 +199,7 @@ final class Attempt {
     boolean hopeless =
         (gather.outdated && peers.map().version() > gather.frame.mapVersion())
             || (unit instanceof Unit.Single && gather.cut.relayed())
-            || peers.outages.meet(unit)
+            || peers.outages.meet(gather.frame.indexId(), unit)
             || gather.ageNanos() >= peers.lateness.patienceNanos();
     (hopeless ? givenUp : postponed).add(unit);
     postponedAtNanos = gather.ageNanos();

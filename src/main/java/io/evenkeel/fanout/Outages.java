@@ -16,11 +16,14 @@ final class Outages {
   /** An outage that nobody has met for this long is over. */
   private static final long FORGOTTEN_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** One index's unit can be out while another's is well. */
+  private record Key(long indexId, Unit unit) {}
+
   private record Outage(long firstMetNanos, long lastMetNanos) {}
 
   private final Clock clock;
   private final Lateness lateness;
-  private final SequencedMap<Unit, Outage> outages = new LinkedHashMap<>();
+  private final SequencedMap<Key, Outage> outages = new LinkedHashMap<>();
 
   Outages(Clock clock, Lateness lateness) {
     this.clock = clock;
@@ -28,21 +31,24 @@ final class Outages {
   }
 
   /** Notes that the unit has no candidate left, and tells whether that has lasted. */
-  boolean meet(Unit unit) {
+  boolean meet(long indexId, Unit unit) {
+    var key = new Key(indexId, unit);
     long now = clock.nowNanos();
     while (!outages.isEmpty()
         && now - outages.firstEntry().getValue().lastMetNanos >= FORGOTTEN_NANOS) {
       outages.pollFirstEntry();
     }
-    Outage known = outages.getOrDefault(unit, new Outage(now, now));
-    outages.putLast(unit, new Outage(known.firstMetNanos, now));
+    Outage known = outages.getOrDefault(key, new Outage(now, now));
+    outages.putLast(key, new Outage(known.firstMetNanos, now));
     return now - known.firstMetNanos >= lateness.patienceNanos();
   }
 
   /** Ends any outage of those units, so that the next is waited for afresh. */
-  void answered(List<Unit> units, List<Unit> except) {
+  void answered(long indexId, List<Unit> units, List<Unit> except) {
     if (!outages.isEmpty()) {
-      units.stream().filter(unit -> !except.contains(unit)).forEach(outages::remove);
+      units.stream()
+          .filter(unit -> !except.contains(unit))
+          .forEach(unit -> outages.remove(new Key(indexId, unit)));
     }
   }
 }

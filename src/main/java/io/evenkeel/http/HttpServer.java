@@ -10,7 +10,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -81,7 +80,7 @@ public final class HttpServer implements AutoCloseable {
       HttpLimits limits)
       throws IOException {
     var table = new RouteTable(routes);
-    SslContext tls = security == null ? null : tls(security);
+    SslContext tls = security == null ? null : Https.load(security);
     var ioThreads = new IoThreads(limits.ioThreads());
     List<RenderThread> renderThreads =
         IntStream.range(0, Math.ceilDiv(limits.ioThreads(), IO_THREADS_PER_RENDER_THREAD))
@@ -111,16 +110,6 @@ public final class HttpServer implements AutoCloseable {
                   teams.get(ioThreads.placeOf(io)),
                   () -> teams.get(ioThreads.placeFor(seat)));
             }));
-  }
-
-  private static SslContext tls(HttpSecurity security) throws IOException {
-    try {
-      return SslContextBuilder.forServer(security.certificate().toFile(), security.key().toFile())
-          .protocols("TLSv1.3", "TLSv1.2")
-          .build();
-    } catch (IllegalArgumentException e) {
-      throw new IOException("Cannot use the HTTPS certificate or key: " + e.getMessage(), e);
-    }
   }
 
   private static ChannelInitializer<Channel> pipeline(

@@ -29,6 +29,7 @@ import java.util.concurrent.Executor;
 
 /** The real fan-out over simulated servers whose every share holds one listing, named after it. */
 final class FanOutRig {
+  long indexId = 1;
   final SimWorld world;
   final ClusterMap map;
   final LocalCoordinator maps;
@@ -110,7 +111,8 @@ final class FanOutRig {
 
   CompletableFuture<Answer> begin(Job job) {
     FanOut fanOut = PlanCost.isCostly(job.plan()) ? costly : cheap;
-    return fanOut.search(job, 1, map, Scope.ALL, router.nowNanos() + FanOut.LONGEST_WAIT.toNanos());
+    return fanOut.search(
+        job, indexId, map, Scope.ALL, router.nowNanos() + FanOut.LONGEST_WAIT.toNanos());
   }
 
   /** Searches for every listing, and fails if that takes longer than the limit. */

@@ -174,6 +174,15 @@ class FanOutTest {
     assertThat(rig.search(QUICKLY).coverage().missing()).hasSize(3);
   }
 
+  @Test
+  void anotherIndexsLastingOutageCutsNoWaitShort() {
+    refuseGroupZeroWhile(() -> true);
+    assertThat(rig.search(Duration.ofMillis(1700)).coverage().missing()).hasSize(3);
+    rig.indexId++;
+
+    searchThroughALapse();
+  }
+
   private void refuseGroupZeroWhile(BooleanSupplier refusing) {
     for (int member : rig.map.group(0).members()) {
       rig.guards.put(member, (group, _, _) -> group != 0 || !refusing.getAsBoolean());

@@ -86,7 +86,7 @@ final class RangeBuckets {
 
   private AggPlan.Range stored(Range range) {
     long end = firstFrom(range.to());
-    if (end == Long.MIN_VALUE) {
+    if (end == Long.MIN_VALUE || (!kind.floating() && range.from() > 0x1p63)) {
       return new AggPlan.Range(1, 0);
     }
     return new AggPlan.Range(firstFrom(range.from()), end == Long.MAX_VALUE ? end : end - 1);

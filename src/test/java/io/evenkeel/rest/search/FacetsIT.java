@@ -3,6 +3,7 @@ package io.evenkeel.rest.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -129,6 +130,23 @@ class FacetsIT {
                                    'aggs': {'cities': {'terms': {'field': 'city'}}}}}}"""
             .formatted(options);
     return jobs.search("jobs", body).at("/aggregations/a");
+  }
+
+  @Test
+  void aRangeBeyondTheLongsHoldsNone() {
+    jobs.load("jobs", "", 1, _ -> "{'ref': %d}".formatted(Long.MAX_VALUE));
+    String ranges =
+        "{'aggs': {'a': {'range': {'field': 'ref', 'ranges': [{'from': 0}, {'from': 1e19}]}}}}";
+
+    assertThat(jobs.search("jobs", ranges).findValuesAsText("doc_count")).containsExactly("1", "0");
+  }
+
+  @Test
+  @KnownBug("collapse-on-the-least-long")
+  void theLeastLongIsAGroupOfItsOwn() {
+    jobs.load("jobs", "", 2, i -> i == 0 ? "{'ref': %d}".formatted(Long.MIN_VALUE) : "{}");
+
+    assertThat(jobs.search("jobs", "{'collapse': {'field': 'ref'}}").at("/hits/hits")).hasSize(2);
   }
 
   @Test
