@@ -11,6 +11,6 @@ Kind: lost data
 
 **Fix.** `Mixer` sends an export in a random order, through a scratch file. Several passes over the export would need no disk, but one for every few thousand listings.
 
-**Test.** `FaultsTest.aRestoreMixesItsListingsAndGivesItsAliasesLast`.
+**Test.** `FaultsTest.aRestoreMixesItsListingsAndGivesItsAliasesLast`. The tester's export is restored whole in 66 s.
 
 **Cost.** A restore needs scratch space of the unzipped export's size.

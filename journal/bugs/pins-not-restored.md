@@ -10,7 +10,7 @@ Kind: other
 **Cause.** The list was written for people, and no word was checked.
 
 **Fix.** The list has a word a line, as JSON if a line cannot show it, and `pin --from FILE` reads it. A word on the command line is refused unless some index could hold it.
-The tester's script splits the list at spaces as a shell would, so that row of it still differs; the manual gives `--from`.
+The tester's script splits the list at spaces as a shell would, so that row of it still differs: `York` is refused, and nothing is pinned. Its control drops the heading, which is gone. The manual gives `--from`.
 
 **Test.** `PinIT`.
 
