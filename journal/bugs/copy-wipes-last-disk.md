@@ -12,6 +12,7 @@ Kind: lost data
 **Fix.** A group has two ranges of keys. The new copy is written to the spare one, and one batch makes it the group's and deletes the old.
 Saving the old rows aside, or staging the new ones and moving them, would have written a group twice, and the sender gives up after 8 s.
 A distrusted copy is marked as doubted on disk. It cannot rejoin by the log, and is used only if the operator declares the holders lost.
+The mark was at first made before the member had left its set, which stopped the group's writes while the coordinators were down.
 
 **Test.** `LastCopiesTest.aCopyThatIsBeingReplacedOutlivesItsSender` and `aCopyThatTheScrubDistrustsIsKeptUntilAnotherHasCome`. Both failed before the fix.
 

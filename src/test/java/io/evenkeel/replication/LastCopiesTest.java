@@ -174,4 +174,14 @@ class LastCopiesTest {
     assertThat(kept.read("server-0").indexes()).isEqualTo(rig.map().indexes());
     assertThatThrownBy(() -> kept.read("server-1")).hasMessageContaining("belongs to server-0");
   }
+
+  @Test
+  void aDistrustedMemberThatCannotLeaveItsSetHoldsUpNoWrite() {
+    int odd = rig.follower(0);
+    List.of(0, 1, 2).forEach(rig::cutFromCoordinators);
+    rig.disk(odd).tamper(0, requireNonNull(rig.stored(odd, "id7")), false);
+    rig.until(() -> !rig.canAnswer(odd, 0));
+
+    rig.put("later", "text");
+  }
 }

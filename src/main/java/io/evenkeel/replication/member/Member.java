@@ -109,7 +109,6 @@ public final class Member implements GroupLog.Observer {
   /** Stops it answering. Its copy is replaced once the map shows it out of the set. */
   public void distrust() {
     unsound = true;
-    log.doubt();
     publish();
   }
 
@@ -174,6 +173,7 @@ public final class Member implements GroupLog.Observer {
     }
     if (unsound && !next.inSync().contains(host.self)) {
       unsound = false;
+      log.doubt();
     }
     if (standing == null && inSync() && Math.max(searchable(), 0) < releases.released()) {
       // A refresh may have passed this member over while it was only pledged.
