@@ -12,7 +12,8 @@ its number of listings, and nothing bounded the changes that waited to be counte
 
 **Fix.** A run of entries is cut short once it has read 1 MiB of replaced listings, or all groups together have read 16 MiB that they have yet to report. A batch of moves has up to 1 MiB of listings, or a single one.
 Changes that wait to be counted have a twelfth of the heap. Past that, their group is counted again from the search index, so the counts stay exact.
+Each index could also have 48 MiB of changes waiting, with no bound on the sum. They share three times that.
 
-**Tests.** `CatchingUpTest` runs out of heap without the fix. `PlannerTest.aBatchHasFewLargeListingsAndAlwaysOne` and `ShareCounterTest.changesThatComeFasterThanTheyAreCountedAreNotKeptAndTheCountsEndExact` cover the other two bounds.
+**Tests.** `CatchingUpTest` runs out of heap without the fix. `PlannerTest.aBatchHasFewLargeListingsAndAlwaysOne` and `ShareCounterTest.changesThatComeFasterThanTheyAreCountedAreNotKeptAndTheCountsEndExact` cover two more bounds, and `BacklogTest` the last.
 
 **Cost.** A group moves at most about 2 MiB a second in a drain, a fill or a repair. That slows listings of over 3.5 kB.

@@ -11,8 +11,8 @@ Kind: crash or hang
 of a server's terms before they chose the commonest, with an array for each segment's terms besides.
 
 **Fix.** The notes of all fields share a sixteenth of the heap, and are forgotten when that is full. The rehearsal leaves out facets on fields of over 10,000 values. `Sieve` drops rare terms as it goes,
-with the same result as choosing at the end, and the limit on terms is also one on their bytes. The segments' counts are outside the heap while they are merged.
+with the same result as choosing at the end, and the limit on terms is also one on their bytes, which more than 16 indexes share. The segments' counts are outside the heap while they are merged.
 
 **Tests.** `SmallHeapTest.facetsMeetMoreKeywordsThanTheHeapHolds` and `TermCountsTest.moreTermsThanTheHeapHoldsAreCounted`. Both run out of heap without the fix.
 
-**Cost.** A facet takes a lock the first time that it meets a keyword. Facets on more keywords than fit look them up again. An index whose commonest terms average over 32 bytes has counts for fewer than 100,000.
+**Cost.** A facet takes a lock the first time that it meets a keyword. Facets on more keywords than fit look them up again. An index whose commonest terms average over 32 bytes has counts for fewer than 100,000. With 64 indexes, that is 8 bytes.

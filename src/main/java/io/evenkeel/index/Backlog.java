@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * What the record store has reported and the indexer has yet to do. Its size is bounded: a group
  * whose changes do not fit is reset instead, and so read back from the store. Thread-safe.
  */
-final class Backlog {
+final class Backlog implements AutoCloseable {
   private static final int BYTES_PER_ENTRY = 200;
 
   /** One log entry's changes, with what had been heard of its group once it came. */
@@ -34,14 +34,34 @@ final class Backlog {
     static final Heard NOTHING = new Heard(0, 0);
   }
 
-  private final long limitBytes;
+  /**
+   * What the backlogs of a server's indexes share. One may take {@code limitBytes}. Once they have
+   * twice that in all, each may take only an equal part of it.
+   */
+  static final class Room {
+    private final long limitBytes;
+    private final Set<Backlog> backlogs = ConcurrentHashMap.newKeySet();
+
+    Room(long limitBytes) {
+      this.limitBytes = limitBytes;
+    }
+
+    private boolean allows(long bytesOfOne) {
+      return bytesOfOne * backlogs.size() <= limitBytes
+          || (bytesOfOne <= limitBytes
+              && backlogs.stream().mapToLong(Backlog::bytes).sum() < 2 * limitBytes);
+    }
+  }
+
+  private final Room room;
   private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
   private final Map<Integer, Heard> groups = new ConcurrentHashMap<>();
   private final AtomicLong bytes = new AtomicLong();
   private final AtomicLong revision = new AtomicLong();
 
-  Backlog(long limitBytes) {
-    this.limitBytes = limitBytes;
+  Backlog(Room room) {
+    this.room = room;
+    room.backlogs.add(this);
   }
 
   synchronized void add(int group, LogPoint point, List<Change> changes, long nowNanos) {
@@ -51,7 +71,7 @@ final class Backlog {
       generation = Math.max(generation, change.latest().owner().generation());
     }
     Heard heard = heard(group);
-    if (heard.resets() == 0 || (bytes.get() > 0 && bytes.get() + size > limitBytes)) {
+    if (heard.resets() == 0 || (bytes.get() > 0 && !room.allows(bytes.get() + size))) {
       reset(group);
       return;
     }
@@ -90,6 +110,11 @@ final class Backlog {
   /** Rises after every change to what {@link #heard} returns. */
   long revision() {
     return revision.get();
+  }
+
+  @Override
+  public void close() {
+    room.backlogs.remove(this);
   }
 
   private void note(int group, Heard heard) {

@@ -46,7 +46,7 @@ final class Indexer implements AutoCloseable {
       int self,
       RecordReader records,
       MapSource maps,
-      long backlogBytes,
+      Backlog.Room backlogs,
       Clock clock,
       Headroom headroom,
       AtomicLong searchedAtNanos) {}

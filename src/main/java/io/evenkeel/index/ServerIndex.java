@@ -28,7 +28,7 @@ final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable 
   ServerIndex(Edition edition, Indexer.Parts parts) {
     id = edition.indexId();
     clock = parts.clock();
-    backlog = new Backlog(parts.backlogBytes());
+    backlog = new Backlog(parts.backlogs());
     snapshot = Snapshot.nothing(id);
     indexer = new Indexer(edition, parts, backlog, lag, this::publish, this::acquire);
   }
@@ -123,6 +123,7 @@ final class ServerIndex implements ChangeListener, IndexProgress, AutoCloseable 
   @Override
   public void close() {
     indexer.close();
+    backlog.close();
     replace(Snapshot.nothing(id));
   }
 

@@ -105,7 +105,7 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
             self,
             records,
             maps,
-            BACKLOG_BYTES,
+            new Backlog.Room(BACKLOG_BYTES),
             System::nanoTime,
             headroom,
             never));

@@ -11,10 +11,7 @@ import io.evenkeel.wire.Hashes;
  * @param listings how many were counted
  */
 record Published(int version, TermCounts counts, long listings) {
-  private static final int TERMS = 100_000;
-
-  static Published of(Edition edition, TermCounts all, long listings) {
-    TermCounts counts = all.commonest(TERMS);
+  static Published of(Edition edition, TermCounts counts, long listings) {
     byte[] bytes = Codec.of(TermCounts.class).encode(counts);
     long hash = Hashes.of(bytes, 0, bytes.length) + edition.indexId() + 31L * edition.number();
     int version = 1 + Math.floorMod(hash, (1 << Statistics.VERSION_BITS) - 1);

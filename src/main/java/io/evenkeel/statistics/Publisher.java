@@ -114,11 +114,15 @@ public final class Publisher {
                   ask.edition, served -> new Size(served.count(), served.revision(), isReady)));
         },
         Size::plus);
+    Supplier<Limit> passedUp = () -> Limit.passedUp(maps.current().indexes().size());
     tree.register(
         AskCounts.class,
         counting,
-        ask -> completedFuture(index.read(ask.edition, served -> TermCounts.of(served.segments()))),
-        TermCounts::plus);
+        ask ->
+            completedFuture(
+                index.read(
+                    ask.edition, served -> TermCounts.of(served.segments(), passedUp.get()))),
+        (some, more) -> some.plus(more, passedUp.get()));
     var byEdition = new LinkedHashMap<Edition, Publisher>();
     Supplier<Map<Edition, Publisher>> current =
         () -> {
@@ -249,7 +253,8 @@ public final class Publisher {
                 // A count that lacks a server is none of this size, so it is made again.
                 recounts.counted(
                     isWhole(size, gathered.missing()) ? size : Size.of(size.listings()));
-                keep(Published.of(edition, counts, size.listings()));
+                Limit limit = Limit.published(maps.current().indexes().size());
+                keep(Published.of(edition, counts.commonest(limit), size.listings()));
                 share();
               }
             },

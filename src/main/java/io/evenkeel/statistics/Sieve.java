@@ -16,7 +16,7 @@ final class Sieve {
   private static final int MAX_TERM_BYTES = 256;
 
   private final List<LiveSegment> segments;
-  private final int limit;
+  private final Limit limit;
   private Map<String, FieldCounts> fields = new TreeMap<>();
   private long floor;
 
@@ -26,7 +26,7 @@ final class Sieve {
   private long termsSinceSifting;
   private long bytesSinceSifting;
 
-  Sieve(List<LiveSegment> segments, int limit) {
+  Sieve(List<LiveSegment> segments, Limit limit) {
     this.segments = segments;
     this.limit = limit;
   }
@@ -44,7 +44,7 @@ final class Sieve {
     if (listings > floor && term.length <= MAX_TERM_BYTES) {
       FieldCounts.pack(open, BytesRef.deepCopyOf(term).bytes, listings);
       bytesSinceSifting += term.length;
-      if (!TermCounts.fits(++termsSinceSifting, bytesSinceSifting, limit)) {
+      if (!limit.allows(++termsSinceSifting, bytesSinceSifting)) {
         sift(field);
       }
     }

@@ -15,16 +15,10 @@ import java.util.TreeMap;
  * @param floor terms in this many listings or fewer may have been left out
  */
 record TermCounts(Map<String, FieldCounts> fields, long floor) {
-  /** More than are published, so that words near the cut are still summed over most servers. */
-  static final int TERMS_PASSED_UP = 250_000;
-
-  /** A limit on terms allows this many bytes for each, which is four times a usual word. */
-  private static final int MEAN_TERM_BYTES = 32;
-
   /** The counts of the live slots, so they are the same however the segments are folded. */
-  static TermCounts of(List<LiveSegment> listings) {
+  static TermCounts of(List<LiveSegment> listings, Limit limit) {
     List<LiveSegment> segments = Children.withAllWithin(listings);
-    var sieve = new Sieve(segments, TERMS_PASSED_UP);
+    var sieve = new Sieve(segments, limit);
     segments.stream()
         .flatMap(live -> live.segment().termFields().keySet().stream())
         .distinct()
@@ -33,21 +27,14 @@ record TermCounts(Map<String, FieldCounts> fields, long floor) {
     return sieve.result();
   }
 
-  TermCounts plus(TermCounts other) {
+  TermCounts plus(TermCounts other, Limit limit) {
     Map<String, FieldCounts> sum = new TreeMap<>(fields);
     other.fields.forEach((field, counts) -> sum.merge(field, counts, FieldCounts::plus));
-    return new TermCounts(sum, Math.max(floor, other.floor)).commonest(TERMS_PASSED_UP);
+    return new TermCounts(sum, Math.max(floor, other.floor)).commonest(limit);
   }
 
-  /** Whether so many terms, of so many bytes in all, are within a limit. */
-  static boolean fits(long terms, long bytes, int limit) {
-    return terms <= limit && bytes <= (long) MEAN_TERM_BYTES * limit;
-  }
-
-  /**
-   * Keeps at most that many terms, and fewer if they are long. Terms that tie at the cut all go.
-   */
-  TermCounts commonest(int limit) {
+  /** Keeps the commonest terms that are within the limit. Terms that tie at the cut all go. */
+  TermCounts commonest(Limit limit) {
     var termsOf = new LongLongHashMap();
     var bytesOf = new LongLongHashMap();
     for (FieldCounts field : fields.values()) {
@@ -64,7 +51,7 @@ record TermCounts(Map<String, FieldCounts> fields, long floor) {
     for (int i = frequencies.length - 1; i >= 0; i--) {
       terms += termsOf.get(frequencies[i]);
       bytes += bytesOf.get(frequencies[i]);
-      if (!fits(terms, bytes, limit)) {
+      if (!limit.allows(terms, bytes)) {
         return above(frequencies[i]);
       }
     }

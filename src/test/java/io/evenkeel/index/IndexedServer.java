@@ -108,7 +108,7 @@ final class IndexedServer implements RecordReader, MapSource, AutoCloseable {
                 0,
                 this,
                 this,
-                backlogLimitBytes,
+                new Backlog.Room(backlogLimitBytes),
                 () -> System.nanoTime() + skippedNanos,
                 new Headroom(),
                 new AtomicLong(System.nanoTime() - Duration.ofDays(1).toNanos())));

@@ -22,7 +22,7 @@ class ReconciliationTest {
   private static final byte[] SOURCE = "{\"title\":\"nurse\"}".getBytes(UTF_8);
 
   @TempDir Path folder;
-  private final Backlog backlog = new Backlog(1 << 20);
+  private final Backlog backlog = new Backlog(new Backlog.Room(1 << 20));
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource(Seeds.SOURCE)

@@ -16,13 +16,16 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TermCountsTest {
+  private static final Limit LIMIT = Limit.passedUp(1);
   private static final Edition EDITION = new Edition(1, 0);
 
   @Test
   void theStatisticsDoNotDependOnWhichServerHoldsWhat() {
     TermCounts together = count("night nurse", "nurse nurse école", "zoo driver");
     TermCounts apart =
-        count("zoo driver").plus(count("night nurse")).plus(count("nurse nurse école"));
+        count("zoo driver")
+            .plus(count("night nurse"), LIMIT)
+            .plus(count("nurse nurse école"), LIMIT);
 
     assertThat(published(apart).version()).isEqualTo(published(together).version());
     var statistics = new Statistics(published(apart));
@@ -33,7 +36,8 @@ class TermCountsTest {
 
   @Test
   void termsBelowTheCutShareOneValue() {
-    var statistics = new Statistics(published(count("a b c", "a b", "a").commonest(1)));
+    var statistics =
+        new Statistics(published(count("a b c", "a b", "a").commonest(new Limit(1, 32))));
 
     assertThat(statistics.terms("title")).containsExactly("a");
     assertThat(statistics.docFreq("title", "b")).isEqualTo(statistics.docFreq("title", "unseen"));
@@ -46,8 +50,9 @@ class TermCountsTest {
     for (List<LiveSegment> segments : List.of(deltas, SmallIndex.folded(deltas))) {
       LiveSegment all = segments.getFirst();
       List<LiveSegment> fewer = List.of(all.without(slot -> all.segment().seqNo(slot) == 1));
-      assertThat(published(TermCounts.of(fewer)).version()).isEqualTo(expected);
-      assertThat(published(TermCounts.of(SmallIndex.folded(fewer))).version()).isEqualTo(expected);
+      assertThat(published(TermCounts.of(fewer, LIMIT)).version()).isEqualTo(expected);
+      assertThat(published(TermCounts.of(SmallIndex.folded(fewer), LIMIT)).version())
+          .isEqualTo(expected);
     }
   }
 
@@ -66,13 +71,25 @@ class TermCountsTest {
                 .ints(20, 1, 2000)
                 .mapToObj(most -> "w" + random.nextInt(most))
                 .collect(joining(" ")));
-    for (int limit : List.of(1, 10, 100, 500)) {
+    for (Limit limit : List.of(new Limit(1, 32), new Limit(100, 3200), new Limit(500, 900))) {
       var sieve = new Sieve(SmallIndex.ofTitles(titles), limit);
       sieve.count("title");
 
       assertThat(published(sieve.result()).version())
           .isEqualTo(published(count(titles).commonest(limit)).version());
     }
+  }
+
+  @Test
+  void manyIndexesKeepFewerLongTermsAndAllShortOnes() {
+    String[] titles =
+        IntStream.range(0, 4000).mapToObj("nurse a%0230d"::formatted).toArray(String[]::new);
+    TermCounts counts = count(titles);
+
+    assertThat(counts.commonest(Limit.published(1)).floor()).isZero();
+    assertThat(new Statistics(published(counts.commonest(Limit.published(64)))).terms("title"))
+        .containsExactly("nurse");
+    assertThat(Limit.published(64).allows(100_000, 800_000)).isTrue();
   }
 
   @Test
@@ -92,13 +109,13 @@ class TermCountsTest {
                 .toArray(String[]::new);
         bases.addAll(SmallIndex.folded(SmallIndex.ofTitles(titles)));
       }
-      var statistics = new Statistics(published(TermCounts.of(bases)));
+      var statistics = new Statistics(published(TermCounts.of(bases, LIMIT)));
       assertThat(statistics.terms("title")).containsExactly("nurse");
       assertThat(statistics.docFreq("title", "nurse")).isEqualTo(160_000);
     }
   }
 
   private static TermCounts count(String... titles) {
-    return TermCounts.of(SmallIndex.ofTitles(titles));
+    return TermCounts.of(SmallIndex.ofTitles(titles), LIMIT);
   }
 }
