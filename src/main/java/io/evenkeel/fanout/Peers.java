@@ -49,6 +49,9 @@ final class Peers {
     /** The part of its recent answers that came well after their frame's median. */
     private double behind;
 
+    /** How many of its last answers all did, which shows a lasting change sooner. */
+    private int behindInARow;
+
     /** Its first cover in a frame costs it the most, so with one it counts as a third quicker. */
     int usualMillis(boolean isCovering) {
       return (int) (usualNanos / (isCovering ? 1.5e6 : 1e6));
@@ -57,9 +60,11 @@ final class Peers {
     /** Any server stalls now and then, and resting one that is mostly quick would gain nothing. */
     void answered(long tookNanos, long medianNanos, boolean wasOverdue) {
       usualNanos += (tookNanos - usualNanos) / FRAMES_AVERAGED;
-      behind +=
-          ((medianNanos >= 0 && tookNanos > 1.25 * medianNanos ? 1 : 0) - behind) / FRAMES_AVERAGED;
-      double step = wasOverdue && behind > 2 / 3.0 ? REST_STEP : -REST_STEP / 30;
+      boolean isBehind = medianNanos >= 0 && tookNanos > 1.25 * medianNanos;
+      behind += ((isBehind ? 1 : 0) - behind) / FRAMES_AVERAGED;
+      behindInARow = isBehind ? Math.min(behindInARow + 1, FRAMES_AVERAGED) : 0;
+      boolean mostlySlow = behind > 2 / 3.0 || behindInARow >= FRAMES_AVERAGED / 2;
+      double step = wasOverdue && mostlySlow ? REST_STEP : -REST_STEP / 30;
       rest = Math.clamp(rest + step, 0, 1 - REST_STEP);
     }
   }

@@ -240,11 +240,10 @@ class FanOutTest {
   void aServerThatIsAlwaysSlowSitsOutMostFramesAndSoonNone() {
     rig.searchTimes.put(3, Duration.ofMillis(30));
     int quick = 0;
-    for (int i = 0; i < 240; i++) {
+    for (int i = 0; i < 200; i++) {
       long startNanos = rig.world.nowNanos();
       rig.assertComplete(rig.search(Duration.ofMillis(35)));
-      quick +=
-          i >= 40 && rig.world.nowNanos() - startNanos < Duration.ofMillis(5).toNanos() ? 1 : 0;
+      quick += rig.world.nowNanos() - startNanos < Duration.ofMillis(5).toNanos() ? 1 : 0;
       rig.world.runFor(Duration.ofMillis(40)); // It owes nothing when the next frame leaves.
     }
     assertThat(quick).isGreaterThan(160);

@@ -12,6 +12,7 @@ import io.evenkeel.query.result.Hit;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import io.evenkeel.wire.Hashes;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -23,6 +24,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
@@ -377,13 +379,35 @@ class ServerIndexTest {
   }
 
   @Test
+  void anIndexThatIsRemovedFileByFileIsRebuiltWhileTheServerRuns() throws IOException {
+    server.start();
+    writeMany(200, "nurse");
+    server.refresh();
+
+    removeAsRmDoes(folder.resolve("1").toFile());
+    writeMany(FOLDED, "driver");
+    server.fold();
+    IndexedServer.await(() -> Files.exists(folder.resolve("1")));
+
+    assertAgreesWithStore();
+    assertThat(ids(everything(), "driver")).hasSize(FOLDED);
+  }
+
+  /** A folder stays if the server writes a file into it meanwhile. */
+  private static void removeAsRmDoes(File file) {
+    for (File within : Objects.requireNonNullElse(file.listFiles(), new File[0])) {
+      removeAsRmDoes(within);
+    }
+    var _ = file.delete();
+  }
+
+  @Test
   void anIndexWhoseFolderVanishesIsRebuiltWhileTheServerRuns(@TempDir Path elsewhere)
       throws IOException {
     server.start();
     writeMany(200, "nurse");
     server.refresh();
 
-    // At one stroke, since a checkpoint may be written between the steps of a deletion.
     Files.move(folder.resolve("1"), elsewhere.resolve("1"));
     writeMany(FOLDED, "driver");
     server.fold();

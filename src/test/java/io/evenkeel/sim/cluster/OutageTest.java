@@ -173,13 +173,16 @@ class OutageTest {
     return address.host().startsWith("server");
   }
 
-  /** Evicting one server from all its 12 groups, and taking it back, would be 24 changes. */
+  /**
+   * Evicting one server from all its 12 groups, and taking it back, would be 24 changes. Now and
+   * then only one zone stays silent, which no neighbour can tell from its loss.
+   */
   @Test
   void aSuddenLoadThatSilencesManyServersForSecondsSeldomChangesASetAndStartsNoStorm() {
-    assertThat(overSeeds(40, OutageTest::suddenLoad))
+    assertThat(overSeeds(100, OutageTest::suddenLoad))
         .allMatch(changes -> changes < 30)
         .filteredOn(changes -> changes > 0)
-        .hasSizeLessThanOrEqualTo(1);
+        .hasSizeLessThanOrEqualTo(2);
   }
 
   /** Their loops run on, as when only the network thread is held up. */

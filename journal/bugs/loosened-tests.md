@@ -1,0 +1,15 @@
+# Three tests had been loosened, or ran too few seeds
+
+Status: fixed
+Kind: test
+
+A review of the history found them.
+
+**`FanOutTest`** passed over its first 40 searches. Restored, it failed: 160 of 200 searches were quick, and it wants more. A server was rested only once an average over 16 frames, which starts at 0, called it mostly slow.
+Eight slow answers in a row now do so too. Correcting the average's start was tried first, and made `StutteringTest` fail with too many covers.
+
+**`ServerIndexTest`** moved a running index's folder away at one stroke, in place of deleting it. With the deletion restored, 5 of 60 runs failed, all in the test's own removal: the server had written a checkpoint into the folder meanwhile.
+The new test removes file by file and leaves such a folder, as `rm -r` does. It passed 120 of 120 runs, so the system needed no change. The test of the single stroke stays.
+
+**`OutageTest`** ran its sudden load on 40 seeds, though 2 of 100 had evicted a healthy server. It now runs 100 and allows two, where it allowed one in 40. Of 160 seeds, one evicted. In it, seven of one server's eight neighbours in one zone stayed silent
+for 1.9 to 4.8 s, while those in the other zone answered within 0.3 s. That cannot be told from the loss of a zone, after which writes must resume in 3 s, so the eviction is right.
