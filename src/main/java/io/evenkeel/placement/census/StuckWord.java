@@ -1,5 +1,6 @@
 package io.evenkeel.placement.census;
 
+import io.evenkeel.placement.limits.Deal;
 import io.evenkeel.placement.steering.Aim;
 import io.evenkeel.placement.steering.Spread;
 import java.time.Duration;
@@ -79,9 +80,14 @@ final class StuckWord {
     }
   }
 
-  /** Takes its listings, group by group. */
-  void judge(List<Spread.Holding> holdings) {
-    best = Spread.fits(holdings, held ? limit - 1 : limit) ? 0 : Spread.best(holdings);
+  /**
+   * Takes its listings, group by group. They may be more than the census found, by later writes or
+   * by what a draining server has, and those raise the mean too.
+   */
+  void judge(List<Spread.Holding> holdings, int servers) {
+    double mean = holdings.stream().mapToDouble(Spread.Holding::listings).sum() / servers;
+    int allowed = Math.max(limit, Deal.capAt(mean));
+    best = Spread.fits(holdings, held ? allowed - 1 : allowed) ? 0 : Spread.best(holdings);
     named |= best > 0;
   }
 

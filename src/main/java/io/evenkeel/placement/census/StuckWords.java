@@ -180,7 +180,7 @@ final class StuckWords {
     }
     for (int i = 0; i < judged.length; i++) {
       StuckWord stuck = listed(judged[i]);
-      stuck.judge(holdings(byGroup, i, census.map()));
+      stuck.judge(holdings(byGroup, i, census.map()), census.tally().servers());
       words.putLast(judged[i], stuck);
     }
   }

@@ -18,16 +18,24 @@ class StuckWordTest {
   @Test
   void aWordThatMovesCouldLevelIsForcedAndNotExcused() {
     see(LIMIT, true, 1);
-    word.judge(onThreeServers(120));
+    word.judge(onThreeServers(120), 6);
 
     assertThat(word.aim()).isEqualTo(new Aim(LIMIT, LIMIT, false));
     assertThat(word.isNamed()).isFalse();
   }
 
   @Test
+  void writesThatLandAfterTheCensusRaiseTheLimitThatItIsJudgedBy() {
+    see(LIMIT, true, 1);
+    word.judge(onThreeServers(3 * LIMIT), 3);
+
+    assertThat(word.isNamed()).isFalse();
+  }
+
+  @Test
   void aWordInTooFewGroupsIsNamedAtOnceAndHeldNearItsBest() {
     see(90, false, 1);
-    word.judge(onThreeServers(180));
+    word.judge(onThreeServers(180), 6);
 
     assertThat(word.aim()).isEqualTo(new Aim(61, 65, true));
     assertThat(word.isNamed()).isTrue();
