@@ -11,6 +11,7 @@ A second run failed with `--definition`, or with a decimal in the mapping.
 **Cause.** Aliases were created with the index, and only if unused. `--definition` was refused for any existing index, and decimals were parsed in two ways.
 
 **Fix.** An export names the indexes that shared each alias. Aliases are added last, by a second run too, if they cover only those. Where that cannot be told, the exit code is 1. `--definition` is accepted if the index matches it.
+A tester of this fix found aliases on a restore that had refused rows. It gets none (`RestoreIT.aRestoreThatLacksListingsGetsNoAlias`).
 
 **Test.** `RestoreIT`: `anAliasOfSeveralIndexesCoversThemAllAgainAndNoneTwice` and `aRestoreWithADefinitionBringsItsAliasesAndCanBeRunAgain`; `FaultsTest.aRestoreMixesItsListingsAndGivesItsAliasesLast`.
 

@@ -37,6 +37,10 @@ final class FieldPlan {
     this.surveyed = survey.fields();
     this.choices = choices;
     choices.types().keySet().forEach(path -> survey.requireField("--type", path));
+    if (survey.hasHits() && (choices.mark() != null || choices.dateOrder() != null)) {
+      throw new CommandException(
+          "Hits are stored as they are, so --decimal-mark and --date-order cannot apply to them.");
+    }
     Map<String, JsonNode> mapped = Mappings.fieldsOf(mappings);
     boolean open = mappings.path("dynamic").asText("true").equals("true");
     for (String path : surveyed.keySet()) {
@@ -93,6 +97,12 @@ final class FieldPlan {
 
   private void add(String path) {
     String type = asked(path).orElse(field(path).type(choices.mark()));
+    Optional<FieldSurvey.Example> misread = field(path).storedNumericDate();
+    if ("date".equals(type) && misread.isPresent()) {
+      throw new CommandException(
+          "Hits are stored as they are, so %s would be read as milliseconds; give %s a format such as epoch_second with --definition."
+              .formatted(misread.get(), Quote.of(path)));
+    }
     if (type != null) {
       types.put(path, type);
       if (!type.equals("object")) {

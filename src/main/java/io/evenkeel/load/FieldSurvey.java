@@ -64,6 +64,7 @@ final class FieldSurvey {
   private @Nullable Example ambiguousDate;
   private @Nullable Example ambiguousNumber;
   private @Nullable Example commaNumber;
+  private @Nullable Example storedNumericDate;
   private long ambiguousDates;
   private long decidingDates;
   private long ambiguousNumbers;
@@ -106,6 +107,11 @@ final class FieldSurvey {
     longValues += text.length() > KEYWORD_LIMIT ? 1 : 0;
     spaces = spaces || !ONE_TOKEN.matcher(text).matches();
     boolean isShort = text.length() <= Values.SHORT;
+    if (!respelled && isShort && storedNumericDate == null) {
+      BigDecimal number = DecimalMark.POINT.parse(text);
+      NumericDate kind = number == null ? null : NumericDate.of(number);
+      storedNumericDate = kind == null || kind == NumericDate.MILLISECONDS ? null : example;
+    }
     amounts += isShort && Values.isAmount(text) ? 1 : 0;
     booleans.add(
         respelled ? isShort && Values.asBoolean(text) != null : value.isBoolean(), example);
@@ -218,6 +224,11 @@ final class FieldSurvey {
   /** The first number that could be a date, if the field's name suggests one. */
   Optional<Example> numericDate() {
     return Optional.ofNullable(numericDate);
+  }
+
+  /** The first number in a hit that is a likely date only in days or seconds. */
+  Optional<Example> storedNumericDate() {
+    return Optional.ofNullable(storedNumericDate);
   }
 
   /** A serial means nothing as a number. Seconds and milliseconds do, so they stay numbers. */

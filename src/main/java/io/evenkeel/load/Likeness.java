@@ -2,8 +2,10 @@ package io.evenkeel.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Judges whether two listings are versions of one. */
@@ -16,8 +18,11 @@ final class Likeness {
   /**
    * The share of their text that they have in common, field by field, or 0 if their titles have no
    * word in common. Numbers and dates, which edits often change, weigh next to nothing.
+   *
+   * @param usual fields and values that so many rows have that sharing them says as little
    */
-  static double of(JsonNode old, JsonNode listing, String idField) {
+  static double of(
+      JsonNode old, JsonNode listing, String idField, Set<Map.Entry<String, JsonNode>> usual) {
     var names = new HashSet<String>();
     old.fieldNames().forEachRemaining(names::add);
     listing.fieldNames().forEachRemaining(names::add);
@@ -30,11 +35,23 @@ final class Likeness {
       if (Words.last(name).equals("title") && areUnrelated(before, after)) {
         return 0;
       }
-      long weight = 1 + Math.max(letters(before), letters(after));
+      boolean telling =
+          !before.equals(after) || !usual.contains(Map.entry(name, listing.path(name)));
+      long weight = 1 + (telling ? Math.max(letters(before), letters(after)) : 0);
       common += weight * (before.equals(after) ? 1 : overlap(pairs(before), pairs(after)));
       all += weight;
     }
     return all == 0 ? 1 : common / all;
+  }
+
+  /** The fields and values that more than half of the listings have, and at least three. */
+  static Set<Map.Entry<String, JsonNode>> usualIn(List<JsonNode> listings) {
+    var counts = new HashMap<Map.Entry<String, JsonNode>, Integer>();
+    for (JsonNode listing : listings) {
+      listing.forEachEntry((name, value) -> counts.merge(Map.entry(name, value), 1, Integer::sum));
+    }
+    counts.values().removeIf(count -> count <= Math.max(2, listings.size() / 2));
+    return counts.keySet();
   }
 
   private static boolean areUnrelated(String before, String after) {

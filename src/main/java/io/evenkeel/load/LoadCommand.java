@@ -202,7 +202,11 @@ public final class LoadCommand implements Callable<Integer> {
         "Loaded %,d rows into %s in %.1f s: %s.%n",
         tally.loaded(), index, seconds, tally.describe());
     if (exported != null && !wanted.has("aliases") && (there == null || !keepDefinition)) {
-      restoreAliases(client, there == null ? index : there.name(), exported);
+      if (tally.refused() == 0) {
+        restoreAliases(client, there == null ? index : there.name(), exported);
+      } else if (exported.definition().has("aliases")) {
+        System.out.println("No alias was added, since the index lacks some of the export.");
+      }
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Tells a later copy of a feed from another feed that numbers its listings alike. With ids that
@@ -46,12 +47,17 @@ final class Namesakes {
     return item.as(id, matched.contains(Hashes.of(id)) ? Guard.NONE : Guard.ABSENT);
   }
 
+  private static JsonNode listingOf(Item item) {
+    return JsonRows.parse(requireNonNull(item.source()));
+  }
+
   /** One pass over the file's writes, in order. */
   final class Matching {
     private final Target target;
     private final String idField;
     private final Slots taken = new Slots();
     private final Map<String, Optional<JsonNode>> stored = new HashMap<>();
+    private Set<Map.Entry<String, JsonNode>> usual = Set.of();
     private long seen;
 
     Matching(Target target, String idField) {
@@ -67,6 +73,7 @@ final class Namesakes {
           guessed.stream().collect(groupingBy(Item::id, summingInt(_ -> 1))).entrySet().stream()
               .flatMap(rows -> taken.free(rows.getKey(), rows.getValue() + 1).stream())
               .toList());
+      usual = Likeness.usualIn(guessed.stream().map(Namesakes::listingOf).toList());
       guessed.forEach(this::match);
     }
 
@@ -90,7 +97,7 @@ final class Namesakes {
     }
 
     private Optional<String> mostAlike(Item item, List<String> free) {
-      JsonNode listing = JsonRows.parse(requireNonNull(item.source()));
+      JsonNode listing = listingOf(item);
       String best = null;
       double most = Math.nextDown(Likeness.ALIKE);
       for (String id : free) {
@@ -103,7 +110,7 @@ final class Namesakes {
         } else if (old == null && !id.equals(free.getFirst())) {
           break;
         }
-        double likeness = old == null ? 0 : Likeness.of(old, listing, idField);
+        double likeness = old == null ? 0 : Likeness.of(old, listing, idField, usual);
         if (likeness > most) {
           best = id;
           most = likeness;

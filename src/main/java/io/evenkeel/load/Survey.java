@@ -21,6 +21,7 @@ final class Survey implements Consumer<Row> {
   private long listings;
   private long withIds;
   private long deleted;
+  private boolean hasHits;
   private long unreadable;
   private Row.@Nullable Unreadable firstUnreadable;
   private Row.@Nullable ExportStart exportStart;
@@ -33,6 +34,7 @@ final class Survey implements Consumer<Row> {
         listings++;
         withIds += listing.id() == null ? 0 : 1;
         if (exportStart == null) {
+          hasHits = hasHits || listing.stored() != null;
           addFields(listing, "", listing.fields());
         }
       }
@@ -80,6 +82,11 @@ final class Survey implements Consumer<Row> {
     return listings + deleted + unreadable;
   }
 
+  /** Whether any row is a search hit, whose values are not respelled. */
+  boolean hasHits() {
+    return hasHits;
+  }
+
   /** Whether any row has an {@code _id}. */
   boolean bringsIds() {
     return withIds > 0;
@@ -120,6 +127,9 @@ final class Survey implements Consumer<Row> {
   }
 
   private void add(Row.Listing row, String path, JsonNode value) {
+    if (row.stored() != null && fields.size() == MAX_FIELDS && !fields.containsKey(path)) {
+      return; // A cluster has stored it, so its mapping may leave these keys out.
+    }
     if (value.isArray()) {
       value.forEach(element -> add(row, path, element));
     } else if (value.isObject()) {

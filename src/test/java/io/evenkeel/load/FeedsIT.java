@@ -35,6 +35,20 @@ class FeedsIT {
   }
 
   @Test
+  void aSentenceThatEveryRowHasMakesNoTwoAlike() throws Exception {
+    String row =
+        ",%1$s,%2$s,We are an employer of equal opportunity with homes all over the country\n";
+    String feed =
+        IntStream.range(0, 9)
+            .mapToObj(id -> id + row)
+            .collect(Collectors.joining("", "id,title,city,about\n", ""));
+    load(feed.formatted("Registered nurse", "Leeds"));
+
+    assertThatThrownBy(() -> load(feed.formatted("Dental nurse", "Bristol")))
+        .hasMessageContaining("other listings");
+  }
+
+  @Test
   void aListingWhoseTextWasEditedIsStillTheSameListing() throws Exception {
     String row = "id,title,text\n1,Cook,We need somebody to make lunch for %s pupils every day\n";
     load(row.formatted("forty"));

@@ -2,6 +2,7 @@ package io.evenkeel.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.entry;
 
@@ -202,5 +203,25 @@ class InferenceTest {
             entry("open", "text+keyword"),
             entry("posted", "long"),
             entry("seen", "date"));
+  }
+
+  @Test
+  void anOptionThatWouldRespellAHitIsRefused() {
+    byte[] hit = "{\"_id\":1,\"_source\":{\"posted\":1706700000}}".getBytes(UTF_8);
+    var asDate = new FieldPlan.Choices(Map.of("posted", "date"), null, null);
+    var byComma = new FieldPlan.Choices(Map.of(), null, DecimalMark.COMMA);
+
+    assertThatThrownBy(() -> Sample.read(folder, hit, asDate)).hasMessageContaining("milliseconds");
+    assertThatThrownBy(() -> Sample.read(folder, hit, byComma)).hasMessageContaining("as they are");
+  }
+
+  @Test
+  void hitsMayHaveMoreKeysThanAMappingHasFields() throws IOException {
+    var hits = new StringBuilder();
+    for (int n = 0; n < 1200; n++) {
+      hits.append("{\"_id\":1,\"_source\":{\"raw\":{\"k%d\":1}}}\n".formatted(n));
+    }
+
+    assertThatCode(() -> Sample.read(folder, hits.toString())).doesNotThrowAnyException();
   }
 }

@@ -168,6 +168,21 @@ class RestoreIT {
   }
 
   @Test
+  void aRestoreThatLacksListingsGetsNoAlias() throws Exception {
+    send("PUT", "/jobs", "{\"aliases\": {\"current\": {}}}");
+    send("PUT", "/jobs/_doc/1", "{\"pay\": \"competitive\"}");
+    Path backup = export("jobs");
+    send("DELETE", "/jobs", "");
+    Path strict =
+        Files.writeString(folder.resolve("strict"), "{\"mappings\": {\"dynamic\": \"strict\"}}");
+
+    assertThatThrownBy(() -> load(backup, "copy", "--definition", strict))
+        .hasMessageContaining("not loaded: 1;");
+
+    assertThat(cluster.send("GET", "/_alias/current", "").status()).isEqualTo(404);
+  }
+
+  @Test
   void anExportOfTheFirstFormatLoads() throws Exception {
     String export =
         """
