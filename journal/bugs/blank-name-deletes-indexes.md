@@ -17,4 +17,4 @@ is a 400, since it spared nothing. An `_msearch` header with `"index": []` keeps
 
 **Test.** `BlankNamesIT`. Every row got a 200 before.
 
-**Cost.** A list with a stray comma is a 400. A search or count with `"query": null` still matches all, which changes no data.
+**Cost.** A list with a stray comma is a 400. So is a search or count with `"query": null`.

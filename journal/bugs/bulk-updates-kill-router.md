@@ -9,7 +9,7 @@ Kind: crash or hang
 
 **Cause.** An update was taken for 8 kB whatever its listing. The listings were charged only while being read, and those that the response shows not at all.
 
-**Fix.** `Bases` takes about 4 MiB of listings at a time, and charges them until they are written. Shown listings stay charged. Updates that do not fit get a 429 each.
+**Fix.** `Bases` takes about 4 MiB of listings at a time, and charges them until they are written. Shown listings stay charged, up to 64 MiB. Updates that do not fit get a 429 each.
 
 **Test.** `BulkCostsTest`.
 

@@ -134,6 +134,22 @@ public record Health(
                 .formatted(names));
   }
 
+  /** This health, but no better than yellow while groups could span more zones than they do. */
+  public Health withZones(ClusterMap map) {
+    long zones = zonesOf(map, servers(map, State.UP));
+    int narrow =
+        groups(map, g -> zonesOf(map, g.members()) < Math.min(g.members().size(), zones)).size();
+    return narrow == 0
+        ? this
+        : with(
+            Status.YELLOW,
+            count(narrow) + " waiting for a copy in another zone. Do not stop a zone meanwhile.");
+  }
+
+  private static long zonesOf(ClusterMap map, List<Integer> servers) {
+    return servers.stream().map(id -> map.server(id).zone()).distinct().count();
+  }
+
   private Health with(Status best, String problem) {
     var all = new ArrayList<>(problems);
     all.add(problem);

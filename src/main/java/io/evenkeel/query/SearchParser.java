@@ -388,6 +388,9 @@ public record SearchParser(
       throw ApiException.badRequest("a search body is limited to " + MAX_BODY_BYTES + " bytes");
     }
     ObjectNode json = StrictJson.body(body, "parsing_exception");
+    if (json.path("query").isNull()) {
+      throw new ApiException(400, "parsing_exception", "[query] is null");
+    }
     if (!Collections.disjoint(parameters.keySet(), QUERY_PARAMETERS)) {
       json.putObject("query")
           .putObject("query_string")

@@ -134,6 +134,7 @@ public final class Coordination {
     Health known =
         Health.of(map, cluster.initialServers())
             .withFilling(map)
+            .withZones(map)
             .withSilent(map, silent)
             .withShrunkGroups(map, cluster.initialServers(), cluster.groupSize());
     boolean coordinated = isCoordinated();

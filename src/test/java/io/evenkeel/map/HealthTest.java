@@ -30,6 +30,15 @@ class HealthTest {
     assertThat(Health.of(small, 2).withShrunkGroups(small, 2, 3).status()).isEqualTo(Status.GREEN);
   }
 
+  @Test
+  void aGroupThatLacksAZoneWithARunningServerIsYellow() {
+    ClusterMap narrow = layOut(4, List.of(0, 1, 3));
+    assertThat(Health.of(narrow, 4).withZones(narrow).status()).isEqualTo(Status.YELLOW);
+
+    ClusterMap wide = layOut(4, List.of(1, 2, 3));
+    assertThat(Health.of(wide, 4).withZones(wide).status()).isEqualTo(Status.GREEN);
+  }
+
   private static ClusterMap layOut(int servers, List<Integer> members) {
     var state = new MapState(3);
     IntStream.range(0, servers).forEach(id -> state.apply(List.of(Layout.exampleServer(id))));

@@ -28,6 +28,7 @@ class BlankNamesIT {
           POST   | /_reindex | {"source": {"index": "jobs", "query": null}, "dest": {"index": "copy"}}
           POST   | /_tasks/_cancel?actions= |
           POST   | /_tasks/_cancel?nodes=%20 |
+          POST   | /jobs/_search | {"query": null}
           GET    | /%20/_search |
           """)
   void isRefusedAndChangesNothing(String method, String path, String body) {

@@ -59,6 +59,14 @@ class DocumentsIT {
   }
 
   @Test
+  void anUpsertOfADecimalWithNoFractionMapsAFloat() {
+    String upsert = "{\"doc\": {\"pay\": 1.2345678E7}, \"doc_as_upsert\": true}";
+    cluster.send("POST", "/jobs/_update/1", upsert).orThrow();
+
+    assertThat(get("/jobs/_mapping").at("/jobs/mappings/properties/pay/type").asText()).isEqualTo("float");
+  }
+
+  @Test
   void aBadListingFailsOnlyItsOwnItemAndLeavesTheMappingAlone() {
     List<String> bad =
         List.of(

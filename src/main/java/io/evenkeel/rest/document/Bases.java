@@ -1,5 +1,6 @@
 package io.evenkeel.rest.document;
 
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.rest.index.OpenIndex;
@@ -16,6 +17,9 @@ final class Bases {
   private static final int MOST_BYTES = 4 << 20;
   private static final int MOST_UPDATES = 512;
 
+  /** Well within the limit on a response, which must not fail once writes are applied. */
+  private static final int MOST_SHOWN_BYTES = 64 << 20;
+
   /** So many fit in any read. */
   private static final int FEW_UPDATES = 8;
 
@@ -26,6 +30,7 @@ final class Bases {
   private final MemoryBudget.Claim memory;
   private int most = MOST_UPDATES;
   private long heldBytes;
+  private long shownBytes;
 
   Bases(DocumentClient documents, MemoryBudget.Claim memory) {
     this.documents = documents;
@@ -37,6 +42,10 @@ final class Bases {
    * Throws a 429 if the router has no room for them.
    */
   List<ReadResult> read(OpenIndex index, List<Job> updates) {
+    if (shownBytes > MOST_SHOWN_BYTES) {
+      throw ApiException.overloaded(
+          "the response already shows " + shownBytes + " bytes of listings; send the rest again");
+    }
     List<ReadResult> read = readSome(index, updates);
     int taken = 0;
     long bytes = 0;
@@ -56,8 +65,9 @@ final class Bases {
 
   /** Gives back what the last read took, but for the listings that the response is to show. */
   void release(List<Job> updates) {
-    long shownBytes = updates.stream().mapToLong(Job::forgetListing).sum();
-    memory.addRegardless(2 * shownBytes - heldBytes); // Rendering copies them.
+    long shown = updates.stream().mapToLong(Job::forgetListing).sum();
+    shownBytes += shown;
+    memory.addRegardless(2 * shown - heldBytes); // Rendering copies them.
     heldBytes = 0;
   }
 

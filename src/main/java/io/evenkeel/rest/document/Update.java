@@ -1,5 +1,10 @@
 package io.evenkeel.rest.document;
 
+import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.math.BigDecimal;
+import java.io.IOException;
+import java.io.ByteArrayOutputStream;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -75,10 +80,24 @@ record Update(
   }
 
   private static byte[] toBytes(ObjectNode listing) {
-    try {
-      return Json.MAPPER.writeValueAsBytes(listing);
-    } catch (JsonProcessingException e) {
+    var bytes = new ByteArrayOutputStream();
+    try (JsonGenerator json = new DecimalsKept(Json.MAPPER.createGenerator(bytes))) {
+      Json.MAPPER.writeTree(json, listing);
+    } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  /** Written as a whole number, {@code 1.2345678E7} would map a new field as a long. */
+  private static final class DecimalsKept extends JsonGeneratorDelegate {
+    DecimalsKept(JsonGenerator json) {
+      super(json, false);
+    }
+
+    @Override
+    public void writeNumber(BigDecimal number) throws IOException {
+      super.writeNumber(number.scale() == 0 ? number.setScale(1) : number);
     }
   }
 }
