@@ -24,6 +24,4 @@ pause it ran the requests in its sockets without looking at the close behind the
 **Cost.** One router's writes to one id go one at a time, and a bulk's writes to a group wait together. One that has no turn in 20 s gets a 429. For 5 s after a
 router stalls for over half a second, its writes start 0.2 s late. A write by query or reindex that is waited for stops when its client hangs up.
 
-**What remains.** A request that the network or a proxy delays, or whose close it withholds, looks new, and only a version can tell. For up to 2 s
-after a hang-up, an attempt that had already left can also still follow an *edit* through another router. Declining every overtaken attempt was considered and dropped:
-a bulk with one busy id in it would never be admitted. Refusing all requests after a stall was dropped too, since a long garbage collection would fail them.
+**What remains** is [a write that is delayed on its way](late-write-follows-a-newer-one.md). Refusing all requests after a stall was considered and dropped, since a long garbage collection would fail them.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Permit;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +69,17 @@ class GivenUpWritesTest {
 
     assertThat(status(rig.await(edit))).isEqualTo(503);
     assertThat(rig.get("a")).isEqualTo("absent");
+  }
+
+  @Test
+  @KnownBug("late-write-follows-a-newer-one")
+  void anAttemptOnItsWayDoesNotUndoAnEditThroughAnotherRouter() {
+    var edit = delayedEdit();
+    client = Permit.State.ENDED;
+    written(rig.await(rig.otherRouter.write(List.of(rig.op("a", "newer")))).getFirst());
+
+    rig.await(edit);
+    assertThat(rig.get("a")).isEqualTo("newer");
   }
 
   @Test

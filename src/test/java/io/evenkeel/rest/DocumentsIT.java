@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.Request;
 import io.evenkeel.client.Response;
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +17,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the write endpoints promise beyond the shapes that OpenSearch's own tests check. */
 class DocumentsIT {
@@ -63,7 +66,45 @@ class DocumentsIT {
     String upsert = "{\"doc\": {\"pay\": 1.2345678E7}, \"doc_as_upsert\": true}";
     cluster.send("POST", "/jobs/_update/1", upsert).orThrow();
 
-    assertThat(get("/jobs/_mapping").at("/jobs/mappings/properties/pay/type").asText()).isEqualTo("float");
+    assertThat(get("/jobs/_mapping").at("/jobs/mappings/properties/pay/type").asText())
+        .isEqualTo("float");
+  }
+
+  @ParameterizedTest
+  @KnownBug("document-api-small-differences")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"type": "keyword"} | 0.0000001 | {"term": {"f": "0.0000001"}}
+          {"type": "integer", "null_value": 0} | "" | {"term": {"f": 0}}
+          {"type": "geo_point", "ignore_malformed": true} | {"lat": 40, "lon": 286} | {"exists": {"field": "f"}}
+          """)
+  void anOddValueIsIndexedAsOpenSearchDoes(String mapping, String value, String query) {
+    cluster
+        .send("PUT", "/jobs", "{\"mappings\": {\"properties\": {\"f\": " + mapping + "}}}")
+        .orThrow();
+    cluster.send("PUT", "/jobs/_doc/1?refresh", "{\"f\": " + value + "}").orThrow();
+
+    JsonNode found =
+        cluster.send("POST", "/jobs/_count", "{\"query\": " + query + "}").orThrow().json();
+    assertThat(found.get("count").asInt()).isOne();
+  }
+
+  @Test
+  @KnownBug("document-api-small-differences")
+  void anExclusionLeavesNoEmptyObjectInAnArray() {
+    cluster.send("PUT", "/jobs/_doc/1", "{\"l\": [{\"p\": 1}, {\"q\": 2}]}").orThrow();
+
+    assertThat(get("/jobs/_source/1?_source_excludes=l.q").get("l")).hasSize(1);
+  }
+
+  @Test
+  @KnownBug("python-init-fails-on-existing-index")
+  void theStateOfAnIndexIsOpen() {
+    cluster.send("PUT", "/jobs", "").orThrow();
+
+    assertThat(cluster.send("GET", "/_cluster/state/metadata/jobs", "").status()).isEqualTo(200);
   }
 
   @Test

@@ -9,6 +9,8 @@ import io.evenkeel.testing.TestCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -91,6 +93,38 @@ class SeveralIndexesIT {
           };
       assertThat(reply.findValuesAsText("_index")).as("round " + round).containsExactly(index);
     }
+  }
+
+  @Test
+  void searchesOfAnAliasStayWholeWhileItsIndexIsReplacedAgainAndAgain() {
+    var replacing =
+        CompletableFuture.runAsync(
+            () -> {
+              String swap =
+                  "{'actions': [{'remove_index': {'index': '%s'}}, {'add': {'index': '%s', 'alias': 'jobs'}}]}";
+              String old = "old";
+              for (int round = 0; round < 60; round++) {
+                String next = "new" + round;
+                send("PUT", "/" + next, "");
+                send("GET", "/" + next + "/_count?allow_partial_search_results=false", "");
+                send("POST", "/_aliases", swap.formatted(old, next));
+                old = next;
+              }
+            });
+
+    var statuses = new TreeSet<Integer>();
+    while (!replacing.isDone()) {
+      IntStream.range(0, 8)
+          .mapToObj(
+              _ ->
+                  cluster
+                      .client()
+                      .sendAsync(Request.get("/jobs/_count?allow_partial_search_results=false")))
+          .toList()
+          .forEach(reply -> statuses.add(reply.join().status()));
+    }
+    replacing.join();
+    assertThat(statuses).containsExactly(200);
   }
 
   @Test

@@ -1,9 +1,9 @@
 package io.evenkeel.rest.document;
 
-import io.evenkeel.runtime.ApiException;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.MemoryBudget;
 import java.util.List;
 import java.util.concurrent.CompletionException;

@@ -1,18 +1,17 @@
 package io.evenkeel.rest.document;
 
-import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
 import com.fasterxml.jackson.core.JsonGenerator;
-import java.math.BigDecimal;
-import java.io.IOException;
-import java.io.ByteArrayOutputStream;
-import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.runtime.ApiException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

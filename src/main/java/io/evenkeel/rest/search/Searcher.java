@@ -71,21 +71,37 @@ public record Searcher(
               default ->
                   Futures.attempt(() -> searchEach(selected, only, parse, caller, partialAllowed));
             };
-    // This router's map may have lacked a change to the indexes that was acknowledged before the
-    // search began. The servers' replies have made it catch up, so one more search is enough.
+    return searchLatest(expression, run, true);
+  }
+
+  /**
+   * This router's map may have lacked a change to the indexes that was acknowledged before the
+   * search began. The servers' replies have made it catch up, so one more search is enough, unless
+   * an index is deleted under that one too.
+   */
+  private CompletableFuture<Answer> searchLatest(
+      IndexExpression expression,
+      Function<List<OpenIndex>, CompletableFuture<Answer>> run,
+      boolean first) {
     return indexes
         .select(expression)
         .thenCompose(
             selected -> {
-              CompletableFuture<Answer> first = run.apply(selected);
-              return first
+              CompletableFuture<Answer> answer = run.apply(selected);
+              return answer
                   .handle(
                       (_, _) ->
-                          indexes.stillSelects(expression, selected)
-                              ? first
-                              : indexes.select(expression).thenCompose(run))
+                          (first
+                                  ? indexes.stillSelects(expression, selected)
+                                  : stillExist(selected))
+                              ? answer
+                              : searchLatest(expression, run, false))
                   .thenCompose(Function.identity());
             });
+  }
+
+  private boolean stillExist(List<OpenIndex> selected) {
+    return selected.stream().noneMatch(index -> coordination.map().hasDeleted(index.id()));
   }
 
   private CompletableFuture<Answer> searchEach(
