@@ -192,12 +192,13 @@ final class Attempt {
   }
 
   /**
-   * An outdated frame waits only for this node to get a newer map, with which to search again. A
-   * share that a relay left out has been waited for already.
+   * An outdated frame, or one of a deleted index, waits only for this node to get a newer map, with
+   * which to search again. A share that a relay left out has been waited for already.
    */
   private void postponeOrGiveUp(Unit unit) {
     boolean hopeless =
-        (gather.outdated && peers.map().version() > gather.frame.mapVersion())
+        ((gather.outdated || peers.map().hasDeleted(gather.frame.indexId()))
+                && peers.map().version() > gather.frame.mapVersion())
             || (unit instanceof Unit.Single && gather.cut.relayed())
             || peers.outages.meet(gather.frame.indexId(), unit)
             || gather.ageNanos() >= peers.lateness.patienceNanos();

@@ -100,14 +100,16 @@ class SeveralIndexesIT {
     var replacing =
         CompletableFuture.runAsync(
             () -> {
-              String swap =
-                  "{'actions': [{'remove_index': {'index': '%s'}}, {'add': {'index': '%s', 'alias': 'jobs'}}]}";
               String old = "old";
               for (int round = 0; round < 60; round++) {
                 String next = "new" + round;
                 send("PUT", "/" + next, "");
                 send("GET", "/" + next + "/_count?allow_partial_search_results=false", "");
-                send("POST", "/_aliases", swap.formatted(old, next));
+                send(
+                    "POST",
+                    "/_aliases",
+                    "{'actions': [{'remove_index': {'index': '%s'}}, {'add': {'index': '%s', 'alias': 'jobs'}}]}"
+                        .formatted(old, next));
                 old = next;
               }
             });
