@@ -1,6 +1,6 @@
 # After a server's return, words stood above 1.3x for seconds, or rose past it again
 
-Status: fixed
+Status: partly fixed
 Kind: balance
 
 `verify --listings 12000 --clients 2` had shown spells of up to 6.6 s in which the ratio did not change. `VerifyIT` failed at random, and one of its histories showed
@@ -17,6 +17,9 @@ The standstill was not traced in a running cluster. The code had four ways to ca
 - The planner took the cap of a word near the floor to be 39, where the gate allowed 41.
 
 Afterwards that command, with 14 kills, pauses, restarts, cuts and redefinitions, had 5 of 240 healthy looks above 1.3x. Each was alone, and [at a return](unlevel-at-a-return.md).
-A listing that has moved still cannot move again for 6 s.
+
+One standstill remains unexplained. In 1 of 33 runs of `VerifyIT`'s command, a word stood at 1.38x for 5 s while health was yellow, writes claimed their room, and other listings moved. It fell 6 s after a
+batch of 500 moves, which is when those listings may move again. That fits, but the history has no counts by server to prove it. Shortening the 6 s would make slow searches start again, and was not tried.
+`VerifyIT.noHealthyLookIsAboveTheLimitEvenAtAServersReturn` fails for it as for any excess at a return.
 
 It costs writes a short wait just after a return.
