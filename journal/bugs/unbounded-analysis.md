@@ -20,13 +20,19 @@ Nothing bounded the work, the stack or the output of analysis, and servers analy
 `schema.analysis.Budget` counts steps and bytes for one listing, query or definition. Meters stand round every part that can be slow or multiply its input.
 Counts are the same on every node, which a deadline would not be: a delete must subtract the very words that the write added.
 
-- A user's pattern is first run on a text that counts each read. Lucene's own filter then runs the original pattern, so no term changes.
+- A user's pattern is first run on a text that counts each read. Lucene's own filter then runs the pattern, so no term changes.
 - Counting reads is not enough: `(|)(|)(|)(?!)` doubles its time with each group and reads nothing. `Ticks` puts an empty look-ahead at each choice, which
   asks the text for its length. `\b{g}` is refused in new patterns, because in Java a look-ahead changes what it matches.
 - Work that overflows its stack is done again on a thread with 16 MiB, or 512 MiB for what is already stored. So the longest tag that is accepted still depends
   on the compiler, above the stated 10,000 repeats, but every node reads an accepted one alike.
 - A stored listing past a limit loses the rest of that field, and gets a little more budget for its other fields. Stored definitions are built with no limit.
 - A keyword's `null_value` went through its normalizer whenever any node parsed the mappings. It does so only when a listing uses it.
+- A bulk of 60 n-gram listings within the limits still ended every server, since each had 140 times its size in word hashes. `Writer` checks and sends such listings a few at a
+  time, and charges the request for them (`BulkCostsTest`). Only a few threads analyse something large at once.
+
+The first limits were too tight, as a tester of the fixes found. `(.*)\bEOE\b.*` is quadratic, so descriptions of 7,000 characters lost their words in the upgrade. Such a pattern
+is tried only at the start of a line, which changes no match. Stored listings get ten times the steps, and one that is indexed in part is logged. And 1,200 long synonym rules
+did not restore: pairs were charged too much. A stored definition that is past the limits still cannot be created again, so its export restores only with `--definition`.
 
 RE2/J was ruled out, since stored patterns may have look-arounds.
 

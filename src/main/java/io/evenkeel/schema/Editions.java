@@ -46,7 +46,9 @@ public final class Editions {
     MappingOverlay.replace(next.withObjectProperty("mappings"), mappings);
     options.finish();
     remember(definition);
-    Analyzers.check(Schema.analysisOf(next));
+    if (!Schema.analysisOf(next).equals(Schema.analysisOf(definition))) {
+      Analyzers.check(Schema.analysisOf(next));
+    }
     if (!request.isEmpty() && indexing(next).equals(indexing(definition))) {
       definition.setAll(next);
       var end = new Redefinition.End(Redefinition.Outcome.APPLIED, nowMillis, 0, "");

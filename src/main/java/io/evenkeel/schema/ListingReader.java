@@ -12,6 +12,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Walks one listing beside the mapping as it stood at one version. Used once, on one thread. */
 final class ListingReader {
@@ -35,6 +37,7 @@ final class ListingReader {
     }
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(ListingReader.class);
   private static final int VALUE_STEPS = 32;
 
   private final Schema schema;
@@ -145,6 +148,9 @@ final class ListingReader {
     } catch (Budget.Exceeded e) {
       if (strict) {
         throw unfit(field, e.reason());
+      }
+      if (tooCostly.isEmpty()) {
+        LOG.warn("A stored listing is indexed in part, as {}. [_redefine] names it.", e.reason());
       }
       tooCostly.add(field.path());
       spent = !budget.renew();

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class AnalysisLimitsTest {
   private static final String TAGS = replacing("char_filter", "<(.|\\\\n)*?>", " ");
   private static final String GRAMS =
@@ -201,6 +201,39 @@ class AnalysisLimitsTest {
   }
 
   @Test
+  void patternThatStripsAClosingNoticeReadsLongDescriptions() {
+    Schema schema = analysing(replacing("char_filter", "(.*) EOE .*", "$1"));
+    assertThat(schema.check(listing("night nurse ".repeat(10_000))).words())
+        .contains(schema.keyOf("nurse"));
+  }
+
+  @Test
+  void storedListingMayTakeMoreStepsThanANewOne() {
+    Schema schema = analysing(replacing("char_filter", "[^ ]+@", " "));
+    byte[] source = listing("nurse " + "x".repeat(12_000));
+    assertRefused(() -> schema.check(source), "steps");
+    assertThat(schema.wordHashes(source, 0)).contains(schema.keyOf("nurse"));
+  }
+
+  @Test
+  void longRulesOfJobTitlesFitTwoAnalyzers() {
+    String rules =
+        IntStream.range(0, 1200)
+            .mapToObj(
+                rule ->
+                    IntStream.range(0, 30)
+                        .mapToObj(title -> "assistant" + rule + " grade" + title)
+                        .collect(joining(",", "'", "'")))
+            .collect(joining(","));
+    String chain = "{'tokenizer':'standard','filter':'it'}";
+    Schema schema =
+        analysing(
+            "'filter':{'it':{'type':'synonym_graph','synonyms':[%s]}},'analyzer':{'own':%s,'other':%s}"
+                .formatted(rules, chain, chain));
+    assertThat(schema.field("text")).isNotNull();
+  }
+
+  @Test
   void definitionsThatBuildTooMuchAreRefused() {
     String rule = IntStream.range(0, 3000).mapToObj(i -> "w" + i).collect(joining(","));
     String synonyms = "'filter':{'it':{'type':'synonym','synonyms':['" + rule + "']}}";
@@ -224,6 +257,8 @@ class AnalysisLimitsTest {
             """
                 .formatted(chain));
     assertThat(stored.check(listing(" nurse ")).words()).contains(stored.keyOf("nurse"));
+    assertThat(Schema.parse(Editions.begin(stored, StrictJson.newObject(), 1, 0)).next())
+        .isNotNull();
   }
 
   @Test

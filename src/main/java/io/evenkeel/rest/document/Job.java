@@ -194,12 +194,24 @@ final class Job {
             false);
   }
 
+  /** How far the hashes of its words outweigh what its size has been charged for. */
+  long extraBytes() {
+    return checked == null || source == null
+        ? 0
+        : Math.max(0, (long) Long.BYTES * checked.words().length - 3L * source.length);
+  }
+
+  /** Drops what its check made. It must be checked again before it is sent. */
+  void forgetCheck() {
+    checked = null;
+  }
+
   /** As a rebuild takes a stored listing: a value that does not fit is kept, and is not indexed. */
   private static Schema.Checked asRebuilt(Schema schema, byte[] source) {
     if (schema.next() != null) {
       throw ApiException.badRequest("the index is being redefined; restore into it afterwards");
     }
-    return new Schema.Checked(schema.wordHashes(source, Integer.MAX_VALUE), new byte[0], null);
+    return schema.checkLeniently(source);
   }
 
   /** Ends the job, unless it is an update that lost a race and may start again. */

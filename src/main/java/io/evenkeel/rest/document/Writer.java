@@ -40,10 +40,14 @@ final class Writer {
    */
   private static final int BYTES_PER_THREAD = 1 << 20;
 
+  /** N-grams or copies can give a listing a hundred times its size in words. */
+  private static final int EXTRA_BYTES_PER_THREAD = 2 << 20;
+
   private final Indexes indexes;
   private final DocumentClient documents;
   private final @Nullable OpenIndex only;
   private final Permit permit;
+  private final MemoryBudget.Claim memory;
   private final Bases bases;
   private final List<Job> slice = new ArrayList<>();
   private final Setbacks setbacks = new Setbacks();
@@ -54,6 +58,9 @@ final class Writer {
    * index. Afterwards any such change overlaps the request, which need not give way to it.
    */
   private boolean confirmed;
+
+  /** Whether a check has stopped early. What other threads check beyond that point is wasted. */
+  private boolean wordy;
 
   /** Why the map could not be changed or confirmed. Each further try would wait as long again. */
   private @Nullable ApiException uncoordinated;
@@ -66,6 +73,7 @@ final class Writer {
       Permit permit,
       MemoryBudget.Claim memory) {
     this.permit = permit;
+    this.memory = memory;
     bases = new Bases(documents, memory);
     this.only = only;
     this.indexes = indexes;
@@ -250,8 +258,20 @@ final class Writer {
   }
 
   private boolean checkAndSend(OpenIndex index, List<Job> jobs, List<Job> updates) {
-    check(index, jobs);
-    boolean meant = jobs.stream().allMatch(this::mapNewFields);
+    List<Job> first = checkSome(index, jobs);
+    jobs.subList(first.size(), jobs.size()).forEach(Job::forgetCheck);
+    long extraBytes = first.stream().mapToLong(Job::extraBytes).sum();
+    try {
+      memory.add(extraBytes);
+      return sendChecked(index, jobs, first, updates);
+    } finally {
+      memory.add(-extraBytes);
+      first.forEach(Job::forgetCheck);
+    }
+  }
+
+  private boolean sendChecked(OpenIndex index, List<Job> jobs, List<Job> first, List<Job> updates) {
+    boolean meant = first.stream().allMatch(this::mapNewFields);
     Set<Job> unsure =
         updates.stream().filter(Job::restsOnUnsettledRead).collect(Collectors.toSet());
     unsure.forEach(Job::reopen);
@@ -259,7 +279,7 @@ final class Writer {
       return false;
     }
     setbacks.holdBack(slice);
-    return send(index, stillOpen(jobs).stream().filter(job -> !unsure.contains(job)).toList());
+    return send(index, stillOpen(first).stream().filter(job -> !unsure.contains(job)).toList());
   }
 
   /**
@@ -306,13 +326,33 @@ final class Writer {
     return unchanged;
   }
 
-  private static void check(OpenIndex index, List<Job> jobs) {
+  /** Returns the jobs from the start that are checked: all, unless they have very many words. */
+  private List<Job> checkSome(OpenIndex index, List<Job> jobs) {
     long bytes = jobs.stream().mapToLong(job -> weight(job.action())).sum();
-    int threads = (int) Math.max(1, bytes / BYTES_PER_THREAD);
-    IntStream.range(0, threads)
-        .parallel()
-        .mapToObj(i -> jobs.subList(i * jobs.size() / threads, (i + 1) * jobs.size() / threads))
-        .forEach(some -> some.forEach(job -> job.step(() -> job.check(index))));
+    int threads = wordy ? 1 : (int) Math.max(1, bytes / BYTES_PER_THREAD);
+    int end =
+        IntStream.range(0, threads)
+            .parallel()
+            .map(
+                i -> check(index, jobs, i * jobs.size() / threads, (i + 1) * jobs.size() / threads))
+            .min()
+            .orElseThrow();
+    wordy |= end < jobs.size();
+    return jobs.subList(0, end);
+  }
+
+  /** Returns where it stopped early, or else the number of all the jobs. */
+  private static int check(OpenIndex index, List<Job> jobs, int from, int to) {
+    long extraBytes = 0;
+    for (int at = from; at < to; at++) {
+      if (extraBytes > EXTRA_BYTES_PER_THREAD) {
+        return at;
+      }
+      Job job = jobs.get(at);
+      job.step(() -> job.check(index));
+      extraBytes += job.extraBytes();
+    }
+    return jobs.size();
   }
 
   private static int weight(Action action) {

@@ -21,7 +21,8 @@ public final class Budget {
   /** What is analysed. */
   public enum For {
     LISTING("listing", 100_000_000, 32, 16),
-    STORED_LISTING("listing", 100_000_000, 32, 512),
+    /** An earlier release, which had no limits, may have stored it. */
+    STORED_LISTING("listing", 1_000_000_000, 32, 512),
     QUERY("query", 20_000_000, 1, 16),
     DEFINITION("definition", 100_000_000, 32, 16),
     /** It has been built before, and its index cannot be opened without it. */

@@ -12,6 +12,12 @@ import java.util.regex.PatternSyntaxException;
 final class MeteredPattern {
   private static final int CHARS_PER_STEP = 64;
 
+  /** The start of a pattern that first takes all it can of a line, with any flags in group 1. */
+  private static final Pattern WHOLE_LINE =
+      Pattern.compile("((?:\\(\\?[imsdu]+\\))?)(?:\\.[*+]|\\(\\.[*+]\\))(?![?*+{])");
+
+  private static final Pattern REFERENCE_OR_QUOTE = Pattern.compile("\\\\[1-9kQ]");
+
   private final Pattern pattern;
   private final Pattern ticking;
 
@@ -20,13 +26,29 @@ final class MeteredPattern {
 
   MeteredPattern(String source) {
     Budget.current().step((long) source.length() * source.length() / CHARS_PER_STEP);
-    pattern = compile(source);
-    var ticks = new Ticks(source);
+    var _ = compile(source); // Its mistakes are reported as it was given.
+    String tried = withoutVainStarts(source);
+    pattern = compile(tried);
+    var ticks = new Ticks(tried);
     if (!ticks.isExact() && !Budget.current().isForStored()) {
       throw new IllegalArgumentException("a pattern cannot use [\\b{g}]");
     }
     ticking = compile(ticks.pattern());
     stepsEach = 1 + ticks.longestStretch() / CHARS_PER_STEP;
+  }
+
+  /**
+   * If {@code .*notice} fails at the start of a line, it fails all along it. Java would try each
+   * place, which takes the square of the line's length, so those are ruled out. No match changes.
+   */
+  private static String withoutVainStarts(String source) {
+    Matcher start = WHOLE_LINE.matcher(source);
+    if (!start.lookingAt()
+        || REFERENCE_OR_QUOTE.matcher(source).find()
+        || new Ticks(source).hasOuterBar()) {
+      return source;
+    }
+    return start.group(1) + "(?:\\G|(?<!.))" + source.substring(start.end(1));
   }
 
   /** Java takes a full stack for bad syntax, though another node may have room. */

@@ -21,6 +21,7 @@ final class Ticks {
   private final Deque<Flags> outer = new ArrayDeque<>();
   private Flags flags = new Flags(false, false);
   private boolean exact = true;
+  private boolean outerBar;
   private int at;
   private int lastTick;
   private long longestStretch;
@@ -36,6 +37,11 @@ final class Ticks {
   /** Whether {@link #pattern} matches what the original does, with the same groups. */
   boolean isExact() {
     return exact;
+  }
+
+  /** Whether it has alternatives outside any group. */
+  boolean hasOuterBar() {
+    return outerBar;
   }
 
   String pattern() {
@@ -80,7 +86,10 @@ final class Ticks {
       case '[' -> copyClass();
       case '(' -> copyOpening();
       case ')' -> flags = outer.isEmpty() ? flags : outer.pop();
-      case '|' -> tick();
+      case '|' -> {
+        outerBar |= outer.isEmpty();
+        tick();
+      }
       case '?', '*', '+' -> endQuantifier(0);
       case '{' -> endQuantifier(copyCounts());
       default -> {}

@@ -35,7 +35,7 @@ import org.apache.lucene.util.CharsRef;
 
 /** Token filters by type. */
 final class TokenFilters {
-  private static final int SYNONYM_PAIR_BYTES = 8;
+  private static final int SYNONYM_PAIR_BYTES = 4;
 
   private TokenFilters() {}
 
@@ -135,7 +135,7 @@ final class TokenFilters {
           // A rule makes a pair of every two of its words.
           @Override
           public void add(CharsRef input, CharsRef output, boolean keepsInput) {
-            building.step((long) input.length + output.length);
+            building.step(1 + ((long) input.length + output.length) / 8);
             building.make(SYNONYM_PAIR_BYTES);
             super.add(input, output, keepsInput);
           }

@@ -3,6 +3,7 @@ package io.evenkeel.placement.counts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.evenkeel.index.HeldListings;
 import io.evenkeel.index.delta.Delta;
 import io.evenkeel.index.segment.LiveSegment;
@@ -30,8 +31,10 @@ import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import io.evenkeel.store.RecordReader;
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.tree.Gathered;
 import io.evenkeel.tree.Tree;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -135,6 +138,23 @@ class ShareCounterTest {
     assertThat(landed.stream().map(change -> change.latest().source()))
         .filteredOn(source -> source != null && source.length > 0)
         .hasSizeBetween(1, 50);
+  }
+
+  /** Every index's writes wait for this thread, however slow one index's analysis is. */
+  @Test
+  @KnownBug("slow-listings-hold-other-writes")
+  void aDeletedListingIsNotAnalysedOnTheThreadThatGrantsRoom() {
+    assertExact();
+    byte[] source = ("{\"t\": \"" + "w1 ".repeat(500_000) + "\"}").getBytes(UTF_8);
+    var stored = new Listing(indexId(), 0, "a", source, 1, false, 1, 1, 1, Owner.of(self));
+    var deleted = new Listing(indexId(), 0, "a", null, 2, false, 2, 1, 1, Owner.of(self));
+    counter.apply(0, 1, List.of(new Change(null, stored)));
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    counter.apply(0, 2, List.of(new Change(stored, deleted)));
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(source.length);
   }
 
   @Test

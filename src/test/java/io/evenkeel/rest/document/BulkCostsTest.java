@@ -10,6 +10,7 @@ import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.Bytes;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -25,6 +26,8 @@ class BulkCostsTest {
       new PlayedCluster(
           this::write,
           id -> new ReadResult.Found(new Listing(1, 0, id, LARGE, 1, false, 1, 1, 1, Owner.of(0))));
+  private final List<String> sent = new ArrayList<>();
+  private long mostChargedBytes;
   private long leastChargedBytes = Long.MAX_VALUE;
 
   @BeforeEach
@@ -56,6 +59,24 @@ class BulkCostsTest {
     assertThat(cluster.memory().usedBytes()).isLessThan(cluster.memory().capacityBytes());
   }
 
+  @Test
+  void listingsWithManyTimesTheirSizeInWordsAreChargedAndSentAFewAtATime() {
+    cluster.define(
+        "jobs",
+        """
+        {"settings": {"analysis": {"tokenizer": {"grams": {"type": "ngram", "max_gram": 20}},
+          "analyzer": {"default": {"tokenizer": "grams"}}}}}
+        """);
+    String numbers = IntStream.range(10_000, 11_000).boxed().toList().toString();
+
+    assertThat(apply(40, Action.Type.INDEX, _ -> "{\"text\": \"" + numbers + "\"}"))
+        .containsOnly(200);
+    assertThat(sent).isEqualTo(IntStream.range(0, 40).mapToObj(i -> "id" + i).toList());
+    assertThat(leastChargedBytes).isPositive();
+    assertThat(mostChargedBytes).isLessThan(4 << 20);
+    assertThat(cluster.memory().usedBytes()).isZero();
+  }
+
   private List<Integer> apply(int count, Action.Type type, IntFunction<String> body) {
     List<Action> actions =
         IntStream.range(0, count)
@@ -72,7 +93,9 @@ class BulkCostsTest {
     return cluster.apply(actions).stream().map(Outcome::status).toList();
   }
 
-  private WriteResult write(WriteOp unused) {
+  private WriteResult write(WriteOp op) {
+    sent.add(op.id());
+    mostChargedBytes = Math.max(mostChargedBytes, cluster.memory().usedBytes());
     leastChargedBytes = Math.min(leastChargedBytes, cluster.memory().usedBytes());
     return new WriteResult.Written(WriteResult.Effect.UPDATED, 2, 2, 1, 3);
   }

@@ -87,6 +87,14 @@ final class PlayedCluster {
     coordinator.apply(new Command.UpdateIndex(index.id(), index.mappingVersion(), definition));
   }
 
+  /** Replaces an index's definition. The router hears of it at once. */
+  void define(String name, String body) {
+    IndexInfo index = index(name);
+    String definition = Schema.define(body.getBytes(UTF_8));
+    coordinator.apply(new Command.UpdateIndex(index.id(), index.mappingVersion(), definition));
+    maps.fetch();
+  }
+
   /** The router does not hear of it. */
   void deleteIndex(String name) {
     coordinator.apply(new Command.DeleteIndex(index(name).id()));

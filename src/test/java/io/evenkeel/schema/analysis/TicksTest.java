@@ -16,6 +16,8 @@ class TicksTest {
           "[", "]", "^", "$", "-", "&&", "\\", "\\Q", "\\E", "\\c", "\\b", "\\1", "\\w", "\\p{L}",
           "\\pL", "\\x{61}", "\\x6", "\\R", "\\G", "(?:", "(?=", "(?!", "(?<=", "(?<!", "(?>",
           "(?<n>", "\\k<n>", "(?i)", "(?x)", "(?x:", "(?-x)", "(?d)", " ", "#", "\n", "\r", "😀");
+  private static final List<String> STARTS =
+      List.of("", "", "", "(?x)", "(?x)", ".*", "(.*)", "(?s).+");
   private static final List<String> TEXTS =
       List.of("", "aab1 ab", "a(b)|?*+{2}[]^$-&\\#\n\r 😀A", "aaaa11bb");
 
@@ -24,7 +26,7 @@ class TicksTest {
     var random = new Random(1);
     int valid = 0;
     while (valid < Integer.getInteger("patterns", 100_000)) {
-      var source = new StringBuilder(random.nextInt(4) == 0 ? "(?x)" : "");
+      var source = new StringBuilder(STARTS.get(random.nextInt(STARTS.size())));
       random.ints(1 + random.nextInt(8), 0, PARTS.size()).forEach(i -> source.append(PARTS.get(i)));
       Pattern plain;
       try {
@@ -37,7 +39,8 @@ class TicksTest {
       for (String text : TEXTS) {
         assertThat(spans(metered.matcher(Budget.current(), text)))
             .as("%s in %s", source, text)
-            .isEqualTo(spans(plain.matcher(text)));
+            .isEqualTo(spans(plain.matcher(text)))
+            .isEqualTo(spans(metered.pattern().matcher(text)));
       }
     }
   }
