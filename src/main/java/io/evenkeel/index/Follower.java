@@ -120,7 +120,7 @@ final class Follower implements AutoCloseable {
     }
     if (after != null && !after.deleted()) {
       try {
-        index.add(group, after, analysis.of(group, after, change.analysis()));
+        Intake.add(index, analysis, group, after, change.analysis());
       } catch (Analysis.Unreadable _) {
         backlog.reset(group); // Its scan will stop at the listing, if that is still there.
       }

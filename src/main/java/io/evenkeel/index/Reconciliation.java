@@ -79,7 +79,7 @@ final class Reconciliation implements AutoCloseable {
     if (!listing.deleted()
         && !changedSinceScan.contains(listing.id())
         && !unchecked.remove(Identity.stamp(listing))) {
-      index.add(group, listing, analysis.of(group, listing, Change.UNANALYSED));
+      Intake.add(index, analysis, group, listing, Change.UNANALYSED);
     }
     next = scan.next();
     return true;

@@ -18,6 +18,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Phaser;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -45,6 +48,42 @@ class SmallHeapTest {
   @Test
   void facetsMeetMoreKeywordsThanTheHeapHolds() throws IOException {
     SmallHeap.assertRuns(48, ManyKeywords.class);
+  }
+
+  @Test
+  void manyIndexesOfLargeListingsAreRebuiltAtOnce() throws IOException {
+    SmallHeap.assertRuns(96, LargeListings.class, folder);
+  }
+
+  static final class LargeListings {
+    private static final int INDEXES = 40;
+    private static final String MAPPINGS = "{\"properties\": {\"text\": {\"type\": \"text\"}}}";
+
+    private LargeListings() {}
+
+    public static void main(String[] args) {
+      byte[] source =
+          "{\"text\": \"%s\"}".formatted(list(40_000, " w%x "::formatted)).getBytes(UTF_8);
+      try (var server = new IndexedServer(Path.of(args[0]), MAPPINGS)) {
+        for (int id = 2; id <= INDEXES + 1; id++) {
+          server.addIndex(IndexedServer.indexInfo(id, MAPPINGS));
+          server.write("id" + id, source, 0);
+        }
+        var together = new Phaser(INDEXES + 1);
+        Set<Long> begun = ConcurrentHashMap.newKeySet();
+        server.beforeScan =
+            id -> {
+              if (begun.add(id)) {
+                together.arriveAndAwaitAdvance();
+              }
+            };
+        ServerIndexes indexes = server.start().indexes();
+        for (int id = 2; id <= INDEXES + 1; id++) {
+          var edition = new Edition(id, 0);
+          IndexedServer.await(() -> indexes.readServed(edition, ServedListings::count) == 1);
+        }
+      }
+    }
   }
 
   static final class WideIndexes {

@@ -155,14 +155,17 @@ public final class Shelf implements AutoCloseable {
     delta.add(group, listing, values);
     changesSinceRate++;
     room.hold(sealedBytes + delta.heapBytes());
-    if (room.isTooLarge()) {
-      foldUntil(() -> !room.isTooLarge() || sealedBytes == 0);
-    }
+    makeRoom();
     if (delta.fullness() >= 1 || room.isTooLarge()) {
       foldUntil(() -> !isBehind());
       seal(true, nowNanos);
       maintain(nowNanos);
+      makeRoom();
     }
+  }
+
+  private void makeRoom() throws IOException {
+    foldUntil(() -> !room.isTooLarge() || sealedBytes == 0);
   }
 
   private void foldUntil(BooleanSupplier enough) throws IOException {
