@@ -6,17 +6,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import io.evenkeel.placement.steering.Floors;
 import io.evenkeel.placement.steering.Means;
+import io.evenkeel.placement.steering.News;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.schema.WordKeys;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.LongToIntFunction;
+import org.apache.lucene.util.LongHeap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -165,17 +169,44 @@ public final class WordCounts {
     return counts;
   }
 
-  /** The common words that the list lacks and that should be steered. */
+  /**
+   * The common words that the list lacks and that should be steered. Of too many, each word space
+   * gives an equal number of its commonest.
+   */
   List<Long> unsteered(SteeredWords list, LongToIntFunction fromCount) {
-    var found = new ArrayList<Long>();
+    IntPredicate wanted = number -> rows.total(number) >= fromCount.applyAsInt(rows.word(number));
+    var spaces = new BitSet();
     forEachCommonOutside(
         list,
         number -> {
-          if (rows.total(number) >= fromCount.applyAsInt(rows.word(number))) {
-            found.add(rows.word(number));
+          if (wanted.test(number)) {
+            spaces.set(spaceOf(number));
           }
         });
-    return found;
+    LongHeap[] commonest = new LongHeap[WordKeys.SPACES];
+    spaces.stream()
+        .forEach(space -> commonest[space] = new LongHeap(News.MOST_COMMON / spaces.cardinality()));
+    forEachCommonOutside(
+        list,
+        number -> {
+          if (wanted.test(number)) {
+            commonest[spaceOf(number)].insertWithOverflow((long) rows.total(number) << 32 | number);
+          }
+        });
+    return News.inTurn(spaces.stream().mapToObj(space -> drain(commonest[space])).toList());
+  }
+
+  /** Takes the words of totals that have their numbers below them, the commonest first. */
+  private List<Long> drain(LongHeap totals) {
+    var words = new ArrayList<Long>();
+    while (totals.size() > 0) {
+      words.add(rows.word((int) totals.pop()));
+    }
+    return words.reversed();
+  }
+
+  private int spaceOf(int number) {
+    return WordKeys.spaceOf(rows.word(number));
   }
 
   /** By word space, the highest count of a word that the list lacks. */
@@ -194,7 +225,7 @@ public final class WordCounts {
     forEachCommonOutside(
         list,
         number -> {
-          int space = WordKeys.spaceOf(rows.word(number));
+          int space = spaceOf(number);
           most[space] = Math.max(most[space], rows.total(number));
         });
     return most;

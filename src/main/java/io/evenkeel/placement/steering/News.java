@@ -1,7 +1,7 @@
 package io.evenkeel.placement.steering;
 
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
  * What servers have seen since they were last asked.
@@ -9,14 +9,28 @@ import java.util.stream.Stream;
  * @param changes how many served listings were added, edited, deleted, moved or recounted
  * @param writes how many writes the sketch was made from
  * @param written the words that those writes added and that are not steered
- * @param common the words that are not steered although a server has enough of them
+ * @param common the words that are not steered although a server has enough of them. If some may
+ *     have to be left out, the most pressing come first
  */
 public record News(long changes, long writes, Sketch written, List<Long> common) {
+  /** Every word costs every server some hundred bytes while it is counted. Others come later. */
+  public static final int MOST_COMMON = 100_000;
+
   public static final News NONE = new News(0, 0, Sketch.EMPTY, List.of());
 
   public News merge(News other) {
-    List<Long> both = Stream.concat(common.stream(), other.common.stream()).distinct().toList();
+    List<Long> both = inTurn(List.of(common, other.common));
     return new News(
         changes + other.changes, writes + other.writes, written.merge(other.written), both);
+  }
+
+  /** The first word of each list, then the second of each, up to {@link #MOST_COMMON} in all. */
+  public static List<Long> inTurn(List<List<Long>> lists) {
+    return IntStream.range(0, lists.stream().mapToInt(List::size).max().orElse(0))
+        .boxed()
+        .flatMap(at -> lists.stream().filter(list -> at < list.size()).map(list -> list.get(at)))
+        .distinct()
+        .limit(MOST_COMMON)
+        .toList();
   }
 }

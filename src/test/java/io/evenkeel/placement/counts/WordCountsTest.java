@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.evenkeel.placement.steering.News;
 import io.evenkeel.placement.steering.SteeredWords;
+import io.evenkeel.schema.WordKeys;
 import io.evenkeel.testing.SmallHeap;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,6 +42,21 @@ class WordCountsTest {
   void wordsAreCountedOnADiskThatTakesNoFile() {
     try (var scratch = new Scratch(folder.resolve("absent"), 0)) {
       countMany(new WordCounts(scratch), 10_000);
+    }
+  }
+
+  @Test
+  void anIndexWithVeryManyCommonWordsNamesItsCommonestAndLeavesRoomForOthers() {
+    try (var scratch = new Scratch(folder)) {
+      var counts = new WordCounts(scratch);
+      for (int word = 1; word <= 2 * News.MOST_COMMON; word++) {
+        counts.add(0, counts.numberOf(WordKeys.of(0, (long) word << 8)), word == 77 ? 200 : 100);
+      }
+      counts.add(0, counts.numberOf(WordKeys.of(1, 5)), 30);
+
+      assertThat(counts.unsteered(SteeredWords.NONE, _ -> WordCounts.COMMON_FROM))
+          .hasSizeLessThanOrEqualTo(News.MOST_COMMON)
+          .startsWith(WordKeys.of(0, 77 << 8), WordKeys.of(1, 5));
     }
   }
 

@@ -35,6 +35,15 @@ class WordListTest {
   }
 
   @Test
+  void ofVeryManyWordsThatAreNearlyTrackedThoseWithTheHighestCountsAreSteered() {
+    LongStream.rangeClosed(1, 300_000).forEach(word -> counts.put(word, word % 3 == 0 ? 99 : 90));
+    census(0, 0);
+
+    assertThat(list.words().size()).isLessThan(110_000);
+    assertThat(LongStream.rangeClosed(1, 100_000)).allMatch(third -> isSteered(3 * third));
+  }
+
+  @Test
   void trackingDependsOnRankAndTheFloorAlone() {
     long[] words = means.words().hashes();
     assertThat(tally(words).tracked(words, Set.of(6_000L))).hasSize(5_001);
