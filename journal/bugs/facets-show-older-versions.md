@@ -14,7 +14,12 @@ those versions itself, and adds the two answers (`Amendments`). `top_hits` and `
 
 **Wrong guess.** Just searching again, as was first proposed, meets the next edit. `top_hits` did that, and named three healthy servers when we tested it under steady edits.
 
-**Tests.** `WritesTest.anEditIsAcknowledgedOnlyOnceNoMembersIndexShowsTheOlderVersion`, and the first two of `FacetsIT`.
+**What the first fix broke.** A tester of the fix found three things. The router took in every hit of the page, indexed them again in each round, and did so on the threads that
+all searches share: one edit on a page of 1,000 held another client up for 29 s. It cut a facet's values as if all those listings were one server's, so an exact count came out low.
+And 20 rounds without a pause were too few against a feed that renews the very listings that sort first. It now takes at most four current listings with each outdated one,
+indexes each once, by owner, on two threads of its own, and goes on for 5 s. After that it names the owners, and never mixes versions.
+
+**Tests.** `WritesTest.anEditIsAcknowledgedOnlyOnceNoMembersIndexShowsTheOlderVersion`, and the first three of `FacetsIT`.
 
 **Cost.** An edit waits for the slowest member's index: milliseconds when calm, and up to 2 s behind a bulk load. A search with aggregations that meets an edit runs twice or more.
 

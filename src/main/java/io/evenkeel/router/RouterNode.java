@@ -40,6 +40,7 @@ import io.evenkeel.rest.search.Scrolls;
 import io.evenkeel.rest.search.SearchLog;
 import io.evenkeel.rest.search.Searcher;
 import io.evenkeel.rest.search.Searches;
+import io.evenkeel.runtime.Background;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.ThreadLoop;
@@ -55,6 +56,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -62,6 +64,7 @@ import org.slf4j.LoggerFactory;
 
 /** A running router. */
 public final class RouterNode implements AutoCloseable {
+  private static final int AMENDING_THREADS = 2;
   private static final Logger LOG = LoggerFactory.getLogger(RouterNode.class);
 
   /** The most that a start is delayed to spare the first clients. See journal/router-cpu.md. */
@@ -157,7 +160,13 @@ public final class RouterNode implements AutoCloseable {
             memory);
     var searchService =
         new SearchService(
-            loops.search, loops.costlySearch, calls, maps, documents, ForkJoinPool.commonPool());
+            loops.search,
+            loops.costlySearch,
+            calls,
+            maps,
+            documents,
+            ForkJoinPool.commonPool(),
+            Executors.newFixedThreadPool(AMENDING_THREADS, Background.threads("amending")));
 
     var coordination = new Coordination(cluster, maps, coordinators, coordinators::standings, tree);
     var indexes = new Indexes(coordination, InstantSource.system());

@@ -1,9 +1,7 @@
 package io.evenkeel.search;
 
-import static java.util.Objects.requireNonNull;
-
 import io.evenkeel.fanout.Answer;
-import io.evenkeel.index.Recheck;
+import io.evenkeel.index.ListingsIndex;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.query.plan.AggPlan;
 import io.evenkeel.query.plan.Node;
@@ -16,12 +14,17 @@ import io.evenkeel.replication.ReadResult;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.store.Excerpt;
 import io.evenkeel.store.Listing;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,44 +33,81 @@ import org.jspecify.annotations.Nullable;
  * The listings that a router searches by itself, for one request with aggregations.
  *
  * <p>An outdated hit can be put right, but not what it added to the aggregations. Searching again
- * would meet the next edit. So the servers are asked again without the listings that were read, and
- * the versions that were read are searched here. Used by one thread at a time.
+ * would meet the next edit. So the servers are asked again without those listings, and the versions
+ * that were read are searched here. Used by one thread at a time.
  */
 final class Amendments {
-  /** How often a search is made again, before the owners of outdated hits are named. */
-  static final int MOST_ROUNDS = 20;
+  /** A search is made again this often at least, and for this long, before owners are named. */
+  private static final int FEWEST_ROUNDS = 5;
 
-  /** About what a listing takes when it is indexed, for each byte of its source. */
-  private static final int INDEXED_BYTES_PER_BYTE = 8;
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+  /** Lets a feed that is editing the very listings that come first get past them. */
+  private static final Duration PAUSE = Duration.ofMillis(20);
+
+  /** How many current listings are taken in with each outdated one, as the likeliest to be next. */
+  private static final int SPARES = 4;
+
+  private final SearchService.Parts parts;
   private final IndexInfo index;
-  private final MemoryBudget.@Nullable Claim payer;
+  private final Executor indexing;
   private final Map<String, ReadResult> byId = new HashMap<>();
-  private final List<Listing> listings = new ArrayList<>();
 
-  Amendments(IndexInfo index, MemoryBudget.@Nullable Claim payer) {
+  /** Apart, so that a facet cuts off no value that their servers would have kept. */
+  private final Map<Integer, ListingsIndex> byOwner = new TreeMap<>();
+
+  private int rounds;
+  private long untilNanos;
+
+  /** The listings are indexed and searched on the executor, which no other search may wait for. */
+  Amendments(SearchService.Parts parts, IndexInfo index, Executor indexing) {
+    this.parts = parts;
     this.index = index;
-    this.payer = payer;
+    this.indexing = indexing;
   }
 
   boolean isEmpty() {
     return byId.isEmpty();
   }
 
-  /** Takes reads of whole listings. The first of an id that is confirmed stands. */
-  void add(List<String> ids, List<ReadResult> reads) {
-    for (int i = 0; i < ids.size(); i++) {
-      add(ids.get(i), reads.get(i));
+  boolean mayGoOn() {
+    return rounds < FEWEST_ROUNDS || parts.loop().nowNanos() - untilNanos < 0;
+  }
+
+  /** Takes in the outdated listings and some of the others, ready for the next round. */
+  CompletableFuture<Void> add(List<String> outdated, List<String> others, Duration timeout) {
+    if (rounds++ == 0) {
+      untilNanos = parts.loop().nowNanos() + PATIENCE.toNanos();
     }
+    List<String> ids =
+        Stream.concat(outdated.stream(), others.stream())
+            .distinct()
+            .filter(id -> !byId.containsKey(id))
+            .limit((1L + SPARES) * outdated.size())
+            .toList();
+    CompletableFuture<Void> added =
+        parts
+            .read(index, ids, Excerpt.WHOLE, timeout)
+            .thenAcceptAsync(
+                reads -> IntStream.range(0, ids.size()).forEach(i -> add(ids.get(i), reads.get(i))),
+                indexing);
+    return rounds < FEWEST_ROUNDS ? added : added.thenCompose(_ -> parts.loop().after(PAUSE));
   }
 
   private void add(String id, ReadResult read) {
-    if (!(read instanceof ReadResult.Unconfirmed)
-        && byId.putIfAbsent(id, read) == null
-        && read instanceof ReadResult.Found(Listing listing)) {
-      listings.add(listing);
+    if (!(read instanceof ReadResult.Unconfirmed)) {
+      byId.put(id, read);
+    }
+    if (read instanceof ReadResult.Found(Listing listing)) {
+      long bytes =
+          byOwner
+              .computeIfAbsent(
+                  listing.owner().server(),
+                  _ -> new ListingsIndex(Schema.parse(index.definition())))
+              .add(listing);
+      MemoryBudget.Claim payer = parts.payer();
       if (payer != null) {
-        payer.add((long) INDEXED_BYTES_PER_BYTE * requireNonNull(listing.source()).length);
+        payer.add(bytes);
       }
     }
   }
@@ -99,31 +139,32 @@ final class Amendments {
         aggs);
   }
 
-  /** The answer to a plan, from the answer to {@link #forServers} of it. Takes long for a loop. */
-  Answer complete(Plan plan, Answer rest) {
+  /** The answer to a plan, from the answer to {@link #forServers} of it. */
+  CompletableFuture<Answer> complete(Plan plan, Answer rest) {
+    return CompletableFuture.supplyAsync(() -> plusOwn(plan, rest), indexing);
+  }
+
+  private Answer plusOwn(Plan plan, Answer rest) {
     Partial theirs = rest.partial();
-    Partial own =
-        Recheck.search(
-            Schema.parse(index.definition()),
-            plan.withTopN(plan.topN() == 0 ? 0 : listings.size()),
-            listings);
-    Comparator<Hit> order = Hit.order(plan);
-    // Beyond the servers' last hit, unseen ones may come between.
-    Hit horizon = rest.more() && !theirs.hits().isEmpty() ? theirs.hits().getLast() : null;
-    List<Hit> hits =
-        Stream.concat(theirs.hits().stream(), own.hits().stream())
-            .filter(hit -> horizon == null || order.compare(hit, horizon) <= 0)
-            .sorted(order)
-            .toList();
+    long total = theirs.total();
+    List<Hit> hits = new ArrayList<>(theirs.hits());
     List<AggPartial> aggs =
         IntStream.range(0, theirs.aggs().size())
             .mapToObj(i -> unfiltered(plan.aggs().get(i), theirs.aggs().get(i)))
             .toList();
-    return new Answer(
-        new Partial(theirs.total() + own.total(), hits, Sums.plus(aggs, own.aggs())),
-        rest.more(),
-        rest.owners(),
-        rest.coverage());
+    for (ListingsIndex listings : byOwner.values()) {
+      Partial own = listings.search(plan.withTopN(plan.topN() == 0 ? 0 : byId.size()));
+      total += own.total();
+      hits.addAll(own.hits());
+      aggs = Sums.plus(aggs, own.aggs());
+    }
+    Comparator<Hit> order = Hit.order(plan);
+    if (rest.more() && !theirs.hits().isEmpty()) {
+      // Beyond the servers' last hit, unseen ones may come between.
+      hits.removeIf(hit -> order.compare(hit, theirs.hits().getLast()) > 0);
+    }
+    hits.sort(order);
+    return new Answer(new Partial(total, hits, aggs), rest.more(), rest.owners(), rest.coverage());
   }
 
   private static AggPartial unfiltered(AggPlan agg, AggPartial result) {

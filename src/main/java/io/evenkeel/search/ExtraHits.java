@@ -46,7 +46,6 @@ final class ExtraHits {
   private final Executor worker;
   private final Amendments amendments;
   private final long startNanos;
-  private int rounds;
 
   /**
    * One try's findings.
@@ -154,8 +153,12 @@ final class ExtraHits {
     boolean unreachable =
         reads.values().stream().anyMatch(ReadResult.Unconfirmed.class::isInstance);
     if (!dropped.isEmpty() && !unreachable && mayTryAgain()) {
-      amendments.add(List.copyOf(reads.keySet()), List.copyOf(reads.values()));
-      return attempt();
+      return amendments
+          .add(
+              dropped.stream().map(Hit::id).toList(),
+              List.copyOf(listings.keySet()),
+              CONFIRM_TIMEOUT)
+          .thenCompose(_ -> attempt());
     }
     dropped.forEach(hit -> listings.remove(hit.id()));
     return completedFuture(result(found, listings, dropped));
@@ -163,7 +166,7 @@ final class ExtraHits {
 
   private boolean mayTryAgain() {
     Duration timeout = request.timeout();
-    return rounds++ < Amendments.MOST_ROUNDS
+    return amendments.mayGoOn()
         && (timeout == null || parts.loop().nowNanos() - startNanos < timeout.toNanos());
   }
 

@@ -38,7 +38,7 @@ final class Page {
   // paging cursor it would skip them.
   private final @Nullable Hit horizon;
 
-  private final List<String> idsRead = new ArrayList<>();
+  private final List<String> staleIds = new ArrayList<>();
   private int uncounted;
   private boolean metAnEdit;
 
@@ -94,20 +94,19 @@ final class Page {
   }
 
   void accept(Hit hit, ReadResult read, boolean whole) {
-    idsRead.add(hit.id());
     switch (read) {
       case ReadResult.Found(Listing listing) when listing.seqNo() == hit.seqNo() ->
           confirmed.put(hit.id(), new Shown(hit, listing, whole));
       case ReadResult.Found _ when !whole -> metAnEdit = true;
       case ReadResult.Found(Listing listing) -> {
-        drop(hit, staleServers);
+        dropStale(hit);
         Hit edited = recheck.apply(listing);
         if (edited != null) {
           uncounted--;
           place(edited, listing);
         }
       }
-      case ReadResult.Absent _ -> drop(hit, staleServers);
+      case ReadResult.Absent _ -> dropStale(hit);
       case ReadResult.Unconfirmed _ -> drop(hit, unconfirmedServers);
     }
   }
@@ -120,6 +119,11 @@ final class Page {
       candidates.add(edited);
       candidates.sort(order);
     }
+  }
+
+  private void dropStale(Hit hit) {
+    staleIds.add(hit.id());
+    drop(hit, staleServers);
   }
 
   private void drop(Hit hit, Set<Integer> blamed) {
@@ -149,9 +153,9 @@ final class Page {
     return shown;
   }
 
-  /** The ids of all the hits that were read, whatever came of it. */
-  List<String> idsRead() {
-    return idsRead.stream().distinct().toList();
+  /** The ids of hits that had been edited or deleted. */
+  List<String> staleIds() {
+    return staleIds;
   }
 
   /** The owners of hits that had been edited or deleted. */

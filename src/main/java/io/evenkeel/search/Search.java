@@ -67,7 +67,6 @@ final class Search {
   private int spareHits = SPARE_HITS;
   private int mapRetries;
   private long paidBytes;
-  private int amendingRounds;
 
   /** Edited hits are checked again on the worker, because that takes too long for a loop. */
   Search(
@@ -166,7 +165,7 @@ final class Search {
                 this::payForAnswer);
     return (amendments.isEmpty()
             ? found
-            : found.thenApplyAsync(rest -> amendments.complete(deeper, rest), worker))
+            : found.thenCompose(rest -> amendments.complete(deeper, rest)))
         .thenCompose(answer -> answered(asOf, answer));
   }
 
@@ -222,8 +221,8 @@ final class Search {
     List<Hit> hits = page.unconfirmed();
     if (hasTimedOut()) {
       return result;
-    } else if (hits.isEmpty() && outdatesAggregations(page) && mayAmend()) {
-      return amend(page.idsRead());
+    } else if (hits.isEmpty() && outdatesAggregations(page) && amendments.mayGoOn()) {
+      return amend(page);
     } else if (hits.isEmpty()) {
       boolean refill = page.isShort() && page.unconfirmedServers().isEmpty() && mayRefill();
       return refill ? searchDeeper() : completedFuture(result(answer, page));
@@ -269,19 +268,13 @@ final class Search {
     return !plan.aggs().isEmpty() && !page.staleServers().isEmpty();
   }
 
-  private boolean mayAmend() {
-    return amendingRounds++ < Amendments.MOST_ROUNDS;
-  }
-
-  /** Takes in the listings that are still current too, since they are the likeliest to be next. */
-  private CompletableFuture<SearchResult> amend(List<String> ids) {
-    return parts
-        .read(index, ids, Excerpt.WHOLE, atMost(CONFIRM_TIMEOUT))
-        .thenCompose(
-            reads -> {
-              amendments.add(ids, reads);
-              return hasTimedOut() ? result : run(parts.settled().having(index));
-            });
+  private CompletableFuture<SearchResult> amend(Page page) {
+    return amendments
+        .add(
+            page.staleIds(),
+            page.hits().reversed().stream().map(Hit::id).toList(),
+            atMost(CONFIRM_TIMEOUT))
+        .thenCompose(_ -> hasTimedOut() ? result : run(parts.settled().having(index)));
   }
 
   /** The first round asks each owner for few hits, so however long it took, a full one follows. */

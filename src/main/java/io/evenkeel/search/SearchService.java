@@ -71,12 +71,14 @@ public final class SearchService {
   private final Track costly;
   private final StatisticsClients statistics;
   private final Pins pins;
+  private final Executor amending;
   private final Absences absences;
 
   /**
    * Each lane has a loop of its own, so that merging a large page holds up no cheap search.
    *
    * @param unpacking where new statistics are unpacked, which takes too long for a loop
+   * @param amending where the listings are searched that the indexes have outdated versions of
    */
   public SearchService(
       Loop loop,
@@ -84,7 +86,8 @@ public final class SearchService {
       Calls calls,
       MapSource maps,
       DocumentClient documents,
-      Executor unpacking) {
+      Executor unpacking,
+      Executor amending) {
     var settled = new SettledMap(loop, maps);
     BiFunction<Loop, Lane, Track> track =
         (own, lane) -> {
@@ -96,6 +99,7 @@ public final class SearchService {
     cheap = track.apply(loop, Lane.CHEAP);
     costly = track.apply(costlyLoop, Lane.COSTLY);
     statistics = new StatisticsClients(costlyLoop, calls, maps, unpacking);
+    this.amending = amending;
     pins = new Pins(statistics);
     absences = new Absences(costlyLoop, maps);
   }
@@ -151,7 +155,7 @@ public final class SearchService {
               Cursors.hasScores(parsed.plan()) && used.version() != 0
                   ? Pins.mark(index, used.version())
                   : 0;
-          var amendments = new Amendments(index, payer);
+          var amendments = new Amendments(parts, index, amending);
           Function<SearchRequest, CompletableFuture<SearchResult>> plain =
               each -> new Search(parts, index, each, mark, amendments, onlyServers, caller).start();
           return ExtraHits.search(parts, index, parsed, amendments, plain, caller);

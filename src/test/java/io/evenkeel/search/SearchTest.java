@@ -136,7 +136,8 @@ class SearchTest {
         new SearchParser("jobs", Schema.parse(INDEX.definition()), new NoStatistics(), 0)
             .search("{}".getBytes(UTF_8), Map.of());
     var result =
-        new Search(parts, INDEX, request, 1, new Amendments(INDEX, null), null, router).start();
+        new Search(parts, INDEX, request, 1, new Amendments(parts, INDEX, router), null, router)
+            .start();
     afterStart.accept(maps);
     assertThat(world.runUntil(result::isDone, Duration.ofSeconds(20))).isTrue();
     return result.join();

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +18,8 @@ class FacetsIT {
   private static final String MAPPINGS =
       """
       {'mappings': {'properties': {'status': {'type': 'keyword'}, 'city': {'type': 'keyword'},
-        'employer': {'type': 'keyword'}, 'revision': {'type': 'long'}}}}""";
+        'employer': {'type': 'keyword'}, 'tags': {'type': 'keyword'},
+        'revision': {'type': 'long'}}}}""";
 
   private final Jobs jobs = new Jobs(TestCluster.shared());
 
@@ -57,6 +59,16 @@ class FacetsIT {
         });
   }
 
+  /** Each server holds under a hundred of the tags, and a page of hits holds more. */
+  @Test
+  void aFacetThatIsExactOnEveryServerStaysExact() {
+    whileAllAreEdited(
+        "{'size': 50, 'aggs': {'tags': {'terms': {'field': 'tags'}}}}",
+        answer ->
+            assertThat(answer.at("/aggregations/tags/doc_count_error_upper_bound").asLong())
+                .isZero());
+  }
+
   private void whileAllAreEdited(String search, Consumer<JsonNode> check) {
     jobs.send("PUT", "/jobs", MAPPINGS);
     edit(0);
@@ -87,8 +99,12 @@ class FacetsIT {
         "",
         LISTINGS,
         i ->
-            "{'status': '%s', 'city': 'c%d', 'revision': %d}"
-                .formatted((i + revision) % 2 == 0 ? "open" : "closed", i % 3, revision));
+            "{'status': '%s', 'city': 'c%d', 'revision': %d, 'tags': %s}"
+                .formatted(
+                    (i + revision) % 2 == 0 ? "open" : "closed",
+                    i % 3,
+                    revision,
+                    IntStream.range(5 * i, 5 * i + 5).boxed().toList()));
   }
 
   private static long sum(JsonNode within, String field) {

@@ -1,0 +1,50 @@
+package io.evenkeel.index;
+
+import static java.util.Objects.requireNonNull;
+
+import io.evenkeel.index.delta.Delta;
+import io.evenkeel.index.kernel.Kernel;
+import io.evenkeel.index.segment.LiveSegment;
+import io.evenkeel.index.segment.Selection;
+import io.evenkeel.index.segment.ShownSegment;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.Partial;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.store.Listing;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A search index of a few listings, made from their sources. For one thread at a time. */
+public final class ListingsIndex {
+  private final Schema schema;
+  private final List<Delta> deltas = new ArrayList<>();
+  private final Set<Integer> owners = new HashSet<>();
+
+  public ListingsIndex(Schema schema) {
+    this.schema = schema;
+  }
+
+  /** Takes a whole listing, and returns about how much of the heap that took. */
+  public long add(Listing listing) {
+    if (deltas.isEmpty() || deltas.getLast().fullness() >= 1) {
+      deltas.add(new Delta());
+    }
+    Delta last = deltas.getLast();
+    long before = last.heapBytes();
+    last.add(
+        0, listing, schema.analyse(requireNonNull(listing.source()), listing.mappingVersion()));
+    owners.add(listing.owner().server());
+    return last.heapBytes() - before;
+  }
+
+  public Partial search(Plan plan) {
+    return Kernel.search(
+        ShownSegment.of(
+            deltas.stream().map(delta -> LiveSegment.of(delta.view())).toList(),
+            new Selection(Map.of(0, new Selection.Owners(Long.MAX_VALUE, owners)))),
+        plan);
+  }
+}
