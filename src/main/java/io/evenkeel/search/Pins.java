@@ -45,9 +45,7 @@ public final class Pins {
     this.statistics = statistics;
   }
 
-  /**
-   * A number that changes with the way in which an index reads queries, and not with new fields.
-   */
+  /** A number that changes with the way in which an index reads queries. */
   public static int reading(Schema schema) {
     return READINGS.get(schema);
   }
@@ -75,8 +73,7 @@ public final class Pins {
 
   private static ApiException expired() {
     return lost(
-        "the scores in [search_after] were made with term statistics that are no longer kept, or"
-            + " for other indexes or analyzers");
+        "the scores in [search_after] have lost digits, or were made with term statistics that are no longer kept, or for other indexes or analyzers");
   }
 
   /** Marks are above 0, as versions are. */

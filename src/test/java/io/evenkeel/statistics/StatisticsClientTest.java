@@ -36,7 +36,12 @@ class StatisticsClientTest {
             Fetch.class,
             root,
             fetch ->
-                completedFuture(Fetch.Found.of(fetch instanceof Fetch.Newest ? PUBLISHED : null)));
+                completedFuture(
+                    Fetch.Found.of(
+                        fetch instanceof Fetch.Earlier(_, int version)
+                                && version != PUBLISHED.version()
+                            ? null
+                            : PUBLISHED)));
     root.pause();
     SimNode router = world.boot(new Address("router", 1));
     client = new StatisticsClient(INDEX, router, router.calls(), maps, router);
@@ -45,6 +50,16 @@ class StatisticsClientTest {
   @Test
   void theFirstStatisticsAreAwaitedPastAFailedRequest() {
     assertAwaits(client.first());
+  }
+
+  @Test
+  void aCursorWaitsForAFrozenRootThatHasItsVersion() {
+    var found = client.pinned(PUBLISHED.version());
+    assertThat(world.runUntil(found::isDone, Duration.ofSeconds(5))).isFalse();
+    root.resume();
+
+    assertThat(world.runUntil(found::isDone, Duration.ofSeconds(1))).isTrue();
+    assertThat(found.join().map(Statistics::version)).contains(PUBLISHED.version());
   }
 
   @Test

@@ -100,6 +100,20 @@ class PagingIT {
   }
 
   @Test
+  @KnownBug("pages-end-without-cause")
+  void aNewFieldWithASearchAnalyzerEndsNoPaging() {
+    create("jobs");
+    JsonNode scrolled = scroll(NURSES);
+
+    jobs.send(
+        "PUT",
+        "/jobs/_mapping",
+        "{'properties': {'perks': {'type': 'text', 'analyzer': 'standard', 'search_analyzer': 'asking'}}}");
+
+    assertThat(next(scrolled).status()).isEqualTo(200);
+  }
+
+  @Test
   void aNewFieldEndsNoPaging() {
     create("jobs");
     JsonNode scrolled = scroll(NURSES);
