@@ -6,7 +6,7 @@ Kind: balance
 `verify --listings 12000 --clients 2` had shown spells of up to 6.6 s in which the ratio did not change. `VerifyIT` failed at random, and one of its histories showed
 a word within 1.3x after a return, and at 1.54x in the next look.
 
-The rise has one cause. Writes stayed unchecked until the returning server lacked under 3% of all listings, which a small index that was filled in its absence exceeds. They now claim
+The rise may have been [late news](unlevel-at-a-return.md#the-test) of earlier writes, but the system allowed a real one too. Writes stayed unchecked until the returning server lacked under 3% of all listings, which a small index that was filled in its absence exceeds. They now claim
 their room from its return if it has its groups and lacks at most 2,000 listings. `WatcherTest` has that rule, and fails without it. A server that lacks more still leaves writes unchecked while it fills, and health yellow.
 
 The standstill was not traced in a running cluster. The code had four ways to cause one, and all are closed for a word that is over its limit, by [its aim](stuck-words.md):

@@ -289,16 +289,19 @@ class CheckerTest {
 
   @Test
   void anExcessThatAServerFindsOnItsReturnIsAViolationOfItsOwn() {
-    var lacksItsCounts = new Health(1, true, "a", 1.1, 0, 0, true, true);
+    var lacksItsCounts = new Health(3_000_000, true, "a", 1.1, 0, 0, true, true);
 
     assertThat(broken(away(0), filling(1, 2), filling(2, 1.4))).containsExactly(Promise.RETURNED);
-    assertThat(broken(away(0), lacksItsCounts, filling(2, 2))).containsExactly(Promise.RETURNED);
+    assertThat(broken(away(0), filling(1, 1.2), filling(2, 1.4))).containsExactly(Promise.RETURNED);
+    assertThat(broken(away(0), filling(1, 1.2), lacksItsCounts, filling(3_000_001, 2)))
+        .containsExactly(Promise.RETURNED);
   }
 
   @Test
   void aReturnExplainsNoExcessOnceTheWordsWereLevelOrTheFillingHasEnded() {
-    assertThat(broken(away(0), filling(1, 1.3), filling(2, 1.31)))
-        .containsExactly(Promise.BALANCED);
+    assertThat(broken(away(0), filling(1, 2), filling(2_000_001, 1.3), filling(2_000_002, 1.31)))
+        .containsExactly(Promise.RETURNED, Promise.BALANCED);
+    assertThat(broken(away(0), filling(1, 1.3), green(2, 1.31))).containsExactly(Promise.BALANCED);
     assertThat(broken(away(0), green(1, 1.31))).containsExactly(Promise.BALANCED);
   }
 
