@@ -95,4 +95,4 @@ Each index had its own deltas, folds and sixteen versions of its term statistics
 | The same, with `-Xmx1g` | 12 | Finished |
 
 The first reading of the dump was wrong: it missed the largest arrays. Read properly, the 467 MB are about 140 of deltas, 120 of exact word counts, 38 of known listings and 38 of
-statistics. The word counts grow with the distinct words of all indexes together, and nothing bounds them. That is not cured.
+statistics. The word counts grow with the distinct words of all indexes together, and nothing bounds them. They have since [left the heap](bugs/word-counts-fill-the-heap.md).

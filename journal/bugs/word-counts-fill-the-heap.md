@@ -19,6 +19,10 @@ so its cost does not grow with the rare words. A fold is reckoned at what it nee
 **Tests.** `WordCountsTest.moreWordsThanTheHeapHoldsAreCountedExactly` counts two million words on a heap of 32 MiB. The test that compares with plain sums runs in memory, in files and in both.
 It asks for unsteered words from 24, the least count at which a word is ever steered, where it used to ask from 1. The fold's figures were checked only by loading a real cluster.
 
+Three servers with the default heap took 600,000 listings of 400 words, with 6.5 million distinct ones. They then came through a kill of all three, and one was copied and rebuilt from nothing.
+In that load and in twelve at once, full collections of about 0.2 s still happen. The most that one left was 378 MiB. The shares of the heap add up to more than all of it, so a load that fills every one at once
+could still end a server. None was found.
+
 **Failed attempt.** With only the counts moved, the load went three times as far, and then one server died at each start. Its dump had two folds of 140 MB each, and 150 MB of deltas.
 
 **Cost.** About 60 bytes of disk for each distinct word past the first million, and as much again for a moment while a table grows or a recount runs. Indexes with millions of distinct words have more and smaller bases.
