@@ -58,6 +58,23 @@ class UnusualTextIT {
   }
 
   @Test
+  void scrollAndDeleteByQueryTakeTheKeywordThatIsCut() {
+    ok("PUT", "/jobs", "{'mappings':{'properties':{'k':{'type':'keyword'}}}}");
+    ok("PUT", "/jobs/_doc/cut1", "{'k':'Acme ~'}");
+    ok("PUT", "/jobs/_doc/cut2", "{'k':'Acme ~'}");
+    ok("PUT", "/jobs/_doc/asks?refresh", "{'k':'Acme ?'}");
+    String search = "{'query':{'term':{'k':'Acme ~'}}}";
+
+    JsonNode first = ok("POST", "/jobs/_search?scroll=1m&size=1&sort=_id", search);
+    String next = "{'scroll':'1m','scroll_id':'" + first.get("_scroll_id").asText() + "'}";
+    assertThat(first.findValuesAsText("_id")).containsExactly("cut1");
+    assertThat(ok("POST", "/_search/scroll", next).findValuesAsText("_id")).containsExactly("cut2");
+
+    ok("POST", "/jobs/_delete_by_query?refresh", search);
+    assertThat(found("{'match_all':{}}")).containsExactly("asks");
+  }
+
+  @Test
   void idThatIsCutNamesNoListing() {
     ok("PUT", "/jobs/_doc/a%3F", "{}");
     ok("PUT", "/jobs/_doc/a%EF%BF%BD?refresh", "{}");

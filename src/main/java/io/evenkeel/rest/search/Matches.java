@@ -9,6 +9,7 @@ import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.query.plan.TermStatistics;
 import io.evenkeel.rest.index.OpenIndex;
+import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.statistics.Statistics;
 import java.util.Map;
@@ -36,7 +37,7 @@ record Matches(
 
   SearchRequest parse(TermStatistics statistics) {
     return new SearchParser(index.name(), index.schema(), statistics, nowMillis)
-        .search(body.toString().getBytes(UTF_8), parameters);
+        .search(Surrogates.escaped(body.toString()).getBytes(UTF_8), parameters);
   }
 
   /** The page after the hit with these sort values, or else the first. Blocks. */
@@ -48,7 +49,8 @@ record Matches(
   SearchResult page(@Nullable JsonNode after, @Nullable Statistics fixed) {
     ObjectNode search = body.objectNode().setAll(body);
     byte[] bytes =
-        (after == null ? search : search.set("search_after", after)).toString().getBytes(UTF_8);
+        Surrogates.escaped((after == null ? search : search.set("search_after", after)).toString())
+            .getBytes(UTF_8);
     OpenIndex known = searcher.indexes().reopen(index);
     CompletableFuture<SearchResult> first = search(known, bytes, fixed);
     first.exceptionally(_ -> null).join();

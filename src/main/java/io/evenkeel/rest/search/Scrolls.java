@@ -23,6 +23,7 @@ import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.search.Pins;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.search.SearchService;
@@ -86,7 +87,8 @@ public record Scrolls(Searcher searcher) {
     if (sort.stream().noneMatch(field -> field.key() instanceof SortKey.Id)) {
       breakTiesById(body, parameters, sort.isEmpty());
     }
-    String later = body.deepCopy().remove(List.of("aggs", "aggregations")).toString();
+    String later =
+        Surrogates.escaped(body.deepCopy().remove(List.of("aggs", "aggregations")).toString());
     var id =
         new ScrollId(
             index.name(),

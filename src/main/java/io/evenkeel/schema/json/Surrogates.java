@@ -1,5 +1,7 @@
 package io.evenkeel.schema.json;
 
+import java.util.stream.Collectors;
+
 /**
  * JSON can spell half of a surrogate pair, as when a client cuts a text inside an emoji. UTF-8
  * cannot: Java writes it as {@code ?} and Lucene as U+FFFD, and Lucene's scanners lose the words
@@ -26,6 +28,16 @@ public final class Surrogates {
     }
     int[] whole = text.codePoints().map(c -> isHalf(c) ? REPLACEMENT : c).toArray();
     return new String(whole, 0, whole.length);
+  }
+
+  /** A JSON text with each half as an escape, so that it means the same once it is UTF-8. */
+  public static String escaped(String json) {
+    if (!hasHalf(json)) {
+      return json;
+    }
+    return json.codePoints()
+        .mapToObj(c -> isHalf(c) ? "\\u" + Integer.toHexString(c) : Character.toString(c))
+        .collect(Collectors.joining());
   }
 
   private static boolean isHalf(int codePoint) {
