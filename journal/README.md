@@ -3,6 +3,8 @@
 One page for each key decision: the problem, the options with their numbers, the choice, and the wrong
 guesses. Figures here are as measured at the time; the current ones are in [docs/](../README.md#documentation).
 
+[The bugs](bugs/README.md) have a page each: who found it, its cause, its fix and its test.
+
 ## Placement and moves
 
 - [The load rule](load-rule.md)
