@@ -10,6 +10,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Later writes are lost when every copy comes back from an older disk](all-copies-from-old-disks.md) | No fix is possible |
 | [`declare-lost` takes a healthy server without a word](declare-lost-of-a-healthy-server.md) | Not shown |
 | [A write that is delayed on its way can follow a newer one](late-write-follows-a-newer-one.md) | Partly fixed |
+| [A reindex that was reported lost went on writing](lost-task-runs-on.md) | Partly fixed |
+| [An older map made the servers erase every index that it lacked](old-map-erases-index.md) | Partly fixed |
 | [One bad bit on each of three servers took every listing away](three-bad-bytes.md) | Partly fixed |
 | [A cluster could not be recovered after every coordinator's disk was lost](all-coordinators-disks-lost.md) | Fixed |
 | [An export could not be restored once its mapping had been tightened](backup-drops-listings.md) | Fixed |
@@ -25,10 +27,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`load` stored salaries as dates, or divided them by 1,000](load-misreads-numbers.md) | Fixed |
 | [`load` merged or doubled rows through their ids](load-picks-wrong-ids.md) | Fixed |
 | [`load` took a damaged gzip member for the end of the file](load-stops-at-damaged-gzip.md) | Fixed |
-| [A reindex that was reported lost went on writing](lost-task-runs-on.md) | Fixed |
 | [Moving from OpenSearch, or an export, changed listings](moving-changes-listings.md) | Fixed |
 | [A large export from 0.1.0, or from a smaller cluster, could not be restored](old-export-does-not-restore.md) | Fixed |
-| [An older map made the servers erase every index that it lacked](old-map-erases-index.md) | Fixed |
 | [A server deleted the last copy of its groups](only-copies-deleted.md) | Fixed |
 | [A write that got a 500 was applied after a later noop, 404 or write by query](outcomes-before-unknown-writes.md) | Fixed |
 | [Two exports to one file destroyed it](overlapping-exports.md) | Fixed |
@@ -51,6 +51,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | Bug | Status |
 |---|---|
 | [Collapsing joins the value -2^63 with the listings that have none](collapse-on-the-least-long.md) | Open |
+| [Damage to a mapped index file can give wrong hits until the next checksum round](damaged-mapped-page.md) | No fix is possible |
 | [Small differences from OpenSearch in the document API](document-api-small-differences.md) | Partly fixed |
 | [A facet can count an older version after a get has shown the newer](facets-trail-an-unacknowledged-edit.md) | Open |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | No fix is possible |
@@ -83,7 +84,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
+| [A server does not start when the temporary folder is mounted noexec](noexec-temporary-folder.md) | Open |
 | [Deleting many listings that are slow to analyse holds up other indexes' writes](slow-listings-hold-other-writes.md) | Open |
+| [One listing, definition or query could end a process through analysis](unbounded-analysis.md) | Partly fixed |
 | [Small bulks of updates ran a router out of heap](bulk-updates-kill-router.md) | Fixed |
 | [A store with an unreadable sector, or on its own mount point, was never repaired](damage-never-repaired.md) | Fixed |
 | [Optional fields ran servers out of heap](deltas-weighed-too-light.md) | Fixed |
@@ -102,7 +105,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Deletes and moves of large listings ran servers out of heap](small-entries-read-large-listings.md) | Fixed |
 | [A million equally common words ran servers out of heap](steered-list-fills-the-heap.md) | Fixed |
 | [A word at its limit held up writes for ever, or stayed above it unnamed](stuck-words.md) | Fixed |
-| [One listing, definition or query could end a process through analysis](unbounded-analysis.md) | Fixed |
 | [Listings with unique links ran servers out of heap](unique-keywords-fill-the-heap.md) | Fixed |
 | [Many distinct words ran servers out of heap, at every start too](word-counts-fill-the-heap.md) | Fixed |
 
@@ -129,6 +131,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 |---|---|
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
 | [Paging by score gets a 404 although its weights are still kept](pages-end-without-cause.md) | Open |
+| [A date mapping with print_format is refused](print-format-refused.md) | Open |
 | [The Python client's `Document.init()` fails when its index exists](python-init-fails-on-existing-index.md) | Open |
 | [The list of pins could not be pinned again, and `pin Nurse` pinned nothing](pins-not-restored.md) | Fixed |
 | [The release archive had broken links, and unpacked where the systemd unit does not look](release-archive.md) | Fixed |

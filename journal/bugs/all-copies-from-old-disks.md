@@ -13,3 +13,5 @@ Noticing needs a witness outside the group that syncs something for each write, 
 
 **What the argument does not cover.** Some such losses leave a trace: the map's epoch or generation can be ahead of every log. But that also happens without loss, when a group stops just after the map changed, so it proves nothing by itself and is not used.
 What can be done is done elsewhere. A group that goes on from an older copy [searches all of it](orphans-after-rollback.md), a damaged copy that is ahead [stops an older one from winning](three-bad-bytes.md), and an older map [erases nothing](old-map-erases-index.md).
+
+**Test.** `LastCopiesTest.aWriteIsKeptOrMissedAloudWhenEveryDiskIsPutBackToBeforeIt`.

@@ -15,3 +15,5 @@ A folder that cannot be renamed, or is a link, has its files copied out and is e
 **Test.** `RescueTest.aReadThatFailsAgainAfterReopeningIsDamage` and `aFolderThatCannotBeRenamedIsEmptiedAndKeepsItsPlace`. The case failed on d0e3946.
 
 **Cost.** When `records` is a mount point or a link, the disk of `data/` needs room for the damaged store.
+
+These tests were not all run without the fix.

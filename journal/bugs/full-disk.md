@@ -15,3 +15,5 @@ Kind: crash or hang
 **Test.** `DamagedStoresIT.aServerThatCannotOpenItsStoreAtFirstKeepsTrying`. The case failed on d0e3946.
 
 **Cost.** `start` reports such a server as started. Its log and the cluster's health show that it is not serving.
+
+These tests were not all run without the fix.

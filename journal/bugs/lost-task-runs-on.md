@@ -1,6 +1,6 @@
 # A reindex that was reported lost went on writing
 
-Status: fixed
+Status: partly fixed
 Kind: lost data
 
 **Found by** a tester of indexes and aliases.
@@ -18,4 +18,4 @@ sources that it had read, over later edits and deletes.
 **Cost.** A write by query that is waited for also stops after 20 s without the board.
 
 **Not covered.** If the board's server is replaced while the task's router is paused, the new board has no such task after 4 s, and the lease may have 16 s left.
-That is a 404, not a report that the task has ended.
+That is a 404, not a report that the task has ended. `TaskBoardTest.aNewBoardDeniesNoTaskThatMayStillWrite` shows it.

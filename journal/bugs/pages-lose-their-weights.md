@@ -15,6 +15,8 @@ What cannot be found is a 404. Versions are kept by bytes, so a small index has 
 **Choices.** Putting the plan itself in the scroll id would have survived a change of synonyms, but a client could then send a plan past every limit. A hash of the plan would end
 scrolls whenever a listing adds a field. A hit's own `_score`, sent as a cursor, looked like a mark once in 512 times. That was harmless before, and is now told apart.
 
+The tester's script for synonyms restates a field without its `analyzer`, which [is a 400](definition-wrong-answers.md). With the analyzer stated, all three of its scrolls end with the 404.
+
 **Limit.** A mark has 24 bits. One expired cursor in 65,000, at worst, is taken for a kept version's.
 
 **Tests.** `PagingIT` and `CursorsTest`. `StatisticsClientTest` asserted the fallback, and now asserts that there is none.

@@ -22,3 +22,5 @@ Those writes may have a sound copy, so this part is open. Skipping bad records w
 **Test.** `RescueTest` on real files, and `MendingTest` in the simulator. `RescueTest.soundWritesAfterABadRecordInTheLogAreReadBack` shows what is open. On real processes, about 90 bad bits on each of three servers lost none of 3,000 listings.
 
 **Cost.** A damaged server reads and writes its whole store before it joins. In return, only the damaged groups are copied.
+
+These tests were not all run without the fix.

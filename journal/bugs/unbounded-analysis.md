@@ -1,6 +1,6 @@
 # One listing, definition or query could end a process through analysis
 
-Status: fixed
+Status: partly fixed
 Kind: crash or hang
 
 Found by testers of crashes and of clients, in five cases: regex-listing-kills-servers, long-listing-kills-servers, regex-redefine-kills-servers,
@@ -33,6 +33,7 @@ Counts are the same on every node, which a deadline would not be: a delete must 
 The first limits were too tight, as a tester of the fixes found. `(.*)\bEOE\b.*` is quadratic, so descriptions of 7,000 characters lost their words in the upgrade. Such a pattern
 is tried only at the start of a line, which changes no match. Stored listings get ten times the steps, and one that is indexed in part is logged. And 1,200 long synonym rules
 did not restore: pairs were charged too much. A stored definition that is past the limits still cannot be created again, so its export restores only with `--definition`.
+`AnalysisLimitsTest.aDefinitionThatAnEarlierReleaseStoredCanBeCreatedAgain` shows that.
 
 RE2/J was ruled out, since stored patterns may have look-arounds.
 

@@ -11,6 +11,7 @@ import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.wire.Hashes;
 import java.io.File;
 import java.io.IOException;
@@ -137,6 +138,20 @@ class ServerIndexTest {
     server.fold();
     turnNursesIntoPurses();
     awaitRepair(FOLDED, Duration.ofSeconds(30));
+  }
+
+  @Test
+  @KnownBug(value = "damaged-mapped-page", sometimes = true)
+  void aBaseThatHasJustBeenDamagedGivesNoWrongHit() throws IOException {
+    server.start();
+    writeMany(FOLDED, "nurse");
+    server.fold();
+    turnNursesIntoPurses();
+
+    try (View view = server.index().open(server.current(), everything())) {
+      Plan nurses = Plan.of(new Node.Term("title", "nurse", 1, 1), 0);
+      assertThat(IndexedServer.search(view, nurses).total()).isEqualTo(FOLDED);
+    }
   }
 
   private void turnNursesIntoPurses() throws IOException {

@@ -43,6 +43,18 @@ class UnusualTextIT {
   }
 
   @Test
+  void halfAPairInADefinitionIsNotTakenForAQuestionMark() {
+    ok(
+        "PUT",
+        "/jobs",
+        "{'mappings':{'properties':{'k':{'type':'keyword','null_value':'Acme ~'}}}}");
+    ok("PUT", "/jobs/_doc/none?refresh", "{'k':null}");
+
+    assertThat(found("{'term':{'k':'Acme ?'}}")).isEmpty();
+    assertThat(found("{'term':{'k':'Acme ~'}}")).containsExactly("none");
+  }
+
+  @Test
   void keywordThatIsCutIsNotTakenForAQuestionMark() {
     ok("PUT", "/jobs", "{'mappings':{'properties':{'k':{'type':'keyword'}}}}");
     ok("PUT", "/jobs/_doc/cut", "{'k':'Acme ~'}");

@@ -3,12 +3,14 @@ package io.evenkeel.schema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.testing.KnownBug;
 import java.lang.ref.WeakReference;
 import java.util.Base64;
 import java.util.Collections;
@@ -141,6 +143,30 @@ class AnalysisLimitsTest {
     String text = "a".repeat(60);
     assertRefused(() -> schema.check(listing(text)), "is limited to");
     assertRefused(() -> search(schema, "{'query':{'match':{'text':'" + text + "'}}}"), "limited");
+  }
+
+  /** A restore creates the index from the definition that the export has. */
+  @Test
+  @KnownBug("unbounded-analysis")
+  void aDefinitionThatAnEarlierReleaseStoredCanBeCreatedAgain() {
+    String filters = String.join(",", Collections.nCopies(51, "'lowercase'"));
+
+    assertThatCode(
+            () ->
+                analysing(
+                    "'analyzer':{'own':{'tokenizer':'standard','filter':[%s]}}".formatted(filters)))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @KnownBug("print-format-refused")
+  void theMappingThatOpenSearchGuessesForASlashedDateIsTaken() {
+    String mapping =
+        """
+        {'mappings':{'properties':{'posted':{'type':'date',
+          'format':'yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis','print_format':'yyyy/MM/dd HH:mm:ss'}}}}""";
+
+    assertThatCode(() -> define(mapping)).doesNotThrowAnyException();
   }
 
   @Test

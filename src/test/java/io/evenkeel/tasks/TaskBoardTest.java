@@ -7,6 +7,7 @@ import io.evenkeel.runtime.Permit;
 import io.evenkeel.tasks.TaskBoard.Entry;
 import io.evenkeel.tasks.TaskBoard.Lookup;
 import io.evenkeel.tasks.TaskBoard.Report;
+import io.evenkeel.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +69,18 @@ class TaskBoardTest {
     nowNanos += TaskBoard.SETTLING.toNanos();
     board.tick(true);
     assertThat(board.find(all).settled()).as("after a freeze").isFalse();
+  }
+
+  @Test
+  @KnownBug("lost-task-runs-on")
+  void aNewBoardDeniesNoTaskThatMayStillWrite() {
+    var task = new Task(state(1, true, null).label(), () -> "{}", () -> nowNanos);
+    while (!board.find(new Lookup(List.of("r:1"), false)).settled()) {
+      nowNanos += TaskBoard.TICK.toNanos();
+      board.tick(true);
+    }
+
+    assertThat(task.permit().state()).isEqualTo(Permit.State.ENDED);
   }
 
   @Test

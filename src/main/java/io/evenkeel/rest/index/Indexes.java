@@ -14,6 +14,7 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.wire.Hashes;
 import java.time.InstantSource;
 import java.util.List;
@@ -171,7 +172,8 @@ public final class Indexes {
   void create(String name, byte[] body, Permit permit) {
     ObjectNode request = StrictJson.body(body, "parse_exception");
     ObjectNode aliases = AliasChange.ofNewIndex(request.remove("aliases"));
-    Schema schema = Schema.parse(Schema.define(request.toString().getBytes(UTF_8)));
+    Schema schema =
+        Schema.parse(Schema.define(Surrogates.escaped(request.toString()).getBytes(UTF_8)));
     change(permit, change -> change.create(name, schema, aliases, clock.millis()));
   }
 
