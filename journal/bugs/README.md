@@ -41,6 +41,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`load` replaced another feed's listings](second-feed-overwrites.md) | Fixed |
 | [Two clusters made from the same settings took each other's disks](second-new-cluster.md) | Fixed |
 | [A second run of a server's name brought deleted listings back](second-run-of-a-name.md) | Fixed |
+| [A router that was frozen for under half a second brought deleted listings back](short-freeze-revives-deleted.md) | Fixed |
 | [A suspended machine could answer on an ended lease](suspended-machine.md) | Fixed |
 | [A router that could not confirm its map denied indexes, and used the one that an alias had left](unconfirmed-map.md) | Fixed |
 | [A write was applied after its client had hung up and deleted the listing](write-outlives-its-client.md) | Fixed |

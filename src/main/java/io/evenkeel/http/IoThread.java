@@ -47,7 +47,7 @@ final class IoThread extends SingleThreadIoEventLoop {
     long readNanos = stalls.nowNanos();
     return () -> {
       boolean current = stalls.isCurrentFor(readNanos);
-      if (!channel.isActive()) {
+      if (Hangups.hasEnded(channel)) {
         return Permit.State.ENDED;
       }
       return current ? Permit.State.HOLDS : Permit.State.IN_DOUBT;
