@@ -11,5 +11,5 @@ Eight slow answers in a row now do so too. Correcting the average's start was tr
 **`ServerIndexTest`** moved a running index's folder away at one stroke, in place of deleting it. With the deletion restored, 5 of 60 runs failed, all in the test's own removal: the server had written a checkpoint into the folder meanwhile.
 The new test removes file by file and leaves such a folder, as `rm -r` does. It passed 120 of 120 runs, so the system needed no change. The test of the single stroke stays.
 
-**`OutageTest`** ran its sudden load on 40 seeds, though 2 of 100 had evicted a healthy server. It now runs 100 and allows two, where it allowed one in 40. Of 160 seeds, one evicted. In it, seven of one server's eight neighbours in one zone stayed silent
+**`OutageTest`** ran its sudden load on 40 seeds, though 2 of 100 had evicted a healthy server. It now runs 100, and still allows one. Of 160 seeds, one evicted. In it, seven of one server's eight neighbours in one zone stayed silent
 for 1.9 to 4.8 s, while those in the other zone answered within 0.3 s. That cannot be told from the loss of a zone, after which writes must resume in 3 s, so the eviction is right.

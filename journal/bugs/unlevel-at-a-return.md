@@ -31,3 +31,6 @@ three servers sharing all of it gives. So the listings were most likely written 
 
 `VerifyIT` allows only the first row. The original rule is its `noHealthyLookIsAboveTheLimitEvenAtAServersReturn`, which is expected to fail at times.
 Histories have format 6, which records whether a server was filling.
+
+A tester who wrote none of this judged the new rule **weaker** than the old at a return. The argument above covers only the instant of the return. It does not justify 15 s, or a rise
+after a level look. Those are [an open bug](slow-levelling-after-a-return.md), which only the test that is expected to fail shows. Once that is fixed, the row should end after about 3 s, and lose its 2 s.

@@ -182,7 +182,7 @@ class OutageTest {
     assertThat(overSeeds(100, OutageTest::suddenLoad))
         .allMatch(changes -> changes < 30)
         .filteredOn(changes -> changes > 0)
-        .hasSizeLessThanOrEqualTo(2);
+        .hasSizeLessThanOrEqualTo(1);
   }
 
   /** Their loops run on, as when only the network thread is held up. */
