@@ -22,9 +22,21 @@ public sealed interface ClientMessage extends Message {
   /**
    * The writes of one request to one group. Its receipt may cover only the first of them.
    *
+   * @param settled in a part with no writes, the ids whose earlier writes it settles
    * @param bulk whether the whole request has many writes
    */
-  record Part(RequestId request, int group, long indexId, List<WriteOp> ops, boolean bulk) {}
+  record Part(
+      RequestId request,
+      int group,
+      long indexId,
+      List<WriteOp> ops,
+      List<String> settled,
+      boolean bulk) {
+    /** A part that names no id settles every id of the group, in every index. */
+    public boolean settlesAll() {
+      return ops.isEmpty() && settled.isEmpty();
+    }
+  }
 
   /**
    * One attempt at some parts. With none, it only asks for the server's clock and map version.
@@ -68,7 +80,9 @@ public sealed interface ClientMessage extends Message {
     /** Its first write could take a word past the promise, and moves have yet to make room. */
     UNEVEN,
     NO_INDEX,
-    OLD_MAPPING;
+    OLD_MAPPING,
+    /** One of its ids was written after it was sent, or another part waits to write it. */
+    OVERTAKEN;
 
     /** Whether only checking the writes against a newer map can help. */
     public boolean isIndexChange() {

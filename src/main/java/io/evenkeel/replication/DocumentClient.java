@@ -27,13 +27,14 @@ public interface DocumentClient {
   }
 
   /**
-   * Settles every write to these groups whose outcome is unknown to its client: reads that follow
-   * see it, or it is never applied. Each group commits an empty part for that.
+   * Settles every write to these ids whose outcome is unknown to its client: reads that follow see
+   * it, or it is never applied. Each group commits an empty part for that.
    *
+   * @param idsByGroup an empty list stands for all the group's ids, in every index
    * @return why, for each group that did not
    */
   CompletableFuture<Map<Integer, WriteResult.Failed>> settle(
-      long indexId, Collection<Integer> groups, Permit permit);
+      long indexId, Map<Integer, List<String>> idsByGroup, Permit permit);
 
   /**
    * Reads, and gives one result per id, in order, by the timeout at the latest. It fails with a 413

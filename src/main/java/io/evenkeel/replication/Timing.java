@@ -60,6 +60,9 @@ public final class Timing {
   /** How long a leader may admit a write after the router sent it. */
   public static final long ADMISSION = 2 * SECOND;
 
+  /** How long a part that was overtaken keeps its place, unless its router sends it again. */
+  public static final long PLACE_KEPT = 500 * MILLI;
+
   /** How long past its expiry an attempt can still be told from a repeat, and so be declined. */
   public static final long ATTEMPT_MEMORY = 20 * SECOND;
 

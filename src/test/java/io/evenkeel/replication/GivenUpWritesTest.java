@@ -7,13 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Permit;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Writes whose client has stopped waiting, or was told that the outcome is unknown. */
 class GivenUpWritesTest {
@@ -72,7 +74,6 @@ class GivenUpWritesTest {
   }
 
   @Test
-  @KnownBug("late-write-follows-a-newer-one")
   void anAttemptOnItsWayDoesNotUndoAnEditThroughAnotherRouter() {
     var edit = delayedEdit();
     client = Permit.State.ENDED;
@@ -80,6 +81,53 @@ class GivenUpWritesTest {
 
     rig.await(edit);
     assertThat(rig.get("a")).isEqualTo("newer");
+  }
+
+  @Test
+  void aDeleteOnItsWayDoesNotUndoAnEditThroughAnotherRouter() {
+    holdWrites(Duration.ofMillis(500));
+    WriteOp op = WriteOp.delete(rig.indexId(), 1, "a", Condition.NONE);
+    var delete = rig.router.write(List.of(op), () -> client);
+    rig.run(0.1);
+    client = Permit.State.ENDED;
+    written(rig.await(rig.otherRouter.write(List.of(rig.op("a", "newer")))).getFirst());
+
+    assertThat(status(rig.await(delete).getFirst())).isEqualTo(503);
+    assertThat(rig.get("a")).isEqualTo("newer");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, first", ", first", "b, edited"})
+  void anAttemptOnItsWayDoesNotFollowTheSettlingOfItsId(@Nullable String settled, String left) {
+    var edit = delayedEdit();
+    client = Permit.State.ENDED;
+    List<String> ids = settled == null ? List.of() : List.of(settled);
+    assertThat(rig.await(rig.otherRouter.settle(rig.indexId(), Map.of(0, ids), Permit.ALWAYS)))
+        .isEmpty();
+
+    rig.await(edit);
+    assertThat(rig.get("a")).isEqualTo(left);
+  }
+
+  @Test
+  void aSlowRouterGetsItsTurnAtAnIdThatAnotherWritesAllTheTime() {
+    holdWrites(Duration.ofMillis(200));
+    var edit = edit();
+    var busy = rig.otherRouter.write(List.of(rig.op("a", "busy")));
+    for (int step = 0; step < 1000 && !edit.isDone(); step++) {
+      if (step % 20 == 0) {
+        holdWrites(Duration.ofMillis(200));
+      }
+      rig.run(0.01);
+      if (busy.isDone()) {
+        written(busy.join().getFirst());
+        busy = rig.otherRouter.write(List.of(rig.op("a", "busy")));
+      }
+    }
+
+    assertThat(edit).isDone();
+    written(edit.join());
+    written(rig.await(busy).getFirst());
   }
 
   @Test
@@ -119,10 +167,14 @@ class GivenUpWritesTest {
   }
 
   private CompletableFuture<WriteResult> delayedEdit() {
-    rig.world.holdBulk(new Address("router-0", 1), Duration.ofMillis(500));
+    holdWrites(Duration.ofMillis(500));
     var edit = edit();
     rig.run(0.1);
     return edit;
+  }
+
+  private void holdWrites(Duration time) {
+    rig.world.holdBulk(new Address("router-0", 1), time);
   }
 
   private void deleteThroughTheOtherRouter() {
@@ -135,6 +187,6 @@ class GivenUpWritesTest {
   }
 
   private Map<Integer, WriteResult.Failed> settle() {
-    return rig.await(rig.router.settle(rig.indexId(), List.of(0), Permit.ALWAYS));
+    return rig.await(rig.router.settle(rig.indexId(), Map.of(0, List.of()), Permit.ALWAYS));
   }
 }

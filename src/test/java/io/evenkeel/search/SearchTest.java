@@ -187,7 +187,7 @@ class SearchTest {
 
     @Override
     public CompletableFuture<Map<Integer, WriteResult.Failed>> settle(
-        long indexId, Collection<Integer> groups, Permit permit) {
+        long indexId, Map<Integer, List<String>> idsByGroup, Permit permit) {
       throw new UnsupportedOperationException();
     }
 

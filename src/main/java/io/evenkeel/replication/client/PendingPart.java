@@ -84,9 +84,13 @@ final class PendingPart {
     if (attempt == lastAttempt) {
       obstacle = why;
       busyNanos = isBusy() ? nowNanos : busyNanos;
-      // A part that waits for balance has had its pause at the leader.
       pauseNanos =
-          why == Obstacle.UNEVEN ? Timing.MILLI : Math.min(2 * pauseNanos, 250 * Timing.MILLI);
+          switch (why) {
+            case UNEVEN -> Timing.MILLI; // It has had its pause at the leader.
+            // Others may wait behind it, so the pause only keeps a large part from flooding.
+            case OVERTAKEN -> Timing.MILLI * (1 + Math.min(bytes >> 14, 50));
+            default -> Math.min(2 * pauseNanos, 250 * Timing.MILLI);
+          };
       dueNanos = nowNanos + pauseNanos;
     }
     return pauseNanos;
@@ -95,6 +99,7 @@ final class PendingPart {
   private boolean isBusy() {
     return obstacle == Obstacle.OVERLOADED
         || obstacle == Obstacle.UNEVEN
+        || obstacle == Obstacle.OVERTAKEN
         || obstacle == Obstacle.EXPIRED;
   }
 

@@ -98,25 +98,33 @@ public final class RemoteDocuments implements DocumentClient {
 
   @Override
   public CompletableFuture<Map<Integer, WriteResult.Failed>> settle(
-      long indexId, Collection<Integer> groups, Permit permit) {
+      long indexId, Map<Integer, List<String>> idsByGroup, Permit permit) {
     var failures = new TreeMap<Integer, WriteResult.Failed>();
-    return completedFuture(groups)
+    return completedFuture(idsByGroup.entrySet())
         .thenComposeAsync(
             all ->
                 Futures.all(
-                    all.stream().map(group -> settle(indexId, group, permit, failures)).toList()),
+                    all.stream()
+                        .map(
+                            each ->
+                                settle(indexId, each.getKey(), each.getValue(), permit, failures))
+                        .toList()),
             loop)
         .thenApply(_ -> failures);
   }
 
   private CompletableFuture<Void> settle(
-      long indexId, int group, Permit permit, Map<Integer, WriteResult.Failed> failures) {
+      long indexId,
+      int group,
+      List<String> ids,
+      Permit permit,
+      Map<Integer, WriteResult.Failed> failures) {
     return turns
         .afterUnwanted(group)
         .thenCompose(
             inTime ->
                 inTime
-                    ? writes.send(group, indexId, List.of(), 0, false, permit)
+                    ? writes.settle(group, indexId, ids, permit)
                     : completedFuture(List.of(WriteErrors.refused(group, Obstacle.OVERLOADED))))
         .thenAccept(
             results -> {

@@ -78,9 +78,21 @@ final class WriteSender {
 
   CompletableFuture<List<WriteResult>> send(
       int group, long indexId, List<WriteOp> ops, long bytes, boolean bulk, Permit permit) {
-    var part = new Part(new RequestId(router, nextNumber++), group, indexId, ops, bulk);
+    var request = new RequestId(router, nextNumber++);
+    return send(new Part(request, group, indexId, ops, List.of(), bulk), bytes, permit);
+  }
+
+  /** Commits a part with no writes. The result is empty unless that fails. */
+  CompletableFuture<List<WriteResult>> settle(
+      int group, long indexId, List<String> ids, Permit permit) {
+    var request = new RequestId(router, nextNumber++);
+    long bytes = ids.stream().mapToLong(String::length).sum();
+    return send(new Part(request, group, indexId, List.of(), ids, false), bytes, permit);
+  }
+
+  private CompletableFuture<List<WriteResult>> send(Part part, long bytes, Permit permit) {
     var pending = new PendingPart(part, bytes, permit, loop.nowNanos());
-    Window window = windows.computeIfAbsent(new Lane(group, bulk), _ -> new Window());
+    Window window = windows.computeIfAbsent(new Lane(part.group(), part.bulk()), _ -> new Window());
     window.waiting.add(pending);
     fill(window);
     if (!sweeping) {

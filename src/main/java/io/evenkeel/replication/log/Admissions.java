@@ -32,7 +32,6 @@ public final class Admissions {
   private final Host host;
   private final IntFunction<@Nullable Leader> leaders;
   private final Parked parked;
-  private final RecentDeletes deletes = new RecentDeletes();
   private final LinkedHashMap<RequestId, Long> expiries = new LinkedHashMap<>();
 
   public Admissions(Host host, IntFunction<@Nullable Leader> leaders) {
@@ -110,7 +109,7 @@ public final class Admissions {
       if (receipt == null) {
         return Obstacle.UNEVEN;
       }
-      deletes.logged(part.ops().subList(0, receipt.items().size()), host.now());
+      leader.overtaking.logged(part, receipt.items().size(), host.now());
     } else if (!leader.writable()) {
       return Obstacle.TOO_FEW_REPLICAS;
     }
@@ -127,15 +126,15 @@ public final class Admissions {
     if (hasLaterMapping(part)) {
       return Obstacle.OLD_MAPPING;
     }
-    if (deletes.overtook(part.ops(), attempt.expiresNanos())) {
-      return Obstacle.EXPIRED;
-    }
     if (!leader.admits()) {
       return Obstacle.TOO_FEW_REPLICAS;
     }
-    return member.log().unappliedBytes() > GROUP_BACKLOG_BYTES || leader.congested()
-        ? Obstacle.OVERLOADED
-        : null;
+    if (member.log().unappliedBytes() > GROUP_BACKLOG_BYTES || leader.congested()) {
+      return Obstacle.OVERLOADED;
+    }
+    return leader.overtaking.lets(part, attempt.expiresNanos(), host.now())
+        ? null
+        : Obstacle.OVERTAKEN;
   }
 
   private boolean hasMapping(Part part) {
@@ -200,7 +199,6 @@ public final class Admissions {
 
   public void tick() {
     parked.retry();
-    deletes.forgetOld(host.now());
     while (!expiries.isEmpty()
         && host.now() - expiries.firstEntry().getValue() > Timing.ATTEMPT_MEMORY) {
       expiries.pollFirstEntry();

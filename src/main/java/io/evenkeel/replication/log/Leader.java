@@ -39,6 +39,7 @@ public final class Leader implements Leading {
       long position, long sinceNanos, Receipt receipt, Consumer<Verdict> router) {}
 
   final Member member;
+  final Overtaking overtaking;
   private final CopyBudget copies;
   private final Host host;
   private final GroupLog log;
@@ -67,6 +68,7 @@ public final class Leader implements Leading {
     log = member.log();
 
     reassuredNanos = host.now();
+    overtaking = new Overtaking(host.now());
     joins = new Joins(member);
     moves = new Moves(member, this);
     upkeep = new Upkeep(member, this, moves);
@@ -285,6 +287,7 @@ public final class Leader implements Leading {
   }
 
   public void tick() {
+    overtaking.forgetOld(host.now());
     if (established()) {
       reassure();
       moves.tick();

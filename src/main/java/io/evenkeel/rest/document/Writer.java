@@ -291,14 +291,16 @@ final class Writer {
     if (updates.isEmpty()) {
       return true;
     }
-    Map<Integer, List<Job>> byGroup =
-        updates.stream().collect(Collectors.groupingBy(job -> indexes.groupOf(job.action().id())));
+    Map<Integer, List<String>> idsByGroup =
+        updates.stream()
+            .map(job -> job.action().id())
+            .collect(Collectors.groupingBy(indexes::groupOf));
     Map<Integer, WriteResult.Failed> failures =
-        documents.settle(index.id(), byGroup.keySet(), permit).join();
+        documents.settle(index.id(), idsByGroup, permit).join();
     if (failures.values().stream().anyMatch(failed -> showsChange(index, failed))) {
       return false;
     }
-    byGroup.forEach((group, some) -> some.forEach(job -> job.settled(failures.get(group))));
+    updates.forEach(job -> job.settled(failures.get(indexes.groupOf(job.action().id()))));
     return true;
   }
 

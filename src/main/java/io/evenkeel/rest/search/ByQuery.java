@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -178,10 +179,12 @@ public final class ByQuery implements Operation {
   /** Makes every earlier write searchable, or sure never to be applied. Throws if it cannot. */
   private void showEarlierWrites(Task task) {
     DocumentClient documents = refresher.documents();
-    List<Integer> groups = refresher.coordination().map().groups().stream().map(Group::id).toList();
+    Map<Integer, List<String>> allIds =
+        refresher.coordination().map().groups().stream()
+            .collect(Collectors.toMap(Group::id, _ -> List.of()));
     // The indexes share each group's log, so one will do for all.
     Map<Integer, WriteResult.Failed> unsettled =
-        documents.settle(sources.getFirst().index().id(), groups, permit(task)).join();
+        documents.settle(sources.getFirst().index().id(), allIds, permit(task)).join();
     if (!unsettled.isEmpty()) {
       throw unsettled.values().iterator().next().toException();
     }
