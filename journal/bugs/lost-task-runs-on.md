@@ -1,6 +1,6 @@
 # A reindex that was reported lost went on writing
 
-Status: partly fixed
+Status: fixed
 Kind: lost data
 
 **Found by** a tester of indexes and aliases.
@@ -17,5 +17,6 @@ sources that it had read, over later edits and deletes.
 
 **Cost.** A write by query that is waited for also stops after 20 s without the board.
 
-**Not covered.** If the board's server is replaced while the task's router is paused, the new board has no such task after 4 s, and the lease may have 16 s left.
-That is a 404, not a report that the task has ended. `TaskBoardTest.aNewBoardDeniesNoTaskThatMayStillWrite` shows it.
+**A second way.** If the board's server was replaced while the task's router was paused, the new board denied the task after 4 s, when its lease could have 16 s left.
+A new board now vouches for an absence only after 24 s. `TaskBoardTest.aNewBoardDeniesNoTaskThatMayStillWrite` failed before. A shorter lease was rejected, since a
+shorter pause would then end a long copy. The cost is that listing the tasks, or asking for an unknown one, waits up to 24 s after a start or a change of the first live server.

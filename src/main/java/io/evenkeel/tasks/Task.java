@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Task {
   /** So much shorter than the board waits that no write can be admitted once the task is lost. */
-  private static final Duration UNREPORTED = TaskBoard.SILENCE.multipliedBy(2).dividedBy(3);
+  static final Duration UNREPORTED = Duration.ofSeconds(20);
 
   final TaskState.Label label;
 

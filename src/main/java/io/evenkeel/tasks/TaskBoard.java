@@ -18,8 +18,10 @@ public final class TaskBoard {
   /** A running task that has not been reported for this long is given up. */
   static final Duration SILENCE = Duration.ofSeconds(30);
 
-  /** How long routers take to learn of a new root, and to report to it. */
-  static final Duration SETTLING = Duration.ofSeconds(4);
+  /** After this long as the root, it has heard of each task, or that task can write no more. */
+  static final Duration SETTLING = Task.UNREPORTED.plusSeconds(4);
+
+  private static final Duration FREEZE = Duration.ofSeconds(2);
 
   static final Duration TICK = Duration.ofMillis(500);
 
@@ -83,7 +85,7 @@ public final class TaskBoard {
   /** A server that was frozen may have been replaced as the root without ever seeing so. */
   synchronized void tick(boolean isRoot) {
     long now = clock.nowNanos();
-    if (!isRoot || now - tickNanos > SETTLING.toNanos() / 2) {
+    if (!isRoot || now - tickNanos > FREEZE.toNanos()) {
       rootSinceNanos = now;
     }
     tickNanos = now;

@@ -28,7 +28,7 @@ public final class Tasks {
   private static final Duration PERIOD = Duration.ofMillis(250);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
 
-  /** Longer than a silent root takes to be replaced, and the next one's board to settle. */
+  /** Longer than a silent root takes to be replaced. */
   private static final Duration PATIENCE = Duration.ofSeconds(15);
 
   private static final int MOST_IN_BACKGROUND = 16;
@@ -199,7 +199,8 @@ public final class Tasks {
             || Duration.ofNanos(now - startNanos).compareTo(time) >= 0) {
           return found.entries();
         }
-      } else if (now - heardNanos > PATIENCE.toNanos()) {
+      } else if (now - heardNanos
+          > PATIENCE.plus(found == null ? Duration.ZERO : TaskBoard.SETTLING).toNanos()) {
         throw noBoard();
       }
     }

@@ -7,7 +7,6 @@ import io.evenkeel.runtime.Permit;
 import io.evenkeel.tasks.TaskBoard.Entry;
 import io.evenkeel.tasks.TaskBoard.Lookup;
 import io.evenkeel.tasks.TaskBoard.Report;
-import io.evenkeel.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -72,7 +71,6 @@ class TaskBoardTest {
   }
 
   @Test
-  @KnownBug("lost-task-runs-on")
   void aNewBoardDeniesNoTaskThatMayStillWrite() {
     var task = new Task(state(1, true, null).label(), () -> "{}", () -> nowNanos);
     while (!board.find(new Lookup(List.of("r:1"), false)).settled()) {
