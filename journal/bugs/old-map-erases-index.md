@@ -1,6 +1,6 @@
 # An older map made the servers erase every index that it lacked
 
-Status: partly fixed
+Status: fixed
 Kind: lost data
 
 **Found by** a tester of storage. Two related leads were read in the code: `Salvage` waits only 2 s for servers' maps, and a restored map with older epochs left groups down for good.
@@ -19,8 +19,12 @@ Groups can be merged one by one, because a group restarts only once its holders 
 
 **What is left.** If the older map has meanwhile given the same number to another server, or the same id to another index, the server waits and logs why. Deleting that index ends the wait.
 A new server that took the number has to be stopped, and the coordinators restored again. If both maps changed one mapping and the older one changed it more often, its definition wins.
-A store that has never run under this release has no map, and is protected only by its logs' version. `LostMapTest.anOlderMapLosesNoIndexOfAStoreThatAnEarlierReleaseLeft` shows that, and no fix has been tried.
+
+**Stores of earlier releases.** Such a store has no map, and at first only its logs' version protected it, which an old map climbs past. Now the coordinators' first command
+notes the version at which the earlier release left off, and such a store takes only a map that had got as far as it had by then. Otherwise it waits, since it has no
+definitions to offer. Keeping the unlisted indexes' bytes and going on was rejected: the older map can give their ids to new indexes.
+`EarlierReleasesIT.anOlderMapAtTheFirstStartErasesNothing` shows it.
 
 **Test.** `LostMapTest`, of which only the router's test was seen to fail without the fix, and the tester's script, which failed on d0e3946 and holds now. The fault simulator's servers run the guard.
 
-**Cost.** Each change of a server's groups, of an index or of the pinned words writes and syncs the whole map on that server. `map.log` is format 5, and the map grows by some ten bytes for each index ever deleted.
+**Cost.** Each change of a server's groups, of an index or of the pinned words writes and syncs the whole map on that server. `map.log` is format 6, and the map grows by some ten bytes for each index ever deleted.

@@ -56,7 +56,7 @@ final class Leadership {
 
   /** Until the servers have been asked, a new version could contradict one that they hold. */
   private boolean mayBeBehindServers() {
-    return salvaging || excuses.mayHaveLostWrites() || awaitsMap();
+    return salvaging || excuses.mayHaveLostWrites() || awaitsMap() || runner.map().needsUpgrade();
   }
 
   /** Whether every coordinator's store was lost, and no server has offered its map yet. */
@@ -65,6 +65,10 @@ final class Leadership {
   }
 
   void tick() {
+    if (runner.map().needsUpgrade()) {
+      var _ = sequencer.submit(List.of(new Command.Upgrade()));
+      return;
+    }
     if (mayBeBehindServers()) {
       if (!salvaging && !awaitsMap()) {
         adopt(Salvage.newest(runner.map(), calls), runner.map().version());
@@ -99,7 +103,7 @@ final class Leadership {
    * folder left from an earlier one would take it over.
    */
   void offered(Address from) {
-    if (weighingOffer || !(runner.map().laidOut() || awaitsMap())) {
+    if (weighingOffer || runner.map().needsUpgrade() || !(runner.map().laidOut() || awaitsMap())) {
       return;
     }
     weighingOffer = true;

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * lack any number of committed entries.
  */
 final class RecordFile {
-  static final int FORMAT = 5;
+  static final int FORMAT = 6;
 
   /** It lacks some commands. Its one optional index has the same bytes as a list of none or one. */
   private static final int OLDEST_FORMAT = 3;
@@ -100,7 +100,7 @@ final class RecordFile {
     if (in.getInt() != checksum(header(MAGIC, format))) {
       return OptionalInt.empty();
     }
-    if (format != FORMAT) {
+    if (format < OLDEST_FORMAT || format > FORMAT) {
       throw new IllegalStateException(
           "%s has format %d, and this release reads only formats %d to %d."
               .formatted(disk, format, OLDEST_FORMAT, FORMAT));

@@ -73,6 +73,17 @@ public record ClusterMap(
     return indexId <= version && index(indexId) == null;
   }
 
+  /** Whether an earlier release made it, and it does not say yet where that release left off. */
+  public boolean needsUpgrade() {
+    return laidOut() && lineage.founding() == 0 && lineage.upgradedAt() == 0;
+  }
+
+  /** This map, with the note that an earlier release made every version up to this one. */
+  public ClusterMap upgraded() {
+    return new ClusterMap(
+        version, servers, groups, indexes, pinnedWords, lineage.upgradedAt(version));
+  }
+
   public ServerInfo server(int id) {
     return servers.get(id);
   }

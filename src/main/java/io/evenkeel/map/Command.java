@@ -118,6 +118,9 @@ public sealed interface Command {
   /** Gives a new cluster its {@linkplain Lineage founding}. It is committed before the layout. */
   record Found(long founding) implements Command {}
 
+  /** The first command on a map that {@linkplain ClusterMap#needsUpgrade needs} it. */
+  record Upgrade() implements Command {}
+
   /**
    * Mends a map that may have gone back in time: adds what a server's map has and it lacks, and
    * skips far enough ahead that no version is used twice. It does nothing if the two conflict.

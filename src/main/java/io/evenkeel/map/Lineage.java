@@ -16,8 +16,13 @@ public record Lineage(long founding, List<Deleted> deleted) {
   /** That of a map that was lost, and may have had any founding. No drawn one is even. */
   public static final Lineage LOST = new Lineage(2, List.of());
 
-  /** An id alone is not enough, since a map that went back in time can give it out again. */
+  /**
+   * An id alone is not enough, since a map that went back in time can give it out again. With a
+   * time of {@link #UNRECORDED}, it stands for whatever was deleted up to that version of the map.
+   */
   public record Deleted(long id, long createdMillis) {
+    private static final long UNRECORDED = Long.MIN_VALUE;
+
     static Deleted of(IndexInfo index) {
       return new Deleted(index.id(), index.createdMillis());
     }
@@ -25,6 +30,19 @@ public record Lineage(long founding, List<Deleted> deleted) {
 
   public Lineage {
     deleted = List.copyOf(deleted);
+  }
+
+  /** The last version that a release which recorded no deletions made, or 0 if none is known. */
+  public long upgradedAt() {
+    return deleted.stream()
+        .filter(each -> each.createdMillis == Deleted.UNRECORDED)
+        .mapToLong(Deleted::id)
+        .max()
+        .orElse(0);
+  }
+
+  Lineage upgradedAt(long version) {
+    return with(List.of(new Deleted(version, Deleted.UNRECORDED)));
   }
 
   boolean deletes(IndexInfo index) {

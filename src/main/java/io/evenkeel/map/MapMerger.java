@@ -25,6 +25,7 @@ public final class MapMerger {
     return map.laidOut()
         && conflict(map, known) == null
         && map.version() >= known.version()
+        && map.lineage().upgradedAt() >= known.lineage().upgradedAt()
         && map.servers().size() >= known.servers().size()
         && known.groups().stream().allMatch(each -> map.group(each.id()).epoch() >= each.epoch())
         && known.indexes().stream().allMatch(each -> covers(map, each))
@@ -46,6 +47,11 @@ public final class MapMerger {
     if (map.lineage().founding() != known.lineage().founding()
         || (known.laidOut() && known.groups().size() != map.groups().size())) {
       return "is that of another cluster, which --new-cluster made from the same settings";
+    }
+    if (!known.laidOut()
+        && !map.needsUpgrade()
+        && map.lineage().upgradedAt() < known.lineage().upgradedAt()) {
+      return "is older than this store, which an earlier release left. Start the coordinators on their newest disks";
     }
     for (int id = 0; id < Math.min(map.servers().size(), known.servers().size()); id++) {
       if (!map.server(id).name().equals(known.server(id).name())) {

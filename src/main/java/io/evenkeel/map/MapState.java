@@ -72,7 +72,9 @@ public final class MapState {
   public Result apply(List<Command> batch) {
     long versionBefore = map.version();
     for (Command command : batch) {
-      if (command instanceof Command.Adopt(ClusterMap found)) {
+      if (command instanceof Command.Upgrade && map.needsUpgrade()) {
+        map = map.upgraded().withVersion(map.version() + 1);
+      } else if (command instanceof Command.Adopt(ClusterMap found)) {
         skipAheadWith(found.version() > map.version() ? found : map);
       } else if (command instanceof Command.Merge(ClusterMap found)
           && MapMerger.conflict(map, found) == null) {
@@ -122,7 +124,7 @@ public final class MapState {
         case Command.DeleteIndex delete -> index.delete(delete);
         case Command.PinWords pin -> index.pin(pin);
         case Command.Found(long founding) -> draft.found(founding);
-        case Command.Adopt _, Command.Merge _ -> {}
+        case Command.Adopt _, Command.Merge _, Command.Upgrade _ -> {}
         case Command.AsOf(long version, Command.Order order) -> {
           boolean current = version == map.version() && draft.delta() == null;
           Rejection.unless(current, Outcome.Reason.OUTDATED, "the map has changed");

@@ -28,7 +28,7 @@ public final class KeptMap {
 
   /**
    * What the store knows of the map, at the highest version that any of its logs names. A store
-   * from an earlier release knows only that version, and a new one nothing.
+   * from an earlier release knows only that its release made that version, and a new one nothing.
    *
    * @throws StoreException if the store is another server's
    */
@@ -44,7 +44,9 @@ public final class KeptMap {
     for (int group : store.groups()) {
       version = Math.max(version, newestVersionIn(store.slot(group)));
     }
-    return map.withVersion(version);
+    return kept == null && version > 0
+        ? map.withVersion(version).upgraded()
+        : map.withVersion(version);
   }
 
   private long newestVersionIn(int slot) {

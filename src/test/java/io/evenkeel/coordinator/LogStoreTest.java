@@ -92,7 +92,7 @@ class LogStoreTest {
   void theRecordsChangeOnlyWithTheFormatNumber() {
     assertThat(RecordFile.FORMAT + ":" + Hashes.of(RecordFile.CODEC.describe()))
         .as(RecordFile.CODEC.describe())
-        .isEqualTo("5:6475233253165631377");
+        .isEqualTo("6:4849061174899864693");
   }
 
   private static LogStore filled(Disk disk) {

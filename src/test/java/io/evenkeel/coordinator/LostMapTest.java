@@ -8,7 +8,6 @@ import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -94,23 +93,6 @@ class LostMapTest {
 
     assertServersGoOnWith(kept, "first", "later");
     assertThat(rig.leadersMap().group(0).epoch()).isEqualTo(group.epoch() + 1);
-  }
-
-  @Test
-  @KnownBug("old-map-erases-index")
-  void anOlderMapLosesNoIndexOfAStoreThatAnEarlierReleaseLeft() {
-    List<byte[]> backup = stores();
-    create("later");
-    ClusterMap kept = restore(backup);
-    climbPast(kept);
-
-    var onlyItsVersion =
-        new ClusterMap(kept.version(), List.of(), List.of(), List.of(), List.of(), kept.lineage());
-    servers = THREE.stream().map(i -> rig.restart(i, onlyItsVersion)).toList();
-    rig.world.runFor(LONG);
-
-    long later = kept.indexes().getLast().id();
-    assertThat(servers).noneMatch(server -> server.maps().current().hasDeleted(later));
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.evenkeel.local;
 import static io.evenkeel.local.ReleaseFixture.LISTINGS;
 import static io.evenkeel.local.ReleaseFixture.id;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -10,16 +11,21 @@ import io.evenkeel.client.ClusterClient;
 import io.evenkeel.client.Json;
 import io.evenkeel.client.Request;
 import io.evenkeel.client.Response;
+import io.evenkeel.coordinator.OlderMaps;
 import io.evenkeel.local.ReleaseFixture.Fate;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -53,6 +59,40 @@ class EarlierReleasesIT {
         for (NodeFolder node : cluster.nodes()) {
           assertThat(node.log()).content().doesNotContain("damaged");
         }
+      } finally {
+        cluster.killAll();
+      }
+    }
+  }
+
+  @Test
+  void anOlderMapAtTheFirstStartErasesNothing() throws IOException {
+    unzip(Path.of("src/test/resources/releases/d0e3946.zip"));
+    try (PortBlock ports = PortBlock.claim()) {
+      moveTo(ports.port());
+      LocalCluster cluster = LocalCluster.open(dir, Lifetime.BRIEF);
+      try (var opened = new ClusterClient(cluster.endpoint())) {
+        client = opened;
+        var newest = new HashMap<Path, byte[]>();
+        for (int i = 0; i < LocalCluster.COORDINATORS; i++) {
+          Path log = cluster.node("coordinator-" + i).data().resolve("map.log");
+          newest.put(log, Files.readAllBytes(log));
+          OlderMaps.rollBack(log.getParent());
+        }
+        cluster.startAll();
+        File serversLog = cluster.node("server-0").log().toFile();
+        assertThat(
+                Wait.until(
+                    Duration.ofSeconds(90),
+                    () -> contentOf(serversLog).contains("is older than this store")))
+            .isTrue();
+        cluster.killAll();
+
+        for (var log : newest.entrySet()) {
+          Files.write(log.getKey(), log.getValue());
+        }
+        cluster.up();
+        assertEveryListingIsAsItWasLeft();
       } finally {
         cluster.killAll();
       }
