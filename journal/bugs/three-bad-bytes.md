@@ -1,6 +1,6 @@
 # One bad bit on each of three servers took every listing away
 
-Status: partly fixed
+Status: fixed
 Kind: lost data
 
 **Found by** a tester of disks.
@@ -16,11 +16,20 @@ A store that lost synced writes, or holds something that makes no sense, is *dou
 RocksDB's Java binding cannot list keys without reading their blobs, so the rescue searches for the next readable key. With doubling steps alone it skipped two sound listings among 20 bad ones.
 The first version left a store whose own map was unreadable looking like one of an earlier release, which its cluster refused for good. Such a store now takes any founding.
 
-**What is left.** A store whose manifest, or the end of a table file, is damaged cannot be opened, so nothing is read from it. If all three write-ahead logs are damaged, the longest readable one wins after `declare-lost`, and entries after its damage are not pieced together from the others.
-Those writes may have a sound copy, so this part is open. Skipping bad records would give each store a different gap, with nothing to show that their union is complete. It was not tried.
+**Logs and stores that cannot be opened.** At first nothing was read past a log's first bad record, or from a store whose manifest or table footer was damaged.
+`RocksScraps` reads those files without RocksDB, and gives every row that passes its checksum. Nothing can show that such rows are complete, so they are kept apart as *spares*.
+The members of a group that is down pool them, and after `declare-lost` the copy that goes on takes the newest version of each listing. That needs no order and no common log, because tombstones are never forgotten.
+They pool before the declaration, since the last holder is stopped at the moment when the group goes on.
 
-**Test.** `RescueTest` on real files, and `MendingTest` in the simulator. `RescueTest.soundWritesAfterABadRecordInTheLogAreReadBack` shows what is open. On real processes, about 90 bad bits on each of three servers lost none of 3,000 listings.
+Piecing the three logs together entry by entry was considered and dropped: a write whose entry is bad everywhere is usually still there as a row, and a store with no manifest has no log to piece.
+The first reader of table files skipped whatever looked like a block, and so an index could swallow the one block that confirmed the checksums' salt.
 
-**Cost.** A damaged server reads and writes its whole store before it joins. In return, only the damaged groups are copied.
+**What it cannot do.** A checksum covers a log record of up to 32 KiB, or a block of 4 KiB, so a bad bit costs its neighbours on that member, and the rest of its batch of writes. Each member has a recent write twice.
+Whether anything is lost cannot be known, so the group waits for the operator.
+
+**Test.** `RescueTest` on real files, `MendingTest` in the simulator, and `DamagedStoresIT.damageToEveryStoreCostsNoListingThatAnyFileHas` on real processes. About 90 bad bits on each of three servers lost none of 3,000 listings.
+
+**Cost.** A damaged server reads its whole store two or three times, and writes it once, before it joins. In return, only the damaged groups are copied.
+The store has one more kind of row, only in flawed copies, and `ReadPage` one more field. The readers depend on RocksDB's file formats, which `RescueTest` holds them to.
 
 These tests were not all run without the fix.

@@ -186,8 +186,12 @@ public sealed interface PeerMessage extends Message {
       boolean wantsAnswer)
       implements GroupMessage {}
 
-  /** Asks one run of a server for a page of a group that is down, as of a point in its log. */
-  record ReadPage(int group, long toBoot, LogPoint point, byte[] from)
+  /**
+   * Asks one run of a server for a page of a group that is down, as of a point in its log.
+   *
+   * @param unproven whether versions that may be out of date are wanted too
+   */
+  record ReadPage(int group, long toBoot, LogPoint point, boolean unproven, byte[] from)
       implements PeerMessage, Request<GroupRepair.Page> {
     @Override
     public boolean bulky() {

@@ -5,14 +5,19 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.util.compress.LZ4;
 import org.rocksdb.RocksDBException;
 
 /**
  * Checks every byte of one of RocksDB's blob files. RocksDB checks only the records that it is
- * asked for, and the file's two ends only when it opens the file.
+ * asked for, and the file's two ends only when it opens the file. It also reads the sound records
+ * of a file that no table leads to.
  *
  * <p>A file is a header, records and a footer. A record starts with the lengths of its key and
  * value, a time, a checksum of those three, and a checksum of the key and value that follow.
@@ -48,6 +53,40 @@ final class BlobFile {
       }
       ByteBuffer footer = read(in, FOOTER_BYTES);
       require(RocksChecksum.of(footer, 0, 28) == footer.getInt(28), file, footerAt);
+    }
+  }
+
+  /** Gives the records that pass their checksums. */
+  static void soundRows(ByteBuffer file, Consumer<Disk.Row> rows) {
+    for (int at = HEADER_BYTES; at + RECORD_HEAD_BYTES <= file.limit(); ) {
+      long keyBytes = file.getLong(at);
+      long valueBytes = file.getLong(at + 8);
+      int body = at + RECORD_HEAD_BYTES;
+      if (keyBytes <= 0
+          || valueBytes <= 0
+          || valueBytes > file.limit() - body - Math.min(keyBytes, file.limit())
+          || RocksChecksum.of(file, at, at + 24) != file.getInt(at + 24)) {
+        at++;
+        continue;
+      }
+      int length = (int) (keyBytes + valueBytes);
+      if (RocksChecksum.of(file, body, body + length) == file.getInt(at + 28)) {
+        ByteBuffer record = file.slice(body, length);
+        rows.accept(new Disk.Row(RocksScraps.take(record, (int) keyBytes), unpack(record)));
+      }
+      at = body + length;
+    }
+  }
+
+  /** A value is its whole length, and one block of LZ4. */
+  private static byte[] unpack(ByteBuffer packed) {
+    byte[] value = new byte[RocksScraps.length(packed)];
+    var block = new ByteArrayDataInput(RocksScraps.take(packed, packed.remaining()));
+    try {
+      LZ4.decompress(block, value.length, value, 0);
+      return value;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

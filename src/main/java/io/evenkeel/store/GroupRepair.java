@@ -3,10 +3,11 @@ package io.evenkeel.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,9 @@ public final class GroupRepair {
   private final GroupLog log;
   private final GroupState state;
   private final List<Entry> unapplied;
+  private final LogPoint last;
+  private final Marks lastMarks;
+  private final Spares spares;
 
   public GroupRepair(RecordStore store, int group, GroupLog log) {
     this.store = store;
@@ -38,37 +42,49 @@ public final class GroupRepair {
     slot = store.slot(group);
     state = log.state();
     unapplied = log.unapplied();
+    last = log.last();
+    lastMarks = log.lastMarks();
+    spares = new Spares(store.disk(), slot);
   }
 
-  /** About that many bytes of the listings as of a position, from the applied one to the last. */
-  public Page page(long position, byte[] from, long bytes) {
+  /**
+   * About that many bytes of the listings as of a position, from the applied one to the last.
+   *
+   * @param withSpares whether the {@link Spares} follow, so that an id can come more than once
+   */
+  public Page page(long position, boolean withSpares, byte[] from, long bytes) {
     var listings = new ArrayList<Listing>();
-    try (Disk.Cursor cursor = listingsFrom(Keys.movedTo(slot, from))) {
+    boolean inSpares = Keys.kindOf(from) == Keys.SPARE;
+    byte[] end = Keys.of(slot, Keys.kindOf(from) + 1);
+    try (Disk.Cursor cursor = store.cursor(Keys.movedTo(slot, from), end)) {
       long left = bytes;
       for (Disk.Row row; (row = cursor.next()) != null; left -= row.value().length) {
         if (left <= 0) {
           return new Page(listings, row.key());
         }
         Listing stored = store.decode(RecordStore.LISTING, row.value());
-        add(log.listingAt(position, stored.indexId(), stored.hash(), stored.id()), listings);
+        add(
+            inSpares
+                ? stored
+                : log.listingAt(position, stored.indexId(), stored.hash(), stored.id()),
+            listings);
       }
+    }
+    if (inSpares) {
+      return new Page(listings, null);
     }
     unapplied.stream()
         .filter(entry -> entry.position() <= position)
         .flatMap(entry -> entry.edits().stream())
         .forEach(
             edit -> add(log.listingAt(position, edit.indexId(), edit.hash(), edit.id()), listings));
-    return new Page(listings, null);
+    return new Page(listings, withSpares ? Keys.of(0, Keys.SPARE) : null);
   }
 
   private static void add(@Nullable Listing listing, List<Listing> to) {
     if (listing != null) {
       to.add(listing);
     }
-  }
-
-  private Disk.Cursor listingsFrom(byte[] key) {
-    return store.cursor(key, Keys.of(slot, Keys.LISTING + 1));
   }
 
   /** Stores those of the listings that are missing. They must be as of the applied position. */
@@ -89,52 +105,74 @@ public final class GroupRepair {
         : List.of(own);
   }
 
+  /** Keeps as spares those that are newer than what the copy has. */
+  public List<Disk.Step> pool(List<Listing> listings) {
+    return spares.keep(listings);
+  }
+
   /** Ends the flaw if the copy has as many listings as its state counts. Empty if it has not. */
   public List<Disk.Step> endIfWhole() {
-    return countShares().equals(state.shares())
-        ? List.of(RecordStore.mark(slot, Flaw.NONE))
+    return count(_ -> {}).equals(state.shares())
+        ? List.of(spares.dropAll(), RecordStore.mark(slot, Flaw.NONE))
         : List.of();
   }
 
   /**
-   * Ends the flaw by giving up what is missing. The kept log then starts at the applied position,
-   * so no copy that is behind can follow it without being replaced.
+   * The first part of giving up, for each of the copy's own pages: stores as listings those that
+   * are newer. No count can show the copy whole after that.
    */
-  public List<Disk.Step> giveUpTheRest() {
-    var counted = new GroupState(state.applied(), state.marks(), state.moved(), countShares());
-    var steps = new ArrayList<>(RecordStore.begin(slot, counted));
-    var present = new HashMap<ListingId, Boolean>();
-    for (Entry entry : unapplied) {
-      var edits = new ArrayList<Edit>();
-      for (Edit edit : entry.edits()) {
-        var id = new ListingId(edit.indexId(), edit.id());
-        boolean stored =
-            present.computeIfAbsent(
-                id, _ -> store.get(group, edit.indexId(), edit.hash(), edit.id()) != null);
-        if (edit instanceof Edit.Write write) {
-          edits.add(new Edit.Write(write.listing(), !stored));
-          present.put(id, true);
-        } else if (stored) {
-          edits.add(edit);
-          present.put(id, edit instanceof Edit.Reown);
+  public List<Disk.Step> promote(List<Listing> listings) {
+    var steps = new ArrayList<>(List.of(RecordStore.mark(slot, Flaw.DOUBTED)));
+    for (Listing listing : Spares.newest(listings)) {
+      Listing stored = store.get(group, listing.indexId(), listing.hash(), listing.id());
+      if (Spares.isNewer(listing, stored)) {
+        if (stored != null && stored.deleted()) {
+          steps.add(RecordStore.delete(Keys.tombstone(slot, stored)));
         }
+        steps.addAll(rowsOf(slot, listing));
       }
-      var fitted = new Entry(entry.point(), entry.marks(), edits, entry.receipt());
-      steps.add(
-          new Disk.Step.Put(
-              Disk.Table.LOG,
-              Keys.entry(slot, entry.position()),
-              RecordStore.ENTRY.encode(fitted)));
     }
-    steps.add(RecordStore.mark(slot, Flaw.NONE));
     return steps;
   }
 
-  private Map<Long, Map<Integer, Long>> countShares() {
+  /**
+   * Ends the flaw by giving up what is still missing. The log is then empty, and starts at its old
+   * end, so no copy that is behind can follow it without being replaced.
+   */
+  public List<Disk.Step> giveUpTheRest(long mapVersion) {
+    var nextSeqNos = new TreeMap<Long, Long>();
+    lastMarks.counters().forEach(each -> nextSeqNos.put(each.indexId(), each.nextSeqNo()));
+    var generation = new LongAccumulator(Math::max, lastMarks.generation());
+    Map<Long, Map<Integer, Long>> shares =
+        count(
+            listing -> {
+              nextSeqNos.merge(listing.indexId(), listing.seqNo() + 1, Math::max);
+              generation.accumulate(listing.owner().generation());
+            });
+    var marks =
+        new Marks(
+            Math.max(mapVersion, lastMarks.mapVersion()),
+            nextSeqNos.entrySet().stream()
+                .map(each -> new Marks.Counter(each.getKey(), each.getValue()))
+                .toList(),
+            generation.get(),
+            lastMarks.oldestMapVersion());
+    var steps =
+        new ArrayList<>(
+            RecordStore.begin(slot, new GroupState(last, marks, state.moved(), shares)));
+    steps.addAll(
+        List.of(RecordStore.dropLog(slot), spares.dropAll(), RecordStore.mark(slot, Flaw.NONE)));
+    return steps;
+  }
+
+  /** Counts the shares, and shows the reader each listing. */
+  private Map<Long, Map<Integer, Long>> count(Consumer<Listing> reader) {
     var shares = new TreeMap<Long, Map<Integer, Long>>();
-    try (Disk.Cursor cursor = listingsFrom(Keys.of(slot, Keys.LISTING))) {
+    try (Disk.Cursor cursor =
+        store.cursor(Keys.of(slot, Keys.LISTING), Keys.of(slot, Keys.LISTING + 1))) {
       for (Disk.Row row; (row = cursor.next()) != null; ) {
         Listing listing = store.decode(RecordStore.LISTING, row.value());
+        reader.accept(listing);
         shares
             .computeIfAbsent(listing.indexId(), _ -> new TreeMap<>())
             .merge(listing.owner().server(), 1L, Long::sum);

@@ -17,8 +17,12 @@ final class Keys {
   static final byte LASTING_TOMBSTONE = 4;
   static final byte RECEIPT = 5;
   static final byte FLAW = 6;
+  static final byte SPARE = 7;
 
   private static final int SECOND_SLOT = 1 << 30;
+
+  /** No key of the records has this length. */
+  private static final int ENTRY_BYTES = 12;
 
   /** After every group. */
   static final byte[] STAMP = {(byte) 0xFF};
@@ -52,6 +56,16 @@ final class Keys {
     return key[Integer.BYTES];
   }
 
+  /** For a key of either table. */
+  static boolean isEntry(byte[] key) {
+    return key.length == ENTRY_BYTES;
+  }
+
+  /** For a key of either table. */
+  static boolean isOfKind(byte[] key, int kind) {
+    return key.length > Integer.BYTES && !isEntry(key) && kindOf(key) == kind;
+  }
+
   static byte[] followedBy(byte[] prefix, long number) {
     return ByteBuffer.allocate(prefix.length + Long.BYTES).put(prefix).putLong(number).array();
   }
@@ -61,8 +75,12 @@ final class Keys {
   }
 
   static byte[] listing(int slot, long indexId, long hash, String id) {
+    return withId(slot, LISTING, indexId, hash, id);
+  }
+
+  static byte[] withId(int slot, int kind, long indexId, long hash, String id) {
     byte[] text = id.getBytes(UTF_8);
-    return start(slot, LISTING, text.length, indexId, hash).put(text).array();
+    return start(slot, kind, text.length, indexId, hash).put(text).array();
   }
 
   static byte[] tombstone(int slot, Listing listing) {
@@ -83,7 +101,7 @@ final class Keys {
   }
 
   static byte[] entry(int slot, long position) {
-    return ByteBuffer.allocate(12).putInt(slot).putLong(position).array();
+    return ByteBuffer.allocate(ENTRY_BYTES).putInt(slot).putLong(position).array();
   }
 
   private static ByteBuffer start(int slot, int kind, int spare, long... numbers) {

@@ -273,6 +273,10 @@ public final class RecordStore implements RecordReader, AutoCloseable {
         .toList();
   }
 
+  static Disk.Step dropLog(int slot) {
+    return new Disk.Step.DeleteRange(Disk.Table.LOG, Keys.slot(slot), Keys.slot(slot + 1));
+  }
+
   /** The steps that make a group's listings count as being in that state, with an empty log. */
   static List<Disk.Step> begin(int slot, GroupState state) {
     return List.of(

@@ -1,20 +1,24 @@
 package io.evenkeel.store;
 
-import io.evenkeel.map.ClusterMap;
 import io.evenkeel.wire.MalformedException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Fills a new store with what can be read of one that was set aside, since the other members may be
- * damaged too. A group that is read whole is as good as before, and any other gets a {@link Flaw}.
- * The stamp is written last, so after a crash the work starts again.
+ * damaged too. A group that is read whole is as good as before. Any other gets a {@link Flaw}, and
+ * as {@link Spares} whatever else the files have of it. The stamp is written last, so after a crash
+ * the work starts again.
  */
 final class Rescue {
   private static final Logger LOG = LoggerFactory.getLogger(Rescue.class);
@@ -23,15 +27,18 @@ final class Rescue {
   /** How many groups to look for if the store's map cannot be read. It suits 32,000 servers. */
   private static final int MOST_GROUPS = 1 << 17;
 
-  private final RocksRemains remains;
+  private final @Nullable RocksRemains remains;
+  private final Gleaning gleaning;
   private final Disk disk;
   private final List<Disk.Step> batch = new ArrayList<>();
+  private final Map<Integer, Spares> flawed = new HashMap<>();
   private long batchBytes;
   private long listings;
   private long position;
 
-  private Rescue(RocksRemains remains, Disk disk) {
+  private Rescue(@Nullable RocksRemains remains, Gleaning gleaning, Disk disk) {
     this.remains = remains;
+    this.gleaning = gleaning;
     this.disk = disk;
   }
 
@@ -49,60 +56,95 @@ final class Rescue {
     }
   }
 
-  private static void from(RocksFolder aside, Disk disk, String clusterId) {
-    try (var remains = new RocksRemains(aside)) {
-      new Rescue(remains, disk).run(clusterId);
-    } catch (IOException | RocksDBException | MalformedException e) {
-      LOG.error("Nothing can be read of {}: {}", aside.path(), e.getMessage());
+  private static void from(RocksFolder aside, Disk disk, String clusterId) throws IOException {
+    try (RocksRemains remains = open(aside)) {
+      new Rescue(remains, new Gleaning(aside), disk).run(clusterId);
     }
   }
 
-  private void run(String clusterId) {
+  private static @Nullable RocksRemains open(RocksFolder aside) {
+    try {
+      return new RocksRemains(aside);
+    } catch (IOException | RocksDBException e) {
+      LOG.error(
+          "{} cannot be opened, so each file is read alone: {}", aside.path(), e.getMessage());
+      return null;
+    }
+  }
+
+  private void run(String clusterId) throws IOException {
     byte[] stamp = RecordStore.stampOf(RecordStore.FORMAT, clusterId, new byte[0]);
-    byte[] found = remains.get(Keys.STAMP);
-    if (found != null
-        && !Arrays.equals(found, stamp)
-        && !Arrays.equals(
-            found, RecordStore.stampOf(Migration.COMPATIBLE, clusterId, new byte[0]))) {
+    byte[] earlier = RecordStore.stampOf(Migration.COMPATIBLE, clusterId, new byte[0]);
+    if (!gleaning.stamps().isEmpty()
+        && gleaning.stamps().stream()
+            .noneMatch(found -> Arrays.equals(found, stamp) || Arrays.equals(found, earlier))) {
       LOG.error("The damaged store is of another cluster or format, and is left unread");
       return;
     }
-    byte[] kept = remains.get(Keys.KEPT_MAP);
-    batch.add(
-        RecordStore.put(Keys.KEPT_MAP, kept != null ? kept : KeptMap.CODEC.encode(KeptMap.LOST)));
+    KeptMap.Kept kept = Objects.requireNonNullElse(gleaning.kept(), KeptMap.LOST);
+    batch.add(RecordStore.put(Keys.KEPT_MAP, KeptMap.CODEC.encode(kept)));
     // States are asked for by key, which no damage nearby can hide.
-    ClusterMap map = kept == null ? ClusterMap.EMPTY : KeptMap.CODEC.decode(kept).map();
-    int groups = map.laidOut() ? map.groups().size() : MOST_GROUPS;
+    int groups = kept.map().laidOut() ? kept.map().groups().size() : MOST_GROUPS;
     for (int group = 0; group < groups; group++) {
-      rescue(group);
-      rescue(Keys.besides(group));
+      boolean copied =
+          remains != null && (rescue(remains, group) || rescue(remains, Keys.besides(group)));
+      if (!copied && gleaning.groups().contains(group) && !wasDropped(group)) {
+        LOG.warn("Group {} has only scraps in the damaged store", group);
+        end(group, gleaning.state(group), Flaw.DOUBTED);
+      }
+    }
+    flush();
+    if (!flawed.isEmpty()) {
+      gleaning.keep(flawed);
     }
     batch.add(RecordStore.put(Keys.STAMP, stamp));
     flush();
   }
 
-  private void rescue(int slot) {
+  private boolean wasDropped(int group) {
+    return remains != null
+        && remains.lacks(Keys.of(group, Keys.STATE))
+        && remains.lacks(Keys.of(Keys.besides(group), Keys.STATE));
+  }
+
+  /** Says whether the slot has a copy. */
+  private boolean rescue(RocksRemains remains, int slot) {
     byte[] stored = remains.get(Keys.of(slot, Keys.STATE));
     if (stored == null) {
-      return;
+      return false;
     }
     try {
       GroupState state = RecordStore.STATE.decode(stored);
-      Flaw flaw = copyRows(slot, state);
-      batch.addAll(RecordStore.begin(slot, state));
-      batch.add(RecordStore.mark(slot, flaw));
+      Flaw flaw = copyRows(remains, slot, state);
+      GroupState newest = gleaning.state(Keys.groupIn(slot));
+      boolean passed = flaw == Flaw.DOUBTED && newest.applied().compareTo(state.applied()) > 0;
+      if (passed) {
+        batch.add(RecordStore.dropLog(slot));
+      }
+      end(slot, passed ? newest : state, flaw);
       LOG.warn(
           "Read {} of the {} listings and tombstones of group {} from the damaged store{}",
           listings,
           state.size(),
           Keys.groupIn(slot),
           flaw == Flaw.DOUBTED ? ", but they may be out of date" : "");
+      return true;
     } catch (MalformedException e) {
       LOG.error("Group {} has a record that makes no sense", Keys.groupIn(slot));
+      batch.addAll(RecordStore.wipe(slot));
+      return false;
     }
   }
 
-  private Flaw copyRows(int slot, GroupState state) {
+  private void end(int slot, GroupState state, Flaw flaw) {
+    batch.addAll(RecordStore.begin(slot, state));
+    batch.add(RecordStore.mark(slot, flaw));
+    if (flaw != Flaw.NONE) {
+      flawed.put(Keys.groupIn(slot), new Spares(disk, slot));
+    }
+  }
+
+  private Flaw copyRows(RocksRemains remains, int slot, GroupState state) {
     listings = 0;
     boolean allRead =
         remains.scan(
@@ -121,7 +163,7 @@ final class Rescue {
             row -> add(List.of(RecordStore.put(row.key(), row.value())), row));
     byte[] earlier = remains.get(Keys.of(slot, Keys.FLAW));
     boolean wasDoubted = earlier != null && RecordStore.FLAW.decode(earlier) == Flaw.DOUBTED;
-    if (!copyUnapplied(slot, state) || remains.doubted() || wasDoubted) {
+    if (!copyUnapplied(remains, slot, state) || remains.doubted() || wasDoubted) {
       return Flaw.DOUBTED;
     }
     if (listings == state.size()) {
@@ -131,7 +173,7 @@ final class Rescue {
   }
 
   /** Copies the entries up to the first that is missing, and says whether none is. */
-  private boolean copyUnapplied(int slot, GroupState state) {
+  private boolean copyUnapplied(RocksRemains remains, int slot, GroupState state) {
     position = state.applied().position();
     return remains.scan(
         Disk.Table.LOG,

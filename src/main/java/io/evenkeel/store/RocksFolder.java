@@ -68,7 +68,7 @@ record RocksFolder(Path path) {
     Files.deleteIfExists(path.resolve(FAILED_READ_MARK));
   }
 
-  private List<Path> files() throws IOException {
+  List<Path> files() throws IOException {
     try (Stream<Path> all = Files.list(path)) {
       return all.filter(Files::isRegularFile).toList();
     }

@@ -3,6 +3,7 @@ package io.evenkeel.store;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -11,11 +12,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.rocksdb.RocksDBException;
 
 /**
- * Checks a manifest or a write-ahead log before RocksDB reads it.
+ * Checks a manifest or a write-ahead log before RocksDB reads it, and reads on where RocksDB stops.
  *
  * <p>Both are blocks of records. A record starts with a checksum, a length and a type, and never
  * crosses a block's end. RocksDB acts on the length and the type before it tests the checksum: some
@@ -27,6 +29,11 @@ record RocksLogFile(Path path) {
   private static final int LENGTH_AT = 4;
   private static final int TYPE_AT = 6;
   private static final int HEAD_BYTES = 7;
+
+  // The types of a record that holds a whole write, and of those that hold its pieces.
+  private static final int WHOLE = 1;
+  private static final int FIRST = 2;
+  private static final int LAST = 4;
 
   /** RocksDB has no such type, so it goes on to the checksum, and reports that. */
   private static final byte NO_TYPE = 0x7f;
@@ -67,6 +74,40 @@ record RocksLogFile(Path path) {
         }
       }
     }
+  }
+
+  /** Gives each write whose first piece is sound, up to its first piece that is not. */
+  static void soundWrites(ByteBuffer file, Consumer<ByteBuffer> writes) {
+    var pieces = new ByteArrayOutputStream();
+    Runnable end =
+        () -> {
+          if (pieces.size() > 0) {
+            writes.accept(ByteBuffer.wrap(pieces.toByteArray()));
+            pieces.reset();
+          }
+        };
+    for (int start = 0; start < file.limit(); start += BLOCK_BYTES) {
+      ByteBuffer block =
+          file.slice(start, Math.min(BLOCK_BYTES, file.limit() - start)).order(LITTLE_ENDIAN);
+      for (int at = 0; at + HEAD_BYTES <= block.limit(); ) {
+        if (!hasOurType(block, at) || !isSound(block, at)) {
+          end.run();
+          at++;
+          continue;
+        }
+        int type = Byte.toUnsignedInt(block.get(at + TYPE_AT));
+        boolean starts = type == WHOLE || type == FIRST;
+        if (starts) {
+          end.run();
+        }
+        if (starts || (type <= LAST && pieces.size() > 0)) {
+          int length = endOf(block, at) - at - HEAD_BYTES;
+          pieces.writeBytes(RocksScraps.take(block.slice(at + HEAD_BYTES, length), length));
+        }
+        at = endOf(block, at);
+      }
+    }
+    end.run();
   }
 
   /** Unsynced zeros that run to the file's end are space that was never written, and no flaw. */
@@ -115,7 +156,7 @@ record RocksLogFile(Path path) {
   /** A whole write, its first, middle or last piece, or the note that names the log before. */
   private static boolean hasOurType(ByteBuffer block, int at) {
     int type = Byte.toUnsignedInt(block.get(at + TYPE_AT));
-    return (type >= 1 && type <= 4) || type == 130;
+    return (type >= WHOLE && type <= LAST) || type == 130;
   }
 
   private static int endOf(ByteBuffer block, int at) {

@@ -63,6 +63,15 @@ final class RocksRemains implements AutoCloseable {
     }
   }
 
+  /** Whether the record is known to be absent. */
+  boolean lacks(byte[] key) {
+    try {
+      return !doubted && db.get(tables.of(Disk.Table.RECORDS), key) == null;
+    } catch (RocksDBException _) {
+      return false;
+    }
+  }
+
   /** Gives the readable rows from one key up to another, and says whether those were all. */
   boolean scan(Disk.Table table, byte[] from, byte[] to, Consumer<Disk.Row> reader) {
     boolean whole = true;

@@ -61,6 +61,48 @@ class MendingTest {
     assertThat(rig.get("a")).isEqualTo("unconfirmed");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void copiesWithDamagedLogsGoOnWithTheNewestVersionThatAnyCanRead(int seed) {
+    var rig = new Rig(3, 1, seed);
+    List<String> ids = rig.load("id", 100);
+    rig.run(1);
+    List<MemoryDisk> early = ALL.stream().map(server -> rig.disk(server).backup()).toList();
+    rig.put("id0", "id0 once");
+    rig.run(1);
+    Listing outdated = requireNonNull(rig.stored(0, "id0"));
+    rig.put("id0", "id0 twice");
+    rig.put("new", "text");
+    rig.delete("id1", new Condition.External(9, false));
+    rig.run(1);
+    Listing deletion = requireNonNull(rig.stored(0, "id1"));
+    early.get(0).loseLogAndSpare(0, requireNonNull(rig.stored(0, "id0")));
+    early.get(1).loseLogAndSpare(0, outdated, requireNonNull(rig.stored(0, "new")));
+    early.get(2).loseLogAndSpare(0, outdated, deletion);
+    ALL.forEach(rig::kill);
+    ALL.forEach(server -> rig.disks.put(server, early.get(server)));
+    ALL.forEach(rig::start);
+    rig.run(30);
+    assertThat(rig.get("id2")).isEqualTo("unconfirmed");
+
+    // The last holder is away when the group goes on.
+    for (int server : ALL) {
+      rig.kill(server);
+      rig.coordinator.apply(new Command.DeclareLost(server));
+      rig.run(10);
+      rig.disks.put(server + 3, rig.disk(server));
+      rig.start(server + 3);
+    }
+    rig.coordinator.apply(new Command.SetMembers(0, rig.group().members(), List.of(3, 4, 5)));
+    rig.settle();
+
+    assertThat(ids).filteredOn(id -> !rig.get(id).startsWith(id)).containsExactly("id1");
+    assertThat(List.of(rig.get("id0"), rig.get("new"))).containsExactly("id0 twice", "text");
+    rig.put("id1", "again");
+    rig.run(1);
+    assertThat(requireNonNull(rig.stored(3, "id1")).seqNo()).isGreaterThan(deletion.seqNo());
+  }
+
   @Test
   void aListingThatNoMemberCanReadIsGivenUpOnlyOnTheOperatorsWord() {
     var rig = new Rig();

@@ -2,10 +2,12 @@ package io.evenkeel.store;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import io.evenkeel.client.Request;
 import io.evenkeel.local.LocalCluster;
 import io.evenkeel.local.NodeFolder;
+import io.evenkeel.local.Wait;
 import io.evenkeel.testing.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.Test;
 /** Real servers whose record stores were harmed while they were stopped. */
 class DamagedStoresIT {
   private static final int BULK = 200;
+  private static final Duration LONG = Duration.ofMinutes(2);
 
   @AutoClose private final TestCluster cluster = TestCluster.start(3, 1);
   private final LocalCluster local = cluster.local();
@@ -74,6 +77,40 @@ class DamagedStoresIT {
   }
 
   @Test
+  void damageToEveryStoreCostsNoListingThatAnyFileHas() throws IOException {
+    List<NodeFolder> servers =
+        IntStream.range(0, 3).mapToObj(i -> local.node("server-" + i)).toList();
+    load(" ".repeat(300));
+    servers.forEach(NodeFolder::kill);
+    local.up();
+    IntStream.range(0, 10).forEach(_ -> load(""));
+    servers.forEach(NodeFolder::pause);
+    servers.forEach(NodeFolder::kill);
+    for (int i = 0; i < servers.size(); i++) {
+      Path log = logsOf(servers.get(i)).getLast();
+      byte[] bytes = Files.readAllBytes(log);
+      bytes[bytes.length / 5 * (i + 1)] ^= 1;
+      Files.write(log, bytes);
+    }
+    Files.delete(servers.getLast().data().resolve("records/CURRENT"));
+    local.startAll();
+
+    assertThat(Wait.until(LONG, () -> servers.stream().allMatch(DamagedStoresIT::hasPooled)))
+        .isTrue();
+    for (NodeFolder server : servers) {
+      server.stop();
+      String lost = "/_evenkeel/lost/" + server.name();
+      assertThat(Wait.until(LONG, () -> cluster.send("POST", lost, "").status() == 200)).isTrue();
+      local.start(server.name());
+    }
+
+    local.awaitHealth("green", LONG);
+    assertAllAreFound();
+    assertThat(cluster.send("GET", "/jobs/_count?q=nurse", "").json().path("count").asInt())
+        .isEqualTo(loaded);
+  }
+
+  @Test
   void aServerThatCannotOpenItsStoreAtFirstKeepsTrying() throws IOException {
     NodeFolder server = local.node("server-0");
     load("");
@@ -88,6 +125,14 @@ class DamagedStoresIT {
     local.up();
     assertThat(server.log()).content().contains("cannot start");
     assertAllAreFound();
+  }
+
+  /** Whether each group that the server rescued has taken what the other servers have of it. */
+  private static boolean hasPooled(NodeFolder server) {
+    List<String> lines = contentOf(server.log().toFile()).lines().toList();
+    long pooled = lines.stream().filter(line -> line.contains("has taken all")).count();
+    return pooled > 0
+        && pooled >= lines.stream().filter(line -> line.contains("the damaged store")).count();
   }
 
   private void load(String padding) {

@@ -72,6 +72,18 @@ public final class MemoryDisk {
     List.of(visible, durable).forEach(tables -> apply(List.of(mark), tables));
   }
 
+  /** Leaves the disk as a rescue does that met those listings past a bad record of the log. */
+  public void loseLogAndSpare(int group, Listing... listings) {
+    syncAll();
+    int slot = slotOf(group);
+    var steps = new ArrayList<>(List.of(RecordStore.mark(slot, Flaw.DOUBTED)));
+    for (Listing each : listings) {
+      byte[] key = Keys.withId(slot, Keys.SPARE, each.indexId(), each.hash(), each.id());
+      steps.add(RecordStore.put(key, RecordStore.LISTING.encode(each)));
+    }
+    List.of(visible, durable).forEach(tables -> apply(steps, tables));
+  }
+
   private int slotOf(int group) {
     boolean inOwn = rows(visible, Disk.Table.RECORDS).containsKey(Keys.of(group, Keys.STATE));
     return inOwn ? group : Keys.besides(group);

@@ -3,17 +3,18 @@ package io.evenkeel.store;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Layout;
 import io.evenkeel.map.Lineage;
 import io.evenkeel.map.MapMerger;
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.wire.Hashes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a new store gets back from a damaged one. */
 class RescueTest {
@@ -127,6 +130,7 @@ class RescueTest {
 
     try (RecordStore store = open()) {
       assertThat(ids(store, 0)).hasSizeBetween(LISTINGS - 150, LISTINGS - 1);
+      assertThat(spares(store, 0)).hasSize(LISTINGS - ids(store, 0).size());
       assertThat(store.flaw(0)).isEqualTo(Flaw.HOLES);
       assertThat(ids(store, 1)).hasSize(LISTINGS);
     }
@@ -215,18 +219,99 @@ class RescueTest {
   }
 
   @Test
-  @KnownBug("three-bad-bytes")
   void soundWritesAfterABadRecordInTheLogAreReadBack() throws IOException {
-    var late = new Listing(INDEX, 1, "late", new byte[1], 1, false, 0, 1, 1, Owner.of(0));
     try (RecordStore store = open()) {
       byte[] large = "early".repeat(20_000).getBytes(ISO_8859_1);
       RecordStore.writeNow(store.disk(), List.of(RecordStore.put(Keys.of(9, Keys.RECEIPT), large)));
-      RecordStore.writeNow(store.disk(), GroupRepair.rowsOf(0, late));
+      RecordStore.writeNow(store.disk(), GroupRepair.rowsOf(0, listing("harmed", 1, 1)));
+      RecordStore.writeNow(store.disk(), GroupRepair.rowsOf(0, listing("late", 1, 2)));
+      log(store, new LogPoint(1, 10), listing("logged", 1, 3));
+      log(store, new LogPoint(1, 11), listing("replaced", 1, 4));
+      log(store, new LogPoint(2, 11), listing("late", 2, 4));
     }
     flipAfter(file(".log"), "early", 0);
+    flipAfter(file(".log"), "harmed", 0);
 
     try (RecordStore store = open()) {
-      assertThat(ids(store, 0)).contains("late");
+      assertThat(ids(store, 0)).hasSize(LISTINGS);
+      assertThat(store.flaw(0)).isEqualTo(Flaw.DOUBTED);
+      assertThat(spares(store, 0))
+          .extracting(Listing::id, Listing::term)
+          .containsOnly(tuple("late", 2L), tuple("logged", 1L));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CURRENT", "MANIFEST", ".sst"})
+  void aStoreThatCannotBeOpenedGivesWhatItsFilesHave(String harmed) throws IOException {
+    String edited = IDS.getFirst();
+    try (RecordStore store = open()) {
+      RecordStore.writeNow(store.disk(), GroupRepair.rowsOf(0, listing(edited, 1, 1)));
+    }
+    open().close();
+    try (Stream<Path> files = Files.list(folder)) {
+      for (Path file : files.filter(each -> each.toString().contains(harmed)).toList()) {
+        byte[] bytes = Files.readAllBytes(file);
+        Arrays.fill(bytes, Math.max(0, bytes.length - 60), bytes.length, (byte) 7);
+        Files.write(file, bytes);
+      }
+    }
+
+    try (RecordStore store = open()) {
+      for (int group : List.of(0, 1)) {
+        assertThat(store.flaw(store.slot(group))).isEqualTo(Flaw.DOUBTED);
+        assertThat(store.read(Keys.of(group, Keys.STATE), RecordStore.STATE)).isEqualTo(STATE);
+        assertThat(spares(store, group)).extracting(Listing::id).hasSameElementsAs(IDS);
+      }
+      assertThat(spares(store, 0))
+          .filteredOn(listing -> listing.seqNo() == 1)
+          .extracting(Listing::id)
+          .containsExactly(edited);
+    }
+  }
+
+  @Test
+  void aTableFileGivesEveryBlockButTheBadOnes() throws IOException {
+    try (RecordStore store = open()) {
+      for (String id : IDS) {
+        store.disk().write(GroupRepair.rowsOf(2, listing(id, 1, 1)), () -> {});
+      }
+    }
+    open().close();
+    Path table = file(".sst");
+    byte[] bytes = Files.readAllBytes(table);
+    Arrays.fill(bytes, 10, 20, (byte) 0);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(table, Arrays.copyOf(bytes, bytes.length - 1));
+
+    try (RecordStore store = open()) {
+      assertThat(spares(store, 2))
+          .hasSizeBetween(LISTINGS - 160, LISTINGS - 80)
+          .allMatch(each -> IDS.contains(each.id()) && each.hash() == Hashes.of(each.id()));
+    }
+  }
+
+  private static Listing listing(String id, long term, long seqNo) {
+    return new Listing(
+        INDEX, Hashes.of(id), id, new byte[1], 1, false, seqNo, term, 1, Owner.of(0));
+  }
+
+  private static void log(RecordStore store, LogPoint point, Listing listing) {
+    var entry = new Entry(point, STATE.marks(), List.of(new Edit.Write(listing, false)), null);
+    byte[] key = Keys.entry(0, point.position());
+    RecordStore.writeNow(
+        store.disk(),
+        List.of(new Disk.Step.Put(Disk.Table.LOG, key, RecordStore.ENTRY.encode(entry))));
+  }
+
+  private static List<Listing> spares(RecordStore store, int group) {
+    var spares = new ArrayList<Listing>();
+    int slot = store.slot(group);
+    try (var cursor = store.cursor(Keys.of(slot, Keys.SPARE), Keys.of(slot, Keys.SPARE + 1))) {
+      for (Disk.Row row; (row = cursor.next()) != null; ) {
+        spares.add(RecordStore.LISTING.decode(row.value()));
+      }
+    }
+    return spares;
   }
 }

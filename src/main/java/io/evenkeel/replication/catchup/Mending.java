@@ -22,8 +22,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fills the holes in a member's copy from other copies, which may have holes of their own. It is
- * for a group that is down with no sound copy, since any other has a leader to send a whole one.
+ * Fills the holes in a member's copy from other copies, which may have holes of their own. If that
+ * cannot make it whole, it pools every version of a listing that the others can read, so that
+ * whichever copy the group goes on from has them all. It is for a group that is down with no sound
+ * copy, since any other has a leader to send a whole one.
  */
 public final class Mending {
   private static final Logger LOG = LoggerFactory.getLogger(Mending.class);
@@ -32,11 +34,18 @@ public final class Mending {
   /** How many times a source may fail to give its pages before the copy can do without them. */
   private static final int TRIES = 10;
 
+  /**
+   * Another copy, as of a point in its log.
+   *
+   * @param unproven whether what it gives is pooled, or else fills holes
+   */
+  record Source(Replica replica, LogPoint point, boolean unproven) {}
+
   private final Member member;
   private final Host host;
 
   // These are about one log, which a copy can replace at any time.
-  private final Map<Replica, Integer> triesLeft = new HashMap<>();
+  private final Map<Source, Integer> triesLeft = new HashMap<>();
   private GroupLog log;
   private boolean busy;
   private long failedNanos;
@@ -53,7 +62,7 @@ public final class Mending {
     if (member == null
         || ask.toBoot() != member.host.self.bootId()
         || member.inSync()
-        || !shows(member.log(), ask.point())) {
+        || !shows(member.log(), ask)) {
       throw WriteErrors.unreadable(ask.group());
     }
     Host host = member.host;
@@ -62,7 +71,8 @@ public final class Mending {
     var repair = new GroupRepair(host.store, member.id, log);
     long bytes = host.parts.limits().copyPieceBytes();
     return CompletableFuture.supplyAsync(
-            () -> repair.page(ask.point().position(), ask.from(), bytes), host.parts.readers())
+            () -> repair.page(ask.point().position(), ask.unproven(), ask.from(), bytes),
+            host.parts.readers())
         .thenApplyAsync(
             page -> {
               if (!log.equals(member.log()) || log.committed() != applied) {
@@ -73,27 +83,28 @@ public final class Mending {
             host.loop);
   }
 
-  private static boolean shows(GroupLog log, LogPoint point) {
-    return log.flaw() != Flaw.DOUBTED
+  private static boolean shows(GroupLog log, ReadPage ask) {
+    LogPoint point = ask.point();
+    return (ask.unproven() || log.flaw() != Flaw.DOUBTED)
         && log.applied() <= point.position()
         && point.position() <= log.last().position()
         && log.pointAt(point.position()).equals(point);
   }
 
   /** Goes on with the work, and says whether those sources have nothing more to give. */
-  boolean takeFrom(List<Replica> sources) {
+  boolean takeFrom(List<Source> sources) {
     if (!log.equals(member.log())) {
       log = member.log();
       busy = false;
       triesLeft.clear();
     }
-    Replica source =
+    Source source =
         sources.stream()
-            .filter(each -> log.flaw() == Flaw.HOLES && triesLeft.getOrDefault(each, TRIES) > 0)
+            .filter(each -> triesLeft.getOrDefault(each, TRIES) > 0)
             .findFirst()
             .orElse(null);
     if (source != null && !busy && host.now() - failedNanos >= Timing.SECOND) {
-      LOG.info("Mending group {} from {}", member.id, host.name(source.server()));
+      LOG.info("Mending group {} from {}", member.id, host.name(source.replica.server()));
       busy = true;
       triesLeft.put(source, triesLeft.getOrDefault(source, TRIES) - 1);
       new Pass(log).ask(source, GroupRepair.FIRST_PAGE);
@@ -101,12 +112,11 @@ public final class Mending {
     return source == null && !busy;
   }
 
-  /** Makes the copy count as sound with the listings that it has. */
+  /** Makes the copy count as sound with the newest version that it has of each listing. */
   void giveUpTheRest() {
     LOG.error("Group {} goes on from a damaged copy, and may lack listings", member.id);
     busy = true;
-    var pass = new Pass(log);
-    pass.finish(pass.repair::giveUpTheRest);
+    new Pass(log).promote(GroupRepair.FIRST_PAGE);
   }
 
   /** One run of work on one log. It ends unnoticed if that log is replaced. */
@@ -119,19 +129,20 @@ public final class Mending {
       repair = new GroupRepair(host.store, member.id, mended);
     }
 
-    void ask(Replica source, byte[] from) {
-      var request = new ReadPage(member.id, source.bootId(), mended.state().applied(), from);
+    void ask(Source source, byte[] from) {
+      Replica replica = source.replica;
+      var request = new ReadPage(member.id, replica.bootId(), source.point, source.unproven, from);
       var _ =
           host.parts
               .calls()
-              .call(host.map.server(source.server()).address(), request, TIMEOUT)
+              .call(host.map.server(replica.server()).address(), request, TIMEOUT)
               .whenCompleteAsync((page, _) -> answered(source, page), host.loop);
     }
 
-    private void answered(Replica source, GroupRepair.@Nullable Page page) {
+    private void answered(Source source, GroupRepair.@Nullable Page page) {
       if (page != null) {
         host.offLoop(
-            () -> repair.fill(page.listings()),
+            () -> source.unproven ? repair.pool(page.listings()) : repair.fill(page.listings()),
             steps -> mended.repair(steps, () -> filled(source, page.next())));
       } else if (mended.equals(log)) {
         busy = false;
@@ -139,16 +150,31 @@ public final class Mending {
       }
     }
 
-    private void filled(Replica source, byte @Nullable [] next) {
+    private void filled(Source source, byte @Nullable [] next) {
       if (next != null) {
         ask(source, next);
       } else {
         triesLeft.put(source, 0);
-        finish(repair::endIfWhole);
+        finish(source.unproven ? List::of : repair::endIfWhole);
       }
     }
 
-    void finish(Supplier<List<Disk.Step>> ending) {
+    void promote(byte @Nullable [] from) {
+      if (from == null) {
+        long mapVersion = host.map.version();
+        finish(() -> repair.giveUpTheRest(mapVersion));
+        return;
+      }
+      long last = mended.last().position();
+      host.offLoop(
+          () -> repair.page(last, true, from, host.parts.limits().copyPieceBytes()),
+          page ->
+              host.offLoop(
+                  () -> repair.promote(page.listings()),
+                  steps -> mended.repair(steps, () -> promote(page.next()))));
+    }
+
+    private void finish(Supplier<List<Disk.Step>> ending) {
       host.offLoop(ending, steps -> mended.repair(steps, () -> finished(!steps.isEmpty())));
     }
 

@@ -3,7 +3,6 @@ package io.evenkeel.replication.catchup;
 import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.map.Group;
-import io.evenkeel.map.Replica;
 import io.evenkeel.replication.PeerMessage.LogReport;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.member.Host;
@@ -43,6 +42,7 @@ public final class Recovery {
   private long reportedNanos;
   private long ineligibleNanos;
   private long warnedEpoch;
+  private long pooledEpoch;
 
   // The last epoch whose in-sync runs were all seen to have ended, and when.
   private long endedEpoch;
@@ -221,17 +221,42 @@ public final class Recovery {
     if (hasSoundCopy(group)) {
       return;
     }
-    LogPoint own = member.log().state().applied();
-    List<Replica> sources =
+    List<LogReport> others =
         heard.values().stream()
             .map(Heard::report)
-            .filter(each -> !each.from().equals(host.self) && each.flaw() != Flaw.DOUBTED)
-            .filter(each -> each.applied().compareTo(own) <= 0 && own.compareTo(each.last()) <= 0)
-            .map(LogReport::from)
+            .filter(each -> !each.from().equals(host.self) && each.last().position() > 0)
             .toList();
-    if (mending.takeFrom(sources) && mayGiveUp(group) && isBestFlawed(group)) {
-      mending.giveUpTheRest();
+    if (!mending.takeFrom(Stream.concat(fillers(others), pooled(others)).toList())) {
+      return;
     }
+    if (mayGiveUp(group) && isBestFlawed(group)) {
+      mending.giveUpTheRest();
+    } else if (pooledEpoch != group.epoch()) {
+      pooledEpoch = group.epoch();
+      LOG.warn("Group {} has taken all that the other copies can give", group.id());
+    }
+  }
+
+  /** The copies that can show their listings just as this one had them. */
+  private Stream<Mending.Source> fillers(List<LogReport> others) {
+    LogPoint own = member.log().state().applied();
+    return others.stream()
+        .filter(each -> member.log().flaw() == Flaw.HOLES && each.flaw() != Flaw.DOUBTED)
+        .filter(each -> each.applied().compareTo(own) <= 0 && own.compareTo(each.last()) <= 0)
+        .map(each -> new Mending.Source(each.from(), own, false));
+  }
+
+  /** A log that ends in an earlier epoch than another may end in entries that never committed. */
+  private Stream<Mending.Source> pooled(List<LogReport> others) {
+    long newest =
+        heard.values().stream().mapToLong(each -> each.report.last().epoch()).max().orElse(0);
+    return others.stream()
+        .map(
+            each ->
+                new Mending.Source(
+                    each.from(),
+                    each.last().epoch() < newest ? each.applied() : each.last(),
+                    true));
   }
 
   /** Only one copy gives up, because two with the same log must have the same listings. */

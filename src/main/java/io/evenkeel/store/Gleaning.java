@@ -1,0 +1,156 @@
+package io.evenkeel.store;
+
+import io.evenkeel.wire.MalformedException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Makes sense of a damaged store's {@linkplain RocksScraps scraps}. */
+final class Gleaning {
+  private static final int BATCH_BYTES = 8 << 20;
+
+  /** For a group with listings and no state. It must not pass for one that was never written. */
+  private static final GroupState UNKNOWN =
+      new GroupState(new LogPoint(0, 1), Marks.NONE, 0, Map.of());
+
+  private final RocksFolder folder;
+  private final List<byte[]> stamps = new ArrayList<>();
+  private final Map<Integer, GroupState> states = new TreeMap<>();
+
+  /** By group and then by epoch, the first position at which that epoch was seen. */
+  private final Map<Integer, NavigableMap<Long, Long>> epochs = new HashMap<>();
+
+  private KeptMap.@Nullable Kept kept;
+
+  private final Map<Spares, List<Listing>> found = new HashMap<>();
+  private long foundBytes;
+
+  /** Reads every file once. */
+  Gleaning(RocksFolder folder) throws IOException {
+    this.folder = folder;
+    read(this::survey);
+  }
+
+  /** Every stamp that the store has had. */
+  List<byte[]> stamps() {
+    return stamps;
+  }
+
+  /** The newest map. */
+  KeptMap.@Nullable Kept kept() {
+    return kept;
+  }
+
+  /** Includes those that the store once had. */
+  Set<Integer> groups() {
+    return states.keySet();
+  }
+
+  /** The newest state of the group. */
+  GroupState state(int group) {
+    return states.getOrDefault(group, UNKNOWN);
+  }
+
+  private void read(Consumer<Disk.Row> reader) throws IOException {
+    RocksScraps.read(
+        folder,
+        row -> {
+          try {
+            reader.accept(row);
+          } catch (MalformedException _) {
+            // It is of an earlier format, or is what the store was condemned for.
+          }
+        });
+  }
+
+  private void survey(Disk.Row row) {
+    byte[] key = row.key();
+    if (Arrays.equals(key, Keys.STAMP)) {
+      stamps.add(row.value());
+    } else if (Arrays.equals(key, Keys.KEPT_MAP)) {
+      KeptMap.Kept each = KeptMap.CODEC.decode(row.value());
+      kept = kept == null || each.map().version() > kept.map().version() ? each : kept;
+    } else if (Keys.isEntry(key)) {
+      saw(groupOf(key), RecordStore.ENTRY.decode(row.value()).point());
+    } else if (Keys.isOfKind(key, Keys.STATE)) {
+      GroupState state = RecordStore.STATE.decode(row.value());
+      saw(groupOf(key), state.applied());
+      if (state.applied().compareTo(state(groupOf(key)).applied()) > 0) {
+        states.put(groupOf(key), state);
+      }
+    } else if (isListing(key)) {
+      states.putIfAbsent(groupOf(key), UNKNOWN);
+    }
+  }
+
+  private void saw(int group, LogPoint point) {
+    if (point.position() > 0) {
+      states.putIfAbsent(group, UNKNOWN);
+      epochs
+          .computeIfAbsent(group, _ -> new TreeMap<>())
+          .merge(point.epoch(), point.position(), Math::min);
+    }
+  }
+
+  /** Reads every file again, and keeps what it has of those groups. */
+  void keep(Map<Integer, Spares> byGroup) throws IOException {
+    read(
+        row -> {
+          List<Listing> listings = listingsIn(row);
+          Spares spares = listings.isEmpty() ? null : byGroup.get(groupOf(row.key()));
+          if (spares != null) {
+            found.computeIfAbsent(spares, _ -> new ArrayList<>()).addAll(listings);
+            foundBytes += row.value().length;
+          }
+          if (foundBytes >= BATCH_BYTES) {
+            flush();
+          }
+        });
+    flush();
+  }
+
+  private List<Listing> listingsIn(Disk.Row row) {
+    if (!Keys.isEntry(row.key())) {
+      return isListing(row.key()) ? List.of(RecordStore.LISTING.decode(row.value())) : List.of();
+    }
+    Entry entry = RecordStore.ENTRY.decode(row.value());
+    return wasReplaced(groupOf(row.key()), entry.point())
+        ? List.of()
+        : entry.edits().stream()
+            .filter(Edit.Write.class::isInstance)
+            .map(edit -> ((Edit.Write) edit).listing())
+            .toList();
+  }
+
+  /** Whether a later epoch has used its position, so that it was never committed. */
+  private boolean wasReplaced(int group, LogPoint point) {
+    return epochs
+        .getOrDefault(group, new TreeMap<>())
+        .tailMap(point.epoch(), false)
+        .values()
+        .stream()
+        .anyMatch(first -> first <= point.position());
+  }
+
+  private void flush() {
+    found.forEach((spares, listings) -> RecordStore.writeNow(spares.disk(), spares.keep(listings)));
+    found.clear();
+    foundBytes = 0;
+  }
+
+  private static boolean isListing(byte[] key) {
+    return Keys.isOfKind(key, Keys.LISTING) || Keys.isOfKind(key, Keys.SPARE);
+  }
+
+  private static int groupOf(byte[] key) {
+    return Keys.groupIn(Keys.slotOf(key));
+  }
+}

@@ -1,0 +1,103 @@
+package io.evenkeel.store;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads a damaged store's files without RocksDB, which stops at a log's first bad record and needs
+ * a sound manifest and sound ends of files. It gives every row that passes a checksum, in no order:
+ * also those that were later replaced or deleted, and those of both tables.
+ */
+final class RocksScraps {
+  private static final Logger LOG = LoggerFactory.getLogger(RocksScraps.class);
+  private static final int PAGE_BYTES = 4 << 10;
+
+  private RocksScraps() {}
+
+  static void read(RocksFolder folder, Consumer<Disk.Row> rows) throws IOException {
+    for (Path file : folder.files()) {
+      String name = file.getFileName().toString();
+      try (Arena arena = Arena.ofConfined()) {
+        if (name.endsWith(".log")) {
+          RocksLogFile.soundWrites(contents(file, arena), batch -> readBatch(batch, rows));
+        } else if (name.endsWith(".sst")) {
+          TableFile.soundRows(contents(file, arena), rows);
+        } else if (name.endsWith(".blob")) {
+          BlobFile.soundRows(contents(file, arena), rows);
+        }
+      } catch (IOException e) {
+        LOG.error("Nothing can be read of {}: {}", file, e.toString());
+      }
+    }
+  }
+
+  /** A page that the disk cannot read is left as zeros. A mapping would crash on it. */
+  private static ByteBuffer contents(Path path, Arena arena) throws IOException {
+    try (FileChannel file = FileChannel.open(path)) {
+      ByteBuffer bytes = arena.allocate(file.size()).asByteBuffer();
+      for (int at = 0; at < bytes.limit(); at += PAGE_BYTES) {
+        try {
+          file.read(bytes.slice(at, Math.min(PAGE_BYTES, bytes.limit() - at)), at);
+        } catch (IOException e) {
+          LOG.debug("Byte {} of {} cannot be read", at, path, e);
+        }
+      }
+      return bytes.order(LITTLE_ENDIAN);
+    }
+  }
+
+  /**
+   * A batch is a sequence number, a count, and steps. A step is a tag, the table if it is not the
+   * first, and one or two strings of bytes.
+   */
+  private static void readBatch(ByteBuffer batch, Consumer<Disk.Row> rows) {
+    try {
+      var _ = take(batch, Long.BYTES + Integer.BYTES);
+      while (batch.hasRemaining()) {
+        int tag = batch.get();
+        if (tag == 4 || tag == 5 || tag == 14) {
+          var _ = length(batch);
+        }
+        byte[] key = take(batch, length(batch));
+        if (tag == 1 || tag == 5) {
+          rows.accept(new Disk.Row(key, take(batch, length(batch))));
+        } else if (tag == 14 || tag == 15) {
+          var _ = take(batch, length(batch));
+        }
+      }
+    } catch (BufferUnderflowException _) {
+      // The rest of the batch was in a bad record.
+    }
+  }
+
+  /** Reads a number of seven bits a byte. One that is no length counts as running past the end. */
+  static int length(ByteBuffer bytes) {
+    long value = 0;
+    for (int shift = 0; shift < Integer.SIZE; shift += 7) {
+      byte next = bytes.get();
+      value |= (next & 0x7FL) << shift;
+      if (next >= 0 && value <= Integer.MAX_VALUE) {
+        return (int) value;
+      }
+    }
+    throw new BufferUnderflowException();
+  }
+
+  static byte[] take(ByteBuffer bytes, int length) {
+    if (length > bytes.remaining()) {
+      throw new BufferUnderflowException();
+    }
+    byte[] taken = new byte[length];
+    bytes.get(taken);
+    return taken;
+  }
+}
