@@ -113,9 +113,24 @@ public sealed interface ClientMessage extends Message {
     public static final Finding UNCONFIRMED = new Finding(ReadResult.UNCONFIRMED, 0, 0);
   }
 
-  /** One finding for each id asked for, or null for an id that the reply had no room for. */
-  record ReadReply(long number, long mapVersion, List<@Nullable Finding> findings, boolean bulky)
-      implements ClientMessage {}
+  /**
+   * One finding for each id asked for, or null for an id that the reply had no room for or holds.
+   *
+   * @param held the places of the ids whose last edit some index may lack. Their findings follow,
+   *     at the same places, in a reply with the number {@link #sequel}
+   */
+  record ReadReply(
+      long number,
+      long mapVersion,
+      List<@Nullable Finding> findings,
+      List<Integer> held,
+      boolean bulky)
+      implements ClientMessage {
+    /** It is negative, as no request's number is, and its own sequel is the request's. */
+    public static long sequel(long number) {
+      return ~number;
+    }
+  }
 
   /** Asks for a page of a range of unsigned hashes within one group. */
   record ScanGroup(int group, long indexId, long fromHash, long lastHash, int limit)

@@ -50,6 +50,18 @@ public sealed interface PeerMessage extends Message {
     public static final KnownCommit UNKNOWN = new KnownCommit(null);
   }
 
+  /**
+   * Asks one run of a server to answer no more searches of a group from before a committed edit.
+   *
+   * @param wanted the position to owe, as far as its index has got
+   * @param atLeast the position to owe even if it must refuse searches for that
+   */
+  record Owe(int group, long toBoot, long wanted, long atLeast)
+      implements PeerMessage, Request<Owing> {}
+
+  /** The position that a server's index will show in every search that it answers. */
+  record Owing(long position) {}
+
   /** Asks one run of a server for the digest of a part of a group, as of a position in its log. */
   record ReadSlice(int group, long toBoot, long position, GroupSlice.Part part)
       implements PeerMessage, Request<GroupSlice.Digest> {
@@ -82,6 +94,7 @@ public sealed interface PeerMessage extends Message {
    * The leader's entries after a point, if any, and what is committed.
    *
    * @param round rises whenever the leader goes back, so that it can ignore old complaints
+   * @param cleared no member answers a search from a version that was overwritten up to here
    */
   record Append(
       int group,
@@ -93,6 +106,7 @@ public sealed interface PeerMessage extends Message {
       LogPoint previous,
       List<LiveEntry> entries,
       long committed,
+      long cleared,
       @Nullable Pledge pledge,
       boolean wantsSearchable)
       implements GroupMessage {

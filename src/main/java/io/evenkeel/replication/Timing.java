@@ -51,6 +51,9 @@ public final class Timing {
   /** How long after its acknowledgement a write may be missing from searches. */
   public static final long VISIBILITY = 2 * SECOND;
 
+  /** How long a member holds a read of an edit that some index may lack. */
+  public static final long LONGEST_HOLD = 4 * SECOND;
+
   /** How long a disk or a follower may make no progress before its server is evicted. */
   public static final long STALL = 8 * SECOND;
 

@@ -37,6 +37,7 @@ public final class GroupLog {
   private final PendingEdits pending = new PendingEdits();
   private final Receipts receipts;
   private final RecentEdits recent;
+  private final Overwrites overwrites;
   private final List<LiveEntry> tail = new ArrayList<>();
   private volatile GroupState state;
   private volatile long committed;
@@ -61,6 +62,7 @@ public final class GroupLog {
     receipts = new Receipts(store, slot, loop);
     start = state.applied();
     recent = new RecentEdits(start.position());
+    overwrites = new Overwrites(start.position());
     nextStart = start;
     committed = start.position();
     durable = committed;
@@ -238,6 +240,10 @@ public final class GroupLog {
     return recent.noneAfter(position, hash);
   }
 
+  public Overwrites overwrites() {
+    return overwrites;
+  }
+
   /** The receipt of a request anywhere in the log, committed or not. */
   public @Nullable Receipt receipt(RequestId request) {
     return receipts.find(request);
@@ -385,6 +391,7 @@ public final class GroupLog {
     tail.add(live);
     tailBytes += live.bytes();
     recent.add(entry);
+    overwrites.add(entry);
     pending.add(entry);
     receipts.logged(entry);
   }

@@ -376,16 +376,94 @@ class WritesTest {
     Rig.written(rig.await(edit));
   }
 
-  @Test
-  @KnownBug("facets-trail-an-unacknowledged-edit")
-  void onceAReadHasShownAnEditNoMemberCountsTheOlderVersion() {
+  private String patientGet(String id) {
+    var read = rig.otherRouter.read(rig.indexId(), List.of(id), Duration.ofSeconds(4));
+    return Rig.text(rig.await(read).getFirst());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void onceAReadHasShownAnEditNoMemberCountsTheOlderVersion(int slow) {
     rig.put("a", "one");
     rig.run(1);
-    rig.server(rig.follower(0)).index().stall(false);
+    rig.server(slow).index().stall(false);
     rig.send(rig.op("a", "two"));
     rig.run(0.2);
+    assertThat(rig.canAnswer(slow, 0)).as("nobody has seen the edit").isTrue();
 
-    assertThat(rig.get("a").equals("two") && rig.canAnswer(rig.follower(0), 0)).isFalse();
+    assertThat(patientGet("a")).isEqualTo("two");
+    assertThat(List.of(0, 1, 2)).allMatch(each -> rig.canAnswer(each, 0) == (each != slow));
+    rig.server(slow).index().resume();
+    rig.until(() -> rig.canAnswer(slow, 0));
+  }
+
+  @Test
+  void aMemberThatWasFrozenWhileAnEditWasReadRefusesOnceItHears() {
+    rig.put("a", "one");
+    rig.run(1);
+    int slow = rig.follower(0);
+    rig.server(slow).index().stall(false);
+    rig.send(rig.op("a", "two"));
+    rig.run(0.2);
+    rig.server(slow).node().pause();
+
+    assertThat(rig.get("a")).isEqualTo("two");
+    rig.server(slow).node().resume();
+    rig.run(0.01);
+    assertThat(rig.canAnswer(slow, 0)).isFalse();
+  }
+
+  @Test
+  @KnownBug("facets-trail-an-unacknowledged-edit")
+  void onceAReadHasShownADeleteAMemberThatIsCutOffCountsTheListingNoMore() {
+    rig.put("a", "one");
+    rig.run(1);
+    int slow = rig.follower(0);
+    rig.server(slow).index().stall(false);
+    rig.send(WriteOp.delete(rig.indexId(), 1, "a", Condition.NONE));
+    rig.run(0.2);
+    rig.cutBothWays(slow, rig.leader());
+    rig.cutBothWays(slow, rig.follower(1));
+    rig.cutFromCoordinators(slow);
+
+    assertThat(patientGet("a")).isEqualTo("absent");
+    assertThat(rig.canAnswer(slow, 0)).isFalse();
+  }
+
+  @Test
+  void whileEveryIndexLacksAnEditOnlyItsReadsWait() {
+    rig.put("a", "one");
+    rig.put("b", "one");
+    rig.run(1);
+    List.of(0, 1, 2).forEach(each -> rig.server(each).index().stall(false));
+    rig.send(rig.op("a", "two"));
+    rig.run(0.2);
+    var edited = rig.otherRouter.read(rig.indexId(), List.of("a"), Duration.ofSeconds(4));
+    var other = rig.otherRouter.read(rig.indexId(), List.of("b"), Duration.ofSeconds(4));
+    rig.run(0.02);
+    assertThat(other).isDone();
+    rig.run(1);
+
+    assertThat(edited).isNotDone();
+    assertThat(List.of(0, 1, 2)).allMatch(each -> rig.canAnswer(each, 0));
+    List.of(0, 1, 2).forEach(each -> rig.server(each).index().resume());
+    assertThat(Rig.text(rig.await(edited).getFirst())).isEqualTo("two");
+  }
+
+  @Test
+  void readsOfEditsThatAnIndexIsAMomentLateForMakeNoMemberRefuse() {
+    rig.put("a", "v0");
+    for (int edit = 1; edit <= 100; edit++) {
+      rig.server(rig.follower(0)).index().stall(false);
+      rig.send(rig.op("a", "v" + edit));
+      rig.run(0.02);
+      var read = rig.otherRouter.read(rig.indexId(), List.of("a"), Duration.ofSeconds(4));
+      rig.run(0.02);
+      rig.server(rig.follower(0)).index().resume();
+
+      assertThat(Rig.text(rig.await(read).getFirst())).isEqualTo("v" + edit);
+      assertThat(List.of(0, 1, 2)).allMatch(each -> rig.canAnswer(each, 0));
+    }
   }
 
   @Test

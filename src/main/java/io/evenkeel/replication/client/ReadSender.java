@@ -49,6 +49,9 @@ final class ReadSender {
   /** Slower replies come from some fault, and must not make the next fault harder to see. */
   private static final long SLOWEST_USUAL = 40 * Timing.MILLI;
 
+  /** How long a member may hold an id before the next is asked too. That makes nobody late. */
+  private static final long HELD_ALLOWANCE = 250 * Timing.MILLI;
+
   private record Destination(int server, long indexId, Excerpts.Known excerpt, boolean bulky) {}
 
   /** A message that has no reply yet. */
@@ -59,10 +62,17 @@ final class ReadSender {
     Lateness.@Nullable Debt debt;
     boolean retried;
 
+    /** If this awaits the sequel to a reply, the places of its ids in that. */
+    List<Integer> places = List.of();
+
     Sent(Destination to, long atNanos, List<Lookup> lookups) {
       this.to = to;
       this.atNanos = atNanos;
       this.lookups = lookups;
+    }
+
+    boolean held() {
+      return !places.isEmpty();
     }
   }
 
@@ -222,25 +232,33 @@ final class ReadSender {
 
   private void receive(Address from, ReadReply reply) {
     maps.heard(from, reply.mapVersion());
-    Sent message = sent.remove(reply.number());
+    Sent message = takeSent(reply.number());
     if (message == null) {
       return;
     }
     if (message.debt != null) {
       message.debt.settle();
     }
-    if (!message.to.bulky) {
+    if (!message.to.bulky && !message.held()) {
       long tookNanos = Math.min(watched.nowNanos() - message.atNanos, SLOWEST_USUAL);
       usualNanos += (tookNanos - usualNanos) / MESSAGES_AVERAGED;
+    }
+    if (!reply.held().isEmpty()) {
+      List<Lookup> held = reply.held().stream().map(message.lookups::get).toList();
+      var sequel = new Sent(message.to, watched.nowNanos(), held);
+      sequel.places = reply.held();
+      sent.put(ReadReply.sequel(reply.number()), sequel);
     }
     ClusterMap map = maps.current();
     for (int i = 0; i < message.lookups.size(); i++) {
       Lookup lookup = message.lookups.get(i);
-      Finding finding = reply.findings().get(i);
+      Finding finding = reply.findings().get(message.held() ? message.places.get(i) : i);
       if (lookup.open() && finding != null) {
         ReadResult result = cache.resolve(lookup.read.excerpt.number, lookup.kept, finding);
         answer(map, lookup, message.to.server, result);
-      } else if (lookup.open() && lookup.lastServer == message.to.server) {
+      } else if (lookup.open()
+          && lookup.lastServer == message.to.server
+          && !reply.held().contains(i)) {
         lookup.read.askAgain(lookup);
       }
     }
@@ -248,6 +266,12 @@ final class ReadSender {
     message.lookups.forEach(lookup -> ask(map, lookup.read, cached));
     startThoseThatFit(map, cached);
     flush(map);
+  }
+
+  /** A sequel that has overtaken its reply takes that one's place. */
+  private @Nullable Sent takeSent(long number) {
+    Sent message = sent.remove(number);
+    return message == null && number < 0 ? sent.remove(ReadReply.sequel(number)) : message;
   }
 
   private void answer(ClusterMap map, Lookup lookup, int server, ReadResult result) {
@@ -310,18 +334,19 @@ final class ReadSender {
 
   /** A large read takes long wherever it goes, so it is given longer and makes nobody late. */
   private void retryIfOverdue(ClusterMap map, Sent message, long now) {
-    if (message.retried || now - message.atNanos < allowanceNanos() * (message.to.bulky ? 4 : 1)) {
+    long allowed = message.held() ? HELD_ALLOWANCE : allowanceNanos() * (message.to.bulky ? 4 : 1);
+    if (message.retried || now - message.atNanos < allowed) {
       return;
     }
     int server = message.to.server;
-    if (message.debt == null && !message.to.bulky) {
+    if (message.debt == null && !message.to.bulky && !message.held()) {
       message.debt = lateness.overdue(map.server(server).address(), true);
     }
     List<Lookup> waiting =
         message.lookups.stream().filter(each -> each.open() && each.lastServer == server).toList();
-    if (waiting.isEmpty()
-        || lateness.budget().allows((double) (now - message.atNanos) / allowanceNanos())) {
-      lateness.budget().spend(waiting.isEmpty() ? 0 : WEIGHT);
+    boolean free = waiting.isEmpty() || message.held();
+    if (free || lateness.budget().allows((double) (now - message.atNanos) / allowanceNanos())) {
+      lateness.budget().spend(free ? 0 : WEIGHT);
       message.retried = true;
       waiting.forEach(lookup -> route(map, lookup));
     }

@@ -252,6 +252,10 @@ public final class Leader implements Leading {
     for (Link link : needed) {
       released = Math.min(released, link.released);
     }
+    if (member.clearance().clear(released)) {
+      // Before the router hears, so that the followers can show these edits if this server dies.
+      needed.forEach(Link::probe);
+    }
     while (!waiters.isEmpty() && waiters.getFirst().position <= released) {
       Waiter waiter = waiters.removeFirst();
       waiter.router.accept(new Verdict.Done(waiter.receipt, needed.size() + 1));

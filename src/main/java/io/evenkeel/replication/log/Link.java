@@ -149,6 +149,7 @@ final class Link {
             previous,
             entries,
             sentCommitted,
+            log.overwrites().cleared(),
             member.pledge(),
             wantsSearchable));
   }

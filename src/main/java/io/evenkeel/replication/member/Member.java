@@ -32,6 +32,7 @@ public final class Member implements GroupLog.Observer {
   private GroupLog log;
   private Releases releases;
   private Witnesses witnesses;
+  private Clearance clearance;
   private @Nullable Pledge pledge;
   // As in Standing.
   private long reign;
@@ -63,6 +64,7 @@ public final class Member implements GroupLog.Observer {
             : GroupLog.empty(host.store, id, host.loop, this);
     releases = new Releases(host, id, log.applied());
     witnesses = new Witnesses(this, log);
+    clearance = new Clearance(this, log);
   }
 
   public Group group() {
@@ -79,6 +81,10 @@ public final class Member implements GroupLog.Observer {
 
   public Witnesses witnesses() {
     return witnesses;
+  }
+
+  public Clearance clearance() {
+    return clearance;
   }
 
   /** Whether the map names this run as the leader. */
@@ -119,6 +125,13 @@ public final class Member implements GroupLog.Observer {
 
   public @Nullable Pledge pledge() {
     return pledge;
+  }
+
+  /** Whether this member may answer from that log at this moment. */
+  @SuppressWarnings("ReferenceEquality") // A copy replaces the log with a new object.
+  boolean answersFrom(GroupLog from) {
+    Standing now = standing;
+    return now != null && now.log() == from && now.leased(host.now());
   }
 
   public boolean inSync() {
@@ -183,6 +196,7 @@ public final class Member implements GroupLog.Observer {
       // This log has won a recovery, and entries that it has yet to apply may have been
       // acknowledged.
       releases.owe(log.lastEdited());
+      clearance.clear(log.applied());
     }
     return newEpoch;
   }
@@ -194,7 +208,8 @@ public final class Member implements GroupLog.Observer {
       return;
     }
     long until = host.neighbours.answerUntilNanos(group.inSync(), peers());
-    standing = new Standing(log, releases, witnesses, group.epoch(), until, reign, doubtful);
+    standing =
+        new Standing(log, releases, witnesses, clearance, group.epoch(), until, reign, doubtful);
   }
 
   /** After a restart the map here can be older than the log, which must not be led back. */

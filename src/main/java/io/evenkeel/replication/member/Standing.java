@@ -14,6 +14,7 @@ public record Standing(
     GroupLog log,
     Releases releases,
     Witnesses witnesses,
+    Clearance clearance,
     long epoch,
     long leaseEndsNanos,
     long reign,

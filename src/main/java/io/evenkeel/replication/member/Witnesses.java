@@ -116,7 +116,7 @@ public final class Witnesses {
 
     private void answered(Replica other, @Nullable LogPoint commit) {
       open--;
-      if (commit != null && isAnswering() && holds(commit)) {
+      if (commit != null && member.answersFrom(log) && holds(commit)) {
         heard.add(other);
         learn(commit.position());
       }
@@ -132,16 +132,10 @@ public final class Witnesses {
     void judge() {
       Set<Replica> unheard = others();
       unheard.removeAll(heard);
-      boolean settled = traced && unheard.size() <= 1 && isAnswering();
+      boolean settled = traced && unheard.size() <= 1 && member.answersFrom(log);
       if (settled || open == 0) {
         done.complete(settled);
       }
-    }
-
-    @SuppressWarnings("ReferenceEquality") // A copy replaces the log with a new object.
-    private boolean isAnswering() {
-      Standing standing = member.standing();
-      return standing != null && standing.log() == log && standing.leased(host.now());
     }
   }
 }

@@ -6,6 +6,7 @@ import io.evenkeel.replication.ClientMessage.ReadIds;
 import io.evenkeel.replication.ClientMessage.ReadReply;
 import io.evenkeel.replication.ClientMessage.Wanted;
 import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.member.Clearance;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Standing;
 import io.evenkeel.runtime.Address;
@@ -14,6 +15,7 @@ import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.StoreException;
 import io.evenkeel.wire.Hashes;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -27,17 +29,26 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Answers one message's reads by id: from memory where the router's listing is current, then from
- * the store, and last, for ids with a write of unknown fate, after a poll of the other members. It
+ * the store, and last, for ids with a write of unknown fate, after a poll of the other members. An
+ * edit that some index may lack follows in a second reply, so that it holds up no other id. It
  * passes from thread to thread, and is on one at a time.
  */
 final class IdReads {
   private static final Logger LOG = LoggerFactory.getLogger(IdReads.class);
+
+  /** What was read, and the position that must be cleared before it is shown. */
+  private record Held(Finding finding, Clearance clearance, long position) {
+    CompletableFuture<Finding> await() {
+      return clearance.await(position).thenApply(ok -> ok ? finding : Finding.UNCONFIRMED);
+    }
+  }
 
   private final Reads reads;
   private final Host host;
   private final Address from;
   private final ReadIds request;
   private final @Nullable Finding[] findings;
+  private final Map<Integer, Held> held = new TreeMap<>();
   private long bytes;
 
   IdReads(Reads reads, Host host, Address from, ReadIds request) {
@@ -93,8 +104,8 @@ final class IdReads {
     var doubted = new TreeSet<Integer>();
     try {
       for (int i = 0; i < findings.length && (bytes == 0 || bytes < request.mostBytes()); i++) {
-        if (findings[i] == null) {
-          findings[i] = read(request.ids().get(i).id(), polls, doubted);
+        if (findings[i] == null && !held.containsKey(i)) {
+          findings[i] = read(i, polls, doubted);
         }
       }
     } catch (StoreException e) {
@@ -117,9 +128,10 @@ final class IdReads {
             .thenRun(() -> reads.queue(request.bulky(), () -> readRest(polls)));
   }
 
-  /** Returns null, and adds the id's group to the doubted ones, if a poll must come first. */
+  /** Returns null if the id is held, or if its group is added to those that need a poll first. */
   private @Nullable Finding read(
-      String id, Map<Integer, CompletableFuture<Boolean>> polls, Set<Integer> doubted) {
+      int place, Map<Integer, CompletableFuture<Boolean>> polls, Set<Integer> doubted) {
+    String id = request.ids().get(place).id();
     long hash = Hashes.of(id);
     int group = host.map.groupOf(hash).id();
     Standing before = reads.standing(group);
@@ -136,18 +148,43 @@ final class IdReads {
     if (!before.witnesses().mayShow(hash) || !reads.confirmed(group, before)) {
       return Finding.UNCONFIRMED;
     }
+    var finding = new Finding(resultOf(listing), before.epoch(), committed);
+    // The store can have got ahead of the commit that was read.
+    long awaited = before.log().overwrites().awaited(hash, before.log().committed());
+    if (awaited == 0) {
+      return finding;
+    }
+    held.put(place, new Held(finding, before.clearance(), awaited));
+    return null;
+  }
+
+  private ReadResult resultOf(@Nullable Listing listing) {
     if (listing == null || listing.deleted()) {
-      return new Finding(ReadResult.ABSENT, before.epoch(), committed);
+      return ReadResult.ABSENT;
     }
     Listing wanted = listing.cutTo(request.excerpt());
     bytes += wanted.bytes();
-    return new Finding(new ReadResult.Found(wanted), before.epoch(), committed);
+    return new ReadResult.Found(wanted);
   }
 
   private void reply() {
-    List<@Nullable Finding> all = Arrays.asList(findings);
+    send(request.number(), Arrays.asList(findings), List.copyOf(held.keySet()));
+    if (!held.isEmpty()) {
+      host.loop.execute(this::replyWhenCleared);
+    }
+  }
+
+  private void replyWhenCleared() {
+    List<@Nullable Finding> rest = Arrays.asList(new Finding[findings.length]);
+    var waits = new ArrayList<CompletableFuture<Void>>();
+    held.forEach((place, each) -> waits.add(each.await().thenAccept(it -> rest.set(place, it))));
+    var _ =
+        Futures.all(waits).thenRun(() -> send(ReadReply.sequel(request.number()), rest, List.of()));
+  }
+
+  private void send(long number, List<@Nullable Finding> all, List<Integer> toFollow) {
     host.parts
         .network()
-        .send(from, new ReadReply(request.number(), host.map.version(), all, request.bulky()));
+        .send(from, new ReadReply(number, host.map.version(), all, toFollow, request.bulky()));
   }
 }

@@ -7,6 +7,8 @@ import io.evenkeel.replication.ClientMessage.ReadIds;
 import io.evenkeel.replication.ClientMessage.ScanGroup;
 import io.evenkeel.replication.PeerMessage.AskCommit;
 import io.evenkeel.replication.PeerMessage.KnownCommit;
+import io.evenkeel.replication.PeerMessage.Owe;
+import io.evenkeel.replication.PeerMessage.Owing;
 import io.evenkeel.replication.ScanPage;
 import io.evenkeel.replication.ShareGuard;
 import io.evenkeel.replication.WriteErrors;
@@ -90,6 +92,12 @@ public final class Reads implements ShareGuard {
   public CompletableFuture<KnownCommit> testify(AskCommit ask) {
     Member member = ask.toBoot() == host.self.bootId() ? members.get(ask.group()) : null;
     return completedFuture(member == null ? KnownCommit.UNKNOWN : member.witnesses().testify());
+  }
+
+  /** Answers a member that is about to show an edit. Call it on the loop. */
+  public CompletableFuture<Owing> owe(Owe ask) {
+    Member member = ask.toBoot() == host.self.bootId() ? members.get(ask.group()) : null;
+    return completedFuture(member == null ? new Owing(ask.wanted()) : member.clearance().owe(ask));
   }
 
   /** Gives a page that has every write shown before the call. Call it on the loop. */

@@ -14,6 +14,7 @@ import io.evenkeel.replication.PeerMessage.Append;
 import io.evenkeel.replication.PeerMessage.AskCommit;
 import io.evenkeel.replication.PeerMessage.GroupMessage;
 import io.evenkeel.replication.PeerMessage.Heartbeat;
+import io.evenkeel.replication.PeerMessage.Owe;
 import io.evenkeel.replication.PeerMessage.Progress;
 import io.evenkeel.replication.PeerMessage.ReadPage;
 import io.evenkeel.replication.ReplicationParts;
@@ -85,6 +86,7 @@ public final class Replication implements ShareGuard, Mover {
     parts.network().listen(ReadIds.class, Runnable::run, reads::receive);
     parts.calls().serve(ScanGroup.class, loop, reads::scan);
     parts.calls().serve(AskCommit.class, loop, reads::testify);
+    parts.calls().serve(Owe.class, loop, reads::owe);
     parts.calls().serve(ReadPage.class, loop, ask -> Mending.read(members.get(ask.group()), ask));
     parts.calls().serve(AwaitSearchable.class, loop, _ -> refreshes.await());
     new Scrub(host, members).start();
