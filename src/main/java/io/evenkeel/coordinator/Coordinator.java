@@ -18,6 +18,7 @@ import io.evenkeel.runtime.Network;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +31,7 @@ public final class Coordinator {
 
   private final RaftRunner.Parts parts;
   private final int index;
+  private final long run = ThreadLocalRandom.current().nextLong();
   private final Calls calls;
   private final Excuses excuses;
   private final Membership membership;
@@ -77,6 +79,8 @@ public final class Coordinator {
     network.listen(RaftPacket.class, loop, (_, packet) -> coordinator.receive(packet));
     network.listen(Probe.Offer.class, loop, (from, _) -> coordinator.offered(from));
     calls.serve(CoordinatorCalls.Submit.class, loop, coordinator::submit);
+    calls.serve(
+        CoordinatorCalls.AskTicket.class, loop, _ -> completedFuture(coordinator.offerTicket()));
     calls.serve(CoordinatorCalls.Excuse.class, loop, coordinator::excuse);
     calls.serve(CoordinatorCalls.Inquire.class, loop, _ -> completedFuture(coordinator.standing()));
     loop.every(TICK, coordinator::tick);
@@ -181,11 +185,23 @@ public final class Coordinator {
 
   private CompletableFuture<CoordinatorCalls.Reply> submit(CoordinatorCalls.Submit request) {
     Leadership duties = leadership();
-    if (duties != null) {
-      return duties.submit(request.commands());
-    }
+    CoordinatorCalls.Ticket ticket = request.ticket();
+    return duties != null && (ticket == null || ticket.isGoodAt(ticket()))
+        ? duties.submit(request.commands())
+        : completedFuture(askTheLeader());
+  }
+
+  private CoordinatorCalls.Ticket ticket() {
+    return new CoordinatorCalls.Ticket(run, parts.loop().nowNanos());
+  }
+
+  private CoordinatorCalls.Reply offerTicket() {
+    return leadership() != null ? ticket() : askTheLeader();
+  }
+
+  private CoordinatorCalls.Reply askTheLeader() {
     RaftRunner runner = membership.runner();
-    return completedFuture(new CoordinatorCalls.NotLeader(runner == null ? -1 : runner.leader()));
+    return new CoordinatorCalls.NotLeader(runner == null ? -1 : runner.leader());
   }
 
   private CompletableFuture<Standing> excuse(CoordinatorCalls.Excuse request) {

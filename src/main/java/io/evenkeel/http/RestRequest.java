@@ -14,7 +14,7 @@ import java.util.concurrent.Executor;
  * @param body whole and decompressed; empty if there was none
  * @param startNanos when its first line was read, on {@link System#nanoTime}
  * @param memory what it holds of the budget until the response is sent. A refusal must end it
- * @param permit ends when the client hangs up
+ * @param permit ends when the client hangs up, or may have done so unseen
  * @param home where to go on after waiting, which is never a network thread
  * @param workers for work that may take long
  */
@@ -30,6 +30,11 @@ public record RestRequest(
   /** Throws a 403 unless its credentials include the role. */
   public void require(Role needed, String what) {
     Gate.require(role, needed, what);
+  }
+
+  RestRequest within(Permit other) {
+    return new RestRequest(
+        role, params, body, startNanos, memory, permit.and(other), home, workers);
   }
 
   /** The body as an object, which is empty if there is no body. */

@@ -1,6 +1,7 @@
 package io.evenkeel.http;
 
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Permit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** One endpoint. Built by chained calls before the server starts, and only read afterwards. */
 public final class Route {
@@ -25,7 +27,7 @@ public final class Route {
 
   private final String name;
   private final Role role;
-  private final Handler handler;
+  private Handler handler;
   private final List<Path> paths = new ArrayList<>();
   private final Set<String> params = new HashSet<>(COMMON_PARAMS);
   private int maxBodyBytes;
@@ -80,6 +82,17 @@ public final class Route {
   /** Accepts a body of up to this size, once decompressed. */
   public Route body(int maxBytes) {
     maxBodyBytes = maxBytes;
+    return this;
+  }
+
+  /**
+   * If it changes anything, gives each request a new one of these permits, besides its client's.
+   */
+  public Route within(Supplier<Permit> permits) {
+    if (role != Role.READ) {
+      Handler plain = handler;
+      handler = request -> plain.handle(request.within(permits.get()));
+    }
     return this;
   }
 

@@ -1,16 +1,31 @@
 package io.evenkeel.map;
 
 import io.evenkeel.runtime.Request;
+import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The requests that other nodes make of a coordinator. */
 public final class CoordinatorCalls {
   private CoordinatorCalls() {}
 
-  /** Commands for the leader. */
-  public record Submit(List<Command> commands) implements Request<Reply> {}
+  /** Commands for the leader. Without a ticket they are taken however late they come. */
+  public record Submit(List<Command> commands, @Nullable Ticket ticket) implements Request<Reply> {}
 
-  /** A coordinator's answer to {@link Submit}. */
+  /** Asks the leader for a {@link Ticket}. */
+  public record AskTicket() implements Request<Reply> {}
+
+  /** A reading of the clock of one run of a coordinator, which honours it for a short time. */
+  public record Ticket(long run, long issuedNanos) implements Reply {
+    public static final Duration LIFE = Duration.ofSeconds(1);
+
+    /** Whether the coordinator that would issue that one now may still honour this one. */
+    public boolean isGoodAt(Ticket now) {
+      return run == now.run && now.issuedNanos - issuedNanos <= LIFE.toNanos();
+    }
+  }
+
+  /** A coordinator's answer to {@link Submit} or {@link AskTicket}. */
   public sealed interface Reply {}
 
   /** One outcome for each command. */

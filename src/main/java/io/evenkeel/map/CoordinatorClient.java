@@ -1,5 +1,7 @@
 package io.evenkeel.map;
 
+import io.evenkeel.map.CoordinatorCalls.Ticket;
+import io.evenkeel.runtime.Permit;
 import java.util.concurrent.CompletableFuture;
 
 /** Asks the coordinators to change the map. */
@@ -10,5 +12,12 @@ public interface CoordinatorClient {
    * never fails: when no answer comes it holds {@link Outcome.Unknown}. A command may be applied
    * late or more than once, so each says what it expects to find.
    */
-  CompletableFuture<Outcome> submit(Command command);
+  default CompletableFuture<Outcome> submit(Command command) {
+    return submit(command, Permit.ALWAYS);
+  }
+
+  /**
+   * The same, but the leader takes it only within a {@link Ticket}'s life of the permit holding.
+   */
+  CompletableFuture<Outcome> submit(Command command, Permit permit);
 }

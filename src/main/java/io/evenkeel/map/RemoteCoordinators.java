@@ -7,6 +7,7 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Request;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,7 +26,11 @@ public final class RemoteCoordinators implements CoordinatorClient {
   private static final int DIRECT_PUBLISHERS = 32;
 
   private record Waiting(
-      Command command, CompletableFuture<Outcome> outcome, long sinceNanos, boolean relayed) {}
+      Command command,
+      CompletableFuture<Outcome> outcome,
+      long sinceNanos,
+      boolean relayed,
+      Permit permit) {}
 
   private final List<Address> coordinators;
   private final MapSource maps;
@@ -44,15 +49,16 @@ public final class RemoteCoordinators implements CoordinatorClient {
   }
 
   @Override
-  public CompletableFuture<Outcome> submit(Command command) {
+  public CompletableFuture<Outcome> submit(Command command, Permit permit) {
     return command instanceof Command.Order order && !order.equals(Command.NOTHING)
-        ? order(order, maps.current().version(), loop.nowNanos())
-        : enqueue(command, false);
+        ? order(order, maps.current().version(), loop.nowNanos(), permit)
+        : enqueue(command, false, permit);
   }
 
   /** Sends the order as of each newer version in turn, until one of them judges it. */
-  private CompletableFuture<Outcome> order(Command.Order order, long version, long sinceNanos) {
-    return enqueue(new Command.AsOf(version, order), false)
+  private CompletableFuture<Outcome> order(
+      Command.Order order, long version, long sinceNanos, Permit permit) {
+    return enqueue(new Command.AsOf(version, order), false, permit)
         .thenCompose(
             outcome -> {
               if (!(outcome instanceof Outcome.Rejected rejected)
@@ -61,12 +67,16 @@ public final class RemoteCoordinators implements CoordinatorClient {
               }
               return loop.nowNanos() - sinceNanos > PATIENCE_NANOS
                   ? CompletableFuture.completedFuture(new Outcome.Unknown())
-                  : order(order, rejected.version(), sinceNanos);
+                  : order(order, rejected.version(), sinceNanos, permit);
             });
   }
 
-  private CompletableFuture<Outcome> enqueue(Command command, boolean relayed) {
-    var waiting = new Waiting(command, new CompletableFuture<>(), loop.nowNanos(), relayed);
+  private CompletableFuture<Outcome> enqueue(Command command, boolean relayed, Permit permit) {
+    var waiting = new Waiting(command, new CompletableFuture<>(), loop.nowNanos(), relayed, permit);
+    if (!permit.equals(Permit.ALWAYS)) {
+      loop.execute(() -> send(List.of(waiting), 0)); // Its permit is its own, so it goes alone.
+      return waiting.outcome();
+    }
     boolean canWait = command instanceof Command.PublishGeneration;
     List<Waiting> queue = canWait ? publications : urgent;
     loop.execute(
@@ -123,7 +133,7 @@ public final class RemoteCoordinators implements CoordinatorClient {
     } else {
       var _ =
           calls
-              .call(relay, requestFor(batch), CALL_TIMEOUT.multipliedBy(2))
+              .call(relay, requestFor(batch, null), CALL_TIMEOUT.multipliedBy(2))
               .whenCompleteAsync((reply, _) -> relayed(batch, relay, reply), loop);
     }
   }
@@ -154,16 +164,21 @@ public final class RemoteCoordinators implements CoordinatorClient {
   }
 
   private CompletableFuture<CoordinatorCalls.Reply> relay(CoordinatorCalls.Submit request) {
-    return Futures.all(request.commands().stream().map(command -> enqueue(command, true)).toList())
+    return Futures.all(
+            request.commands().stream()
+                .map(command -> enqueue(command, true, Permit.ALWAYS))
+                .toList())
         .thenApply(CoordinatorCalls.Done::new);
   }
 
-  private static CoordinatorCalls.Submit requestFor(List<Waiting> batch) {
-    return new CoordinatorCalls.Submit(batch.stream().map(Waiting::command).toList());
+  private static CoordinatorCalls.Submit requestFor(
+      List<Waiting> batch, CoordinatorCalls.@Nullable Ticket ticket) {
+    return new CoordinatorCalls.Submit(batch.stream().map(Waiting::command).toList(), ticket);
   }
 
   private void send(List<Waiting> batch, int attempt) {
-    if (loop.nowNanos() - batch.getFirst().sinceNanos() > PATIENCE_NANOS) {
+    if (loop.nowNanos() - batch.getFirst().sinceNanos() > PATIENCE_NANOS
+        || batch.getFirst().permit().state() == Permit.State.ENDED) {
       batch.forEach(waiting -> waiting.outcome().complete(new Outcome.Unknown()));
       return;
     }
@@ -172,9 +187,26 @@ public final class RemoteCoordinators implements CoordinatorClient {
     boolean canWait = batch.getFirst().command() instanceof Command.PublishGeneration;
     Duration timeout = FIRST_TIMEOUT.multipliedBy(1L << (canWait ? 3 : Math.min(attempt / 2, 3)));
     var _ =
-        calls
-            .call(coordinators.get(asked), requestFor(batch), timeout)
+        call(coordinators.get(asked), batch, timeout)
             .whenCompleteAsync((reply, _) -> answered(batch, attempt, asked, reply), loop);
+  }
+
+  /** The permit is asked after the ticket was issued, and so held within the ticket's life. */
+  private CompletableFuture<CoordinatorCalls.Reply> call(
+      Address coordinator, List<Waiting> batch, Duration timeout) {
+    Permit permit = batch.getFirst().permit();
+    if (permit.equals(Permit.ALWAYS)) {
+      return calls.call(coordinator, requestFor(batch, null), timeout);
+    }
+    return calls
+        .call(coordinator, new CoordinatorCalls.AskTicket(), timeout)
+        .thenComposeAsync(
+            reply ->
+                reply instanceof CoordinatorCalls.Ticket ticket
+                        && permit.state() == Permit.State.HOLDS
+                    ? calls.call(coordinator, requestFor(batch, ticket), timeout)
+                    : CompletableFuture.completedFuture(reply),
+            loop);
   }
 
   private void answered(

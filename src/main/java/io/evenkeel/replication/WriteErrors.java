@@ -21,7 +21,8 @@ public final class WriteErrors {
 
   /** Its permit has ended. */
   public static WriteResult.Failed unwanted() {
-    return unavailable("its client or its task was given up; the write was not applied");
+    return unavailable(
+        "its client or its task was given up, or this router was cut off; the write was not applied");
   }
 
   public static WriteResult.Failed refused(int group, Obstacle obstacle) {

@@ -11,6 +11,7 @@ import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.SharedCall;
 import io.evenkeel.tree.MapBarrier;
 import io.evenkeel.tree.RollCall;
@@ -238,8 +239,8 @@ public final class Coordination {
   }
 
   /** Blocks until the command is applied or rejected. Throws a 500 if neither is known. */
-  public Optional<Outcome.Rejected> submit(Command command) {
-    return switch (coordinators.submit(command).join()) {
+  public Optional<Outcome.Rejected> submit(Command command, Permit permit) {
+    return switch (coordinators.submit(command, permit).join()) {
       case Outcome.Applied(long version) -> {
         awaitVersion(version);
         yield Optional.empty();
@@ -254,8 +255,8 @@ public final class Coordination {
   }
 
   /** As {@link #submit}, but a rejection is a 400 in the coordinators' words. */
-  public void apply(Command command) {
-    submit(command)
+  public void apply(Command command, Permit permit) {
+    submit(command, permit)
         .ifPresent(
             rejected -> {
               throw ApiException.badRequest(rejected.detail());

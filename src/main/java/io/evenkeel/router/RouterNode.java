@@ -46,6 +46,7 @@ import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.ThreadLoop;
 import io.evenkeel.search.SearchService;
 import io.evenkeel.tasks.Tasks;
+import io.evenkeel.tree.RollCall;
 import io.evenkeel.tree.Tree;
 import io.evenkeel.vitals.Reporter;
 import io.evenkeel.vitals.SlowLog;
@@ -190,6 +191,10 @@ public final class RouterNode implements AutoCloseable {
             searchService::peers,
             slowLog));
     rehearse(settings, searcher, searches);
+    var contact =
+        new Contact(
+            loop, direct::heardAnything, () -> RollCall.ping(tree, maps.current(), loop.random()));
+    loop.every(Contact.TICK, contact::tick);
     return Stream.of(
             Identity.routes(cluster, node.name()),
             new Admin(indexes, coordination, refresher).routes(),
@@ -212,6 +217,7 @@ public final class RouterNode implements AutoCloseable {
             new Operations(coordination, coordinators).routes(),
             Monitoring.routes(new ClusterMetrics(coordination, vitals)))
         .flatMap(List::stream)
+        .map(route -> route.within(contact::permit))
         .toList();
   }
 

@@ -36,7 +36,8 @@ public interface Permit {
   default void require() {
     for (State now = state(); now != State.HOLDS; now = state()) {
       if (now == State.ENDED) {
-        throw ApiException.unanswered("the request stopped, since its client has hung up");
+        throw ApiException.unanswered(
+            "the request stopped, since its client has hung up or this router was cut off");
       }
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
     }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 
 /**
  * Which servers have just answered a node, and the newest map that any of them has. A server
@@ -62,6 +63,14 @@ public record RollCall(Set<Integer> present, long mapVersion) {
               newest.ifPresent(found -> maps.heard(found.holder(), found.version()));
               return new RollCall(present, newest.map(Newest::version).orElse(0L));
             });
+  }
+
+  /** Asks one running server at random, only to hear from it. */
+  public static void ping(Tree tree, ClusterMap map, RandomGenerator random) {
+    List<ServerInfo> live = map.servers().stream().filter(ServerInfo::live).toList();
+    if (!live.isEmpty()) {
+      var _ = tree.askOne(live.get(random.nextInt(live.size())), new Ask(), TIMEOUT);
+    }
   }
 
   /** The servers that the map takes to be running, and that did not answer. */

@@ -2,6 +2,7 @@ package io.evenkeel.map;
 
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Clock;
+import io.evenkeel.runtime.Permit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -25,7 +26,7 @@ public final class LocalCoordinator extends MapHistory implements CoordinatorCli
   }
 
   @Override
-  public CompletableFuture<Outcome> submit(Command command) {
+  public CompletableFuture<Outcome> submit(Command command, Permit permit) {
     return CompletableFuture.completedFuture(apply(command));
   }
 

@@ -6,6 +6,7 @@ import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.MapHistory;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.sim.SimNode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +49,7 @@ final class SimMaps extends MapHistory implements CoordinatorClient {
   }
 
   @Override
-  public CompletableFuture<Outcome> submit(Command command) {
+  public CompletableFuture<Outcome> submit(Command command, Permit permit) {
     var outcome = new CompletableFuture<Outcome>();
     node.schedule(
         DELAY,

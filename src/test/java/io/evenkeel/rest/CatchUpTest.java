@@ -42,7 +42,7 @@ class CatchUpTest {
   private CompletableFuture<ClusterMap> latest(RollCall roll) {
     return new CatchUp(
             maps,
-            _ -> completedFuture(new Outcome.Unknown()),
+            (_, _) -> completedFuture(new Outcome.Unknown()),
             () -> true,
             () -> completedFuture(roll))
         .latest();

@@ -16,6 +16,7 @@ import io.evenkeel.rest.Coordination;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Limits;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Permit;
 import java.util.List;
 import java.util.Set;
 
@@ -38,16 +39,19 @@ public final class Operations {
             .on("POST", "/_evenkeel/lost/{node}"),
         Route.blocking("pinned", Role.READ, _ -> pinned(coordination.latest().join()))
             .on("GET", PINNED),
-        Route.blocking("pin", Role.ADMIN, request -> pin(words(request), List.of()))
+        Route.blocking(
+                "pin", Role.ADMIN, request -> pin(words(request), List.of(), request.permit()))
             .on("PUT POST", PINNED)
             .body(Limits.JSON_BODY_BYTES),
-        Route.blocking("unpin", Role.ADMIN, request -> pin(List.of(), words(request)))
+        Route.blocking(
+                "unpin", Role.ADMIN, request -> pin(List.of(), words(request), request.permit()))
             .on("DELETE", PINNED)
             .body(Limits.JSON_BODY_BYTES));
   }
 
   private RestResponse drain(RestRequest request) {
-    coordination.apply(new Command.Drain(serverId(request.params().require("server"))));
+    coordination.apply(
+        new Command.Drain(serverId(request.params().require("server"))), request.permit());
     return RestResponse.ok(
         Json.object().put("acknowledged", true).put("map_version", coordination.map().version()));
   }
@@ -61,7 +65,7 @@ public final class Operations {
         return RestResponse.ok(body.putPOJO("coordinators", standings));
       }
     }
-    coordination.apply(new Command.DeclareLost(serverId(node)));
+    coordination.apply(new Command.DeclareLost(serverId(node)), request.permit());
     return RestResponse.ok(body);
   }
 
@@ -73,8 +77,8 @@ public final class Operations {
     return server.id();
   }
 
-  private RestResponse pin(List<String> added, List<String> removed) {
-    coordination.apply(new Command.PinWords(added, removed));
+  private RestResponse pin(List<String> added, List<String> removed, Permit permit) {
+    coordination.apply(new Command.PinWords(added, removed), permit);
     return pinned(coordination.map());
   }
 

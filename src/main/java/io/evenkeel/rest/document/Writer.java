@@ -137,7 +137,7 @@ final class Writer {
     String name = jobs.getFirst().action().index();
     try {
       if (indexes.catalog().toWrite(name) == null) {
-        coordinate(() -> indexes.toWrite(name, jobs.stream().anyMatch(Job::createsIndex)));
+        coordinate(() -> indexes.toWrite(name, jobs.stream().anyMatch(Job::createsIndex), permit));
       }
     } catch (RuntimeException e) {
       fail(jobs, e);
@@ -395,7 +395,7 @@ final class Writer {
         job.check(index);
         JsonNode fields = job.newFields();
         if (fields != null) {
-          coordinate(() -> indexes.proposeMappings(index, fields));
+          coordinate(() -> indexes.proposeMappings(index, fields, permit));
         }
       }
     } catch (RuntimeException e) {

@@ -15,6 +15,7 @@ import io.evenkeel.rest.Limits;
 import io.evenkeel.rest.Refresher;
 import io.evenkeel.rest.Shards;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.schema.Editions;
 import java.time.Duration;
 import java.util.List;
@@ -100,8 +101,8 @@ public final class Admin {
     }
     redefine(
         selected,
-        index ->
-            Editions.withMappings(index.schema(), mappings, index.info().mappingVersion() + 1));
+        index -> Editions.withMappings(index.schema(), mappings, index.info().mappingVersion() + 1),
+        request.permit());
     return RestResponse.ok(acknowledged());
   }
 
@@ -112,7 +113,8 @@ public final class Admin {
     if (settings.isEmpty()) {
       throw Invalid.request("no settings to update");
     }
-    redefine(selectLatest(request), index -> index.schema().withSettings(settings));
+    redefine(
+        selectLatest(request), index -> index.schema().withSettings(settings), request.permit());
     return RestResponse.ok(acknowledged());
   }
 
@@ -128,12 +130,13 @@ public final class Admin {
   }
 
   /** A change that one of them refuses is made to none. */
-  private void redefine(List<OpenIndex> selected, Function<OpenIndex, String> change) {
+  private void redefine(
+      List<OpenIndex> selected, Function<OpenIndex, String> change, Permit permit) {
     selected.forEach(
         index -> {
           var _ = change.apply(index);
         });
-    selected.forEach(index -> indexes.redefine(index, change));
+    selected.forEach(index -> indexes.redefine(index, change, permit));
   }
 
   /** As in OpenSearch, false means that the change is made but some server may not know yet. */

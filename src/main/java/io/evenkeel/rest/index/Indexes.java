@@ -151,7 +151,7 @@ public final class Indexes {
    *
    * @param create whether to create it, with no mapping, if there is no such name
    */
-  public OpenIndex toWrite(String name, boolean create) {
+  public OpenIndex toWrite(String name, boolean create, Permit permit) {
     OpenIndex index = catalog().toWrite(name);
     if (index != null) {
       return index;
@@ -161,7 +161,7 @@ public final class Indexes {
       var change = new CatalogChange(catalog());
       if (change.before().resolve(name).isEmpty()) {
         change.create(name, NO_SCHEMA, Json.object(), clock.millis());
-        submit(change);
+        submit(change, permit);
       }
     }
     Catalog latest = catalog();
@@ -185,11 +185,11 @@ public final class Indexes {
       change = new CatalogChange(catalog());
       plan.accept(change);
       permit.require(); // After the catalog was read, so that no later index is in the plan.
-    } while (!submit(change));
+    } while (!submit(change, permit));
   }
 
-  private boolean submit(CatalogChange change) {
-    return refuseInvalid(coordination.submit(change.command())).isEmpty();
+  private boolean submit(CatalogChange change, Permit permit) {
+    return refuseInvalid(coordination.submit(change.command(), permit)).isEmpty();
   }
 
   /** Other rejections mean that another change came first, which the map then shows. */
@@ -201,24 +201,24 @@ public final class Indexes {
   }
 
   /** Proposes more mappings once. If another change came first, they are not made. Blocks. */
-  public void proposeMappings(OpenIndex index, JsonNode mappings) {
-    propose(index, index.withMappings(mappings));
+  public void proposeMappings(OpenIndex index, JsonNode mappings, Permit permit) {
+    propose(index, index.withMappings(mappings), permit);
   }
 
   /** Changes the definition, however many other changes come between. Blocks. */
-  void redefine(OpenIndex index, Function<OpenIndex, String> change) {
+  void redefine(OpenIndex index, Function<OpenIndex, String> change, Permit permit) {
     OpenIndex current = index;
     String wanted = change.apply(current);
-    while (!wanted.equals(current.info().definition()) && !propose(current, wanted)) {
+    while (!wanted.equals(current.info().definition()) && !propose(current, wanted, permit)) {
       current = reopen(current);
       wanted = change.apply(current);
     }
   }
 
   /** Returns false if another change came first. */
-  private boolean propose(OpenIndex index, String definition) {
+  private boolean propose(OpenIndex index, String definition, Permit permit) {
     var command = new Command.UpdateIndex(index.id(), index.info().mappingVersion(), definition);
-    return refuseInvalid(coordination.submit(command)).isEmpty();
+    return refuseInvalid(coordination.submit(command, permit)).isEmpty();
   }
 
   /** The same index with the newest mapping here. Throws a 404 if it has been deleted. */

@@ -44,7 +44,7 @@ public record Redefine(
     indexes.catchUp();
     OpenIndex index = indexes.named(request.params().require("index")).join();
     var begun = new AtomicReference<RedefinitionTask>();
-    indexes.redefine(index, current -> begin(current, body, begun));
+    indexes.redefine(index, current -> begin(current, body, begun), request.permit());
     RedefinitionTask task = requireNonNull(begun.get());
     if (!waits) {
       coordination.spread();

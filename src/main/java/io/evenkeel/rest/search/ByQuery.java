@@ -297,7 +297,7 @@ public final class ByQuery implements Operation {
           : rewrites.index(found);
     }
     if (target == null) {
-      target = indexes.toWrite(destination.index(), true);
+      target = indexes.toWrite(destination.index(), true, permit(task));
       refuseIfSource(target.name()); // Its alias may have moved since the request came.
     }
     return rewrites.copy(found, destination, target);

@@ -136,12 +136,17 @@ final class PlayedCluster {
 
   Rewrites rewrites(String name) {
     return new Rewrites(
-        indexes(), documents(), indexes().toWrite(name, false), Permit.ALWAYS, memory.new Claim());
+        indexes(),
+        documents(),
+        indexes().toWrite(name, false, Permit.ALWAYS),
+        Permit.ALWAYS,
+        memory.new Claim());
   }
 
   private Indexes indexes() {
     return new Indexes(
-        new Coordination(null, maps, this::submit, null, null), InstantSource.system());
+        new Coordination(null, maps, (command, _) -> submit(command), null, null),
+        InstantSource.system());
   }
 
   private CompletableFuture<io.evenkeel.map.Outcome> submit(Command command) {
