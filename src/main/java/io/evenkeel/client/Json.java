@@ -1,5 +1,6 @@
 package io.evenkeel.client;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -8,7 +9,10 @@ import java.io.UncheckedIOException;
 
 /** JSON for the client side, without checked exceptions. */
 public final class Json {
-  public static final ObjectMapper MAPPER = new ObjectMapper();
+  /** A stored listing must be readable whatever its keys hash to. */
+  public static final ObjectMapper MAPPER =
+      new ObjectMapper(
+          JsonFactory.builder().disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW).build());
 
   private Json() {}
 

@@ -49,6 +49,11 @@ final class ExportFormat {
     return changed == null ? end : changed.addTo(end);
   }
 
+  /** Whether the object holds a listing or a definition as a cluster spelled it. */
+  static boolean isLiteral(ObjectNode json) {
+    return json.has("_source") || json.has(START) || json.has(END);
+  }
+
   /**
    * Reads a line of an export or a search hit. Returns null for any other object.
    *

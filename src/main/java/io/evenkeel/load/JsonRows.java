@@ -158,7 +158,7 @@ final class JsonRows {
       throw new CommandException(
           "Line " + line + " is a _bulk action; send this file to /INDEX/_bulk instead.");
     }
-    Dialects.makePlain(fields, !fields.has("_source"));
+    Dialects.makePlain(fields, !ExportFormat.isLiteral(fields));
     Row exported = ExportFormat.read(line, fields, text);
     return exported != null ? exported : new Row.Listing(line, fields, fields.remove("_id"));
   }

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What a map says of the cluster's state. It trails a failure by the time that takes to notice.
@@ -134,9 +135,17 @@ public record Health(
                 .formatted(names));
   }
 
-  /** This health, but no better than yellow while groups could span more zones than they do. */
+  /**
+   * This health, but no better than yellow while groups could span more zones than they do. A zone
+   * that is down is expected back.
+   */
   public Health withZones(ClusterMap map) {
-    long zones = zonesOf(map, servers(map, State.UP));
+    long zones =
+        zonesOf(
+            map,
+            Stream.of(State.UP, State.DOWN)
+                .flatMap(state -> servers(map, state).stream())
+                .toList());
     int narrow =
         groups(map, g -> zonesOf(map, g.members()) < Math.min(g.members().size(), zones)).size();
     return narrow == 0

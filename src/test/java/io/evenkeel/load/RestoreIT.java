@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,6 +92,32 @@ class RestoreIT {
     assertThat(send("GET", "/copy/_count?q=city:austin", "").get("count").asInt()).isEqualTo(2);
     assertThat(send("GET", "/copy/_source/1", "").get("pay").asText()).isEqualTo("competitive");
     assertThat(cluster.send("PUT", "/copy/_doc/3", "{\"other\": 1}").status()).isEqualTo(400);
+  }
+
+  @Test
+  void fieldsThatAreNamedAsMongoDbWrapsValuesAreRestored() throws Exception {
+    send("PUT", "/jobs/_doc/1", "{\"employer\": {\"$oid\": \"65\"}, \"at\": {\"$date\": 5}}");
+
+    load(export("jobs"), "copy");
+
+    assertThat(send("GET", "/copy/_mapping", "").get("copy"))
+        .isEqualTo(send("GET", "/jobs/_mapping", "").get("jobs"));
+    assertThat(cluster.send("GET", "/copy/_doc/1", "").status()).isEqualTo(200);
+  }
+
+  @Test
+  void aListingWhoseKeysShareAHashIsRestored() throws Exception {
+    Stream<String> keys = Stream.of("");
+    for (int i = 0; i < 10; i++) {
+      keys = keys.flatMap(key -> Stream.of(key + "Ab", key + "BA"));
+    }
+    String listing = keys.collect(Collectors.joining("\":1,\"", "{\"", "\":1}"));
+    send("PUT", "/jobs", "{\"mappings\": {\"dynamic\": false}}");
+    send("PUT", "/jobs/_doc/1", listing);
+
+    load(export("jobs"), "copy");
+
+    assertThat(cluster.send("GET", "/copy/_source/1", "").text()).isEqualTo(listing);
   }
 
   @Test

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.contentOf;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.client.ClusterClient;
+import io.evenkeel.client.CommandException;
 import io.evenkeel.client.Json;
 import io.evenkeel.client.Request;
 import io.evenkeel.client.Response;
@@ -20,6 +21,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -80,6 +83,7 @@ class EarlierReleasesIT {
           OlderMaps.rollBack(log.getParent());
         }
         cluster.startAll();
+        makeTheMapClimb();
         File serversLog = cluster.node("server-0").log().toFile();
         assertThat(
                 Wait.until(
@@ -97,6 +101,22 @@ class EarlierReleasesIT {
         cluster.killAll();
       }
     }
+  }
+
+  /** An old map's version soon passes any that a store has seen. */
+  private void makeTheMapClimb() {
+    var pins = new AtomicInteger();
+    BooleanSupplier climbed =
+        () -> {
+          String words = "{\"words\": [\"word" + pins + "\"]}";
+          try {
+            return send("PUT", "/_evenkeel/pinned", words).status() == 200
+                && pins.incrementAndGet() == 100;
+          } catch (CommandException notListeningYet) {
+            return false;
+          }
+        };
+    assertThat(Wait.until(Duration.ofSeconds(90), climbed)).isTrue();
   }
 
   private void assertEveryListingIsAsItWasLeft() throws IOException {

@@ -39,6 +39,18 @@ class HealthTest {
     assertThat(Health.of(wide, 4).withZones(wide).status()).isEqualTo(Status.GREEN);
   }
 
+  @Test
+  void aZoneThatIsDownStillCountsUntilItIsDeclaredLost() {
+    var state = new MapState(3, MapState.Snapshot.of(layOut(4, List.of(0, 1, 3))));
+    state.apply(List.of(new Command.MarkServer(state.map().server(2).replica(), false)));
+    ClusterMap down = state.map();
+    assertThat(Health.of(down, 4).withZones(down).status()).isEqualTo(Status.YELLOW);
+
+    state.apply(List.of(new Command.DeclareLost(2)));
+    ClusterMap lost = state.map();
+    assertThat(Health.of(lost, 4).withZones(lost).status()).isEqualTo(Status.GREEN);
+  }
+
   private static ClusterMap layOut(int servers, List<Integer> members) {
     var state = new MapState(3);
     IntStream.range(0, servers).forEach(id -> state.apply(List.of(Layout.exampleServer(id))));
