@@ -16,6 +16,9 @@ it was applied afterwards. A late delete removed a newer listing in the same way
 The router sends it again only if its client still waits. A declined part takes a place in the group's queue, so that a slow router gets its turn at a busy id.
 A queue for each id was considered, but two bulks could then wait for each other.
 
+**A bug in that fix.** A tester of the core found that a busy id took no write again after one pause: each write was given up in the queue, and left a place that the next waited behind.
+A router's next part now takes over its place. `aRoutersNextWriteDoesNotWaitBehindOneThatItGaveUp` failed before.
+
 **Test.** `GivenUpWritesTest`: the four tests of an attempt or a delete on its way, and `aSlowRouterGetsItsTurnAtAnIdThatAnotherWritesAllTheTime`, which fails without the queue.
 
 **Cost.** A leader keeps each id that it writes for 2 s. Writes to one id through several routers at once take a further round trip each, and a router that dies while it has

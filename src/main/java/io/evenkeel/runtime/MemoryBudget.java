@@ -72,6 +72,11 @@ public final class MemoryBudget {
       }
     }
 
+    /** A new claim on the same budget, for work that outlives this one or may be tried again. */
+    public Claim another() {
+      return new Claim();
+    }
+
     /** How many bytes must be given back before this can take that many more. */
     public synchronized long shortfall(long bytes) {
       return Math.max(0, usedBytes.get() + bytes - roomFor(heldBytes + bytes));

@@ -131,6 +131,19 @@ class GivenUpWritesTest {
   }
 
   @Test
+  void aRoutersNextWriteDoesNotWaitBehindOneThatItGaveUp() {
+    var givenUp = delayedEdit();
+    client = Permit.State.ENDED;
+    deleteThroughTheOtherRouter();
+    rig.await(givenUp);
+
+    var next = rig.router.write(List.of(rig.op("a", "next")));
+    rig.run(0.25);
+
+    assertThat(next).isDone();
+  }
+
+  @Test
   void anOvertakenWriteIsSentAgainIfItsClientStillWaits() {
     var edit = delayedEdit();
     deleteThroughTheOtherRouter();

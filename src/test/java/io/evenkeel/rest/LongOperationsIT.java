@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -57,6 +58,49 @@ class LongOperationsIT {
                         .formatted(i, i % 3, " nurse".repeat(1 + i % 4)))
             .collect(Collectors.joining());
     cluster.client().send(Request.ndjson("/jobs/_bulk?refresh", bulk.replace('\'', '"'))).orThrow();
+  }
+
+  @Test
+  void aTaskWritesListingsThatHaveManyWordsForTheirSize() {
+    send(
+        "PUT",
+        "/grams",
+        """
+        {'settings': {'analysis': {'analyzer': {'default': {'tokenizer': 'grams'}},
+          'tokenizer': {'grams': {'type': 'ngram', 'min_gram': 1, 'max_gram': 9}}}}}""");
+    String copy = "{'source': {'index': 'jobs'}, 'dest': {'index': 'grams'}}";
+
+    String task = send("POST", "/_reindex?wait_for_completion=false", copy).get("task").asText();
+
+    assertThat(finished(task).at("/response/created").asInt()).isEqualTo(LISTINGS);
+    send("DELETE", "/grams", "");
+  }
+
+  @Test
+  void aDeleteByQueryKeepsTheWeightsThatItBeganWith() {
+    String nurses = "{'query': {'match': {'title': 'nurse'}}, 'size': 60}";
+    assertThat(
+            Wait.until(
+                Duration.ofSeconds(30),
+                () -> Stream.of(1, 2).allMatch(_ -> bestScore(nurses) < 0.00595)))
+        .as("both routers weigh the word by all 60 listings")
+        .isTrue();
+    String above =
+        "{'query': {'function_score': {'query': {'match': {'title': 'nurse'}}, 'min_score': %s}}}"
+            .formatted(0.999 * bestScore(nurses));
+    assertThat(send("POST", "/jobs/_count", above).get("count").asInt()).isEqualTo(LISTINGS / 4);
+
+    String task = send("POST", "/jobs/_delete_by_query" + SLOWLY + 2, above).get("task").asText();
+    // The word becomes rare, which would lift every other listing over the threshold.
+    String others = "{'index': {}}\n{'title': 'line cook'}\n".repeat(600).replace('\'', '"');
+    awaitDeleted(task, 5);
+    cluster.client().send(Request.ndjson("/jobs/_bulk?refresh", others)).orThrow();
+
+    assertThat(finished(task).at("/response/deleted").asInt()).isEqualTo(LISTINGS / 4);
+  }
+
+  private static double bestScore(String search) {
+    return send("POST", "/jobs/_search", search).at("/hits/max_score").asDouble();
   }
 
   @Test

@@ -3,12 +3,12 @@ package io.evenkeel.replication.log;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp;
-import io.evenkeel.store.RequestId;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -18,17 +18,22 @@ import java.util.stream.Stream;
  * client still waits.
  *
  * <p>So that a slow router gets its turn at a busy id, a declined part takes a place in a queue,
- * and later parts with any of its ids wait behind it. Only progress depends on the queue.
+ * and later parts with any of its ids wait behind it. A router has one write to an id under way, so
+ * its next part takes over the place of one that it gave up. Only progress depends on the queue.
  */
 final class Overtaking {
   private record Key(long indexId, String id) {}
 
-  private record Place(Set<Key> keys, long askedNanos) {}
+  private record Place(long router, Set<Key> keys, long askedNanos) {
+    boolean wantsAny(List<Key> others) {
+      return others.stream().anyMatch(keys::contains);
+    }
+  }
 
   /** When each id was last written or settled, oldest first. */
   private final LinkedHashMap<Key, Long> touchedNanos = new LinkedHashMap<>();
 
-  private final LinkedHashMap<RequestId, Place> queue = new LinkedHashMap<>();
+  private final List<Place> queue = new ArrayList<>();
 
   /** When all ids were last settled, or may have been written under another leader. */
   private long allTouchedNanos;
@@ -42,12 +47,15 @@ final class Overtaking {
     long sentNanos = expiresNanos - Timing.ADMISSION + Timing.drift(Timing.ADMISSION);
     List<Key> keys = keys(part, part.ops().size());
     boolean overtaken = !part.ops().isEmpty() && touchedSince(keys, sentNanos);
-    if (overtaken || waitsBehindAnother(part.request(), keys)) {
-      queue.put(part.request(), new Place(new HashSet<>(keys), nowNanos));
-      return false;
+    long router = part.request().router();
+    Predicate<Place> own = place -> place.router == router && place.wantsAny(keys);
+    int ahead = (int) queue.stream().takeWhile(own.negate()).count();
+    queue.removeIf(own);
+    boolean waits = overtaken || queue.stream().limit(ahead).anyMatch(each -> each.wantsAny(keys));
+    if (waits) {
+      queue.add(ahead, new Place(router, new HashSet<>(keys), nowNanos));
     }
-    queue.remove(part.request());
-    return true;
+    return !waits;
   }
 
   /** Notes that the part is in the log, with that many of its writes. */
@@ -59,7 +67,7 @@ final class Overtaking {
   }
 
   void forgetOld(long nowNanos) {
-    queue.values().removeIf(place -> nowNanos - place.askedNanos > Timing.PLACE_KEPT);
+    queue.removeIf(place -> nowNanos - place.askedNanos > Timing.PLACE_KEPT);
     while (!touchedNanos.isEmpty()
         && nowNanos - touchedNanos.firstEntry().getValue() > Timing.ADMISSION) {
       touchedNanos.pollFirstEntry();
@@ -69,13 +77,6 @@ final class Overtaking {
   private boolean touchedSince(List<Key> keys, long sentNanos) {
     return allTouchedNanos - sentNanos > 0
         || keys.stream().anyMatch(key -> touchedNanos.getOrDefault(key, sentNanos) - sentNanos > 0);
-  }
-
-  private boolean waitsBehindAnother(RequestId request, List<Key> keys) {
-    return queue.entrySet().stream()
-        .takeWhile(each -> !each.getKey().equals(request))
-        .map(Map.Entry::getValue)
-        .anyMatch(place -> keys.stream().anyMatch(place.keys::contains));
   }
 
   private static List<Key> keys(Part part, int writes) {

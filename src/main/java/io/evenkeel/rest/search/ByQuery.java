@@ -26,6 +26,7 @@ import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.search.SearchResult;
+import io.evenkeel.statistics.Statistics;
 import io.evenkeel.store.Listing;
 import io.evenkeel.tasks.Operation;
 import io.evenkeel.tasks.Task;
@@ -36,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -200,14 +202,16 @@ public final class ByQuery implements Operation {
   }
 
   private void writePages(Matches matches, Task task) {
-    Page page = search(matches, null, task);
+    // The writes change the weights, and with them what a min_score lets through.
+    Statistics weights = matches.weights();
+    Page page = search(() -> page(matches, null, weights), task);
     tally.matched(page.total());
     while (!page.listings().isEmpty()) {
       List<Listing> found = page.listings();
       JsonNode last = Json.MAPPER.createArrayNode().add(found.getLast().id());
       var next =
           CompletableFuture.supplyAsync(
-              () -> search(matches, last, task), Thread::startVirtualThread);
+              () -> search(() -> page(matches, last, weights), task), Thread::startVirtualThread);
       // A conflict does not count towards max_docs, so the page's rest may be needed after all.
       for (int from = 0; from < found.size() && mayGoOn(task); ) {
         int to = (int) Math.min(found.size(), from + tally.room());
@@ -229,8 +233,8 @@ public final class ByQuery implements Operation {
     return tally.room() > 0;
   }
 
-  private Page page(Matches matches, @Nullable JsonNode after) {
-    SearchResult result = matches.page(after);
+  private Page page(Matches matches, @Nullable JsonNode after, @Nullable Statistics weights) {
+    SearchResult result = matches.page(after, weights);
     return new Page(
         indexes.reopen(matches.index()),
         result.request().plan().withAfter(List.of()),
@@ -238,10 +242,10 @@ public final class ByQuery implements Operation {
         result.page().stream().map(SearchResult.Shown::listing).toList());
   }
 
-  private Page search(Matches matches, @Nullable JsonNode after, Task task) {
+  private Page search(Supplier<Page> page, Task task) {
     for (Duration pause : BACK_OFF) {
       try {
-        return page(matches, after);
+        return page.get();
       } catch (RuntimeException e) {
         ApiException error = Errors.explain(e);
         if (error.status() != 429) {
@@ -251,7 +255,7 @@ public final class ByQuery implements Operation {
         task.pause(pause);
       }
     }
-    return page(matches, after);
+    return page.get();
   }
 
   private void writeBatch(Page page, List<Listing> batch, Task task) {
@@ -288,8 +292,19 @@ public final class ByQuery implements Operation {
     }
   }
 
+  /** Each try has a claim of its own: a refusal ends one, and so does the request's reply. */
   private Map<String, Rewrites.Result> write(Page page, List<Listing> found, Task task) {
-    var rewrites = new Rewrites(indexes, refresher.documents(), page.index(), permit(task), memory);
+    MemoryBudget.Claim claim = memory.another();
+    try {
+      return write(page, found, permit(task), claim);
+    } finally {
+      claim.release();
+    }
+  }
+
+  private Map<String, Rewrites.Result> write(
+      Page page, List<Listing> found, Permit permit, MemoryBudget.Claim claim) {
+    var rewrites = new Rewrites(indexes, refresher.documents(), page.index(), permit, claim);
     Destination destination = request.destination();
     if (destination == null) {
       return request.kind() == Kind.DELETE
@@ -297,7 +312,7 @@ public final class ByQuery implements Operation {
           : rewrites.index(found);
     }
     if (target == null) {
-      target = indexes.toWrite(destination.index(), true, permit(task));
+      target = indexes.toWrite(destination.index(), true, permit);
       refuseIfSource(target.name()); // Its alias may have moved since the request came.
     }
     return rewrites.copy(found, destination, target);

@@ -40,12 +40,20 @@ record Matches(
         .search(Surrogates.escaped(body.toString()).getBytes(UTF_8), parameters);
   }
 
-  /** The page after the hit with these sort values, or else the first. Blocks. */
-  SearchResult page(@Nullable JsonNode after) {
-    return page(after, null);
+  /**
+   * The statistics of the moment, if they bear on which listings match or in what order. Blocks.
+   */
+  @Nullable Statistics weights() {
+    var none = new NoStatistics();
+    return parse(none).needsStatistics() && none.wanted()
+        ? searcher.service().pins().newest(index.info()).join()
+        : null;
   }
 
-  /** The same, on fixed statistics if those are given. */
+  /**
+   * The page after the hit with these sort values, or else the first. Every page must be given the
+   * same {@link #weights}. Blocks.
+   */
   SearchResult page(@Nullable JsonNode after, @Nullable Statistics fixed) {
     ObjectNode search = body.objectNode().setAll(body);
     byte[] bytes =

@@ -15,7 +15,6 @@ import io.evenkeel.http.Route;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.parse.SortField;
-import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.query.plan.SortKey;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.rest.Invalid;
@@ -28,6 +27,7 @@ import io.evenkeel.search.Pins;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.search.SearchService;
 import io.evenkeel.statistics.Extract;
+import io.evenkeel.statistics.Statistics;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -106,12 +106,9 @@ public record Scrolls(Searcher searcher) {
     return answer(request, id.next(page.merged().total(), null), page);
   }
 
-  private byte @Nullable [] weights(Matches matches) {
-    var none = new NoStatistics();
-    return matches.parse(none).needsStatistics() && none.wanted()
-        ? Extract.of(
-            searcher.service().pins().newest(matches.index().info()).join(), matches::parse)
-        : null;
+  private static byte @Nullable [] weights(Matches matches) {
+    Statistics weights = matches.weights();
+    return weights == null ? null : Extract.of(weights, matches::parse);
   }
 
   private static SearchRequest check(Matches matches) {
