@@ -29,6 +29,7 @@ final class Leadership {
   private final Sequencer sequencer;
   private final Prober prober;
   private final Planner planner;
+  private final Vouchers vouchers;
   private Census census = new Census(ClusterMap.EMPTY);
   private boolean planning;
   private boolean salvaging;
@@ -42,12 +43,23 @@ final class Leadership {
     sequencer = new Sequencer(runner, loop, () -> census.map().servers().size());
     prober = new Prober(loop, calls, this::submitOwn);
     planner = new Planner(parts.cluster(), parts.tuning().grace(), loop.random());
+    vouchers = new Vouchers(runner::map, loop, calls, this::offered);
   }
 
   CompletableFuture<CoordinatorCalls.Reply> submit(List<Command> commands) {
     return mayBeBehindServers()
+            || (!vouchers.areEnough() && commands.stream().anyMatch(Leadership::definesAnIndex))
         ? completedFuture(new CoordinatorCalls.NotLeader(-1))
         : sequencer.submit(commands);
+  }
+
+  private static boolean definesAnIndex(Command command) {
+    return switch (command) {
+      case Command.AsOf(long _, Command.Order order) -> definesAnIndex(order);
+      case Command.ChangeIndexes change ->
+          change.created() != null || !change.redefined().isEmpty();
+      default -> command instanceof Command.CreateIndex || command instanceof Command.UpdateIndex;
+    };
   }
 
   private void submitOwn(Command command) {
@@ -75,6 +87,7 @@ final class Leadership {
       }
       return;
     }
+    vouchers.ask();
     prober.round(census());
     plan();
   }
@@ -92,7 +105,9 @@ final class Leadership {
 
   /** A node has that version. A leader is behind one only if its whole quorum lost entries. */
   void heard(Address from, long version) {
-    if (version > runner.map().version() && !mayBeBehindServers()) {
+    if (awaitsMap()) {
+      offered(from); // A server that has kept running has no cause to offer its map.
+    } else if (version > runner.map().version() && !mayBeBehindServers()) {
       LOG.warn("{} has map version {}, which the coordinators' disks lack.", from, version);
       adopt(Salvage.from(from, calls), version);
     }

@@ -213,7 +213,7 @@ public final class MapFollower extends MapHistory {
   }
 
   private void apply(MapDelta delta) {
-    if (delta.version() == current().version() + 1) {
+    if (delta.version() == current().version() + 1 && (guard == null || guard.admits(delta))) {
       ClusterMap next = delta.applyTo(current());
       feed.publish(next, delta);
       take(next);

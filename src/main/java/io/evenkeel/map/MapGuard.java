@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,8 +59,21 @@ final class MapGuard {
       lastRefusal = "";
       return true;
     }
-    String conflict = MapMerger.conflict(map, known);
-    offering = conflict == null && known.laidOut();
+    return refuse(MapMerger.conflict(map, known));
+  }
+
+  /** A step that lowers an epoch was made from an older map that has reached the same version. */
+  boolean admits(MapDelta step) {
+    List<Group> groups = known().groups();
+    return step.groups().stream()
+            .noneMatch(
+                each -> each.id() < groups.size() && each.epoch() < groups.get(each.id()).epoch())
+        || refuse(null);
+  }
+
+  /** Returns false. */
+  private boolean refuse(@Nullable String conflict) {
+    offering = conflict == null && known().laidOut();
     String refusal =
         Objects.requireNonNullElse(conflict, "lacks changes that this server has seen");
     if (!refusal.equals(lastRefusal)) {

@@ -45,8 +45,10 @@ final class EditedScan implements RecordReader.Scan {
       return null;
     }
     now = state.applied();
-    var known = new HashSet<>(List.of(store.decode(RecordStore.POINT, start.value())));
-    known.add(now);
+    if (point.position() <= store.decode(RecordStore.POINT, start.value()).position()) {
+      return null; // A copy or a repair starts the log afresh, and may have changed any listing.
+    }
+    var known = new HashSet<>(List.of(now));
     var ids = new HashSet<>(more);
     long from = Math.min(point.position(), now.position());
     long to = Math.max(point.position(), now.position());

@@ -73,12 +73,18 @@ public final class GroupRepair {
     if (inSpares) {
       return new Page(listings, null);
     }
+    listings.addAll(editedUpTo(position));
+    return new Page(listings, withSpares ? Keys.of(0, Keys.SPARE) : null);
+  }
+
+  private List<Listing> editedUpTo(long position) {
+    var listings = new ArrayList<Listing>();
     unapplied.stream()
         .filter(entry -> entry.position() <= position)
         .flatMap(entry -> entry.edits().stream())
         .forEach(
             edit -> add(log.listingAt(position, edit.indexId(), edit.hash(), edit.id()), listings));
-    return new Page(listings, withSpares ? Keys.of(0, Keys.SPARE) : null);
+    return listings;
   }
 
   private static void add(@Nullable Listing listing, List<Listing> to) {
@@ -108,6 +114,15 @@ public final class GroupRepair {
   /** Keeps as spares those that are newer than what the copy has. */
   public List<Disk.Step> pool(List<Listing> listings) {
     return spares.keep(listings);
+  }
+
+  /** Makes the copy a doubted one at that later point, so that it outlasts whoever knew of it. */
+  public List<Disk.Step> fallShortOf(LogPoint committed) {
+    var steps = new ArrayList<>(pool(editedUpTo(last.position())));
+    steps.addAll(
+        RecordStore.begin(slot, new GroupState(committed, lastMarks, state.moved(), state.shares())));
+    steps.addAll(List.of(RecordStore.dropLog(slot), RecordStore.mark(slot, Flaw.DOUBTED)));
+    return steps;
   }
 
   /** Ends the flaw if the copy has as many listings as its state counts. Empty if it has not. */

@@ -117,13 +117,14 @@ public final class RecordStore implements RecordReader, AutoCloseable {
   @Override
   public Scan scanFrom(int group, long indexId, long firstHash) {
     int slot = slot(group);
+    boolean flawed = flaw(slot) != Flaw.NONE;
     Disk.Cursor cursor = cursor(Keys.slot(slot), Keys.of(slot, Keys.LISTING, indexId + 1));
     GroupState state = stateAt(cursor, slot);
     cursor.seek(Keys.of(slot, Keys.LISTING, indexId, firstHash));
     return new Scan() {
       @Override
       public LogPoint point() {
-        return state == null ? LogPoint.ORIGIN : state.applied();
+        return state == null || flawed ? LogPoint.ORIGIN : state.applied();
       }
 
       @Override
@@ -141,7 +142,8 @@ public final class RecordStore implements RecordReader, AutoCloseable {
 
   @Override
   public @Nullable Edited scanEdited(int group, long indexId, LogPoint point, List<String> more) {
-    return EditedScan.open(this, group, indexId, point, more);
+    return flaw(slot(group)) == Flaw.NONE
+? EditedScan.open(this, group, indexId, point, more) : null;
   }
 
   /**

@@ -6,6 +6,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.MapMerger;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.runtime.Address;
 import java.time.Duration;
@@ -41,9 +42,13 @@ class LostMapTest {
   }
 
   private void create(String name) {
+    apply(creation(name));
+  }
+
+  private Command creation(String name) {
     var expected = IndexInfo.mappingVersions(rig.leadersMap().indexes());
     var index = new Command.ChangeIndexes.NewIndex(name, "{}", ++requests);
-    apply(new Command.ChangeIndexes(requests, expected, index, Map.of(), List.of()));
+    return new Command.ChangeIndexes(requests, expected, index, Map.of(), List.of());
   }
 
   private List<byte[]> stores() {
@@ -71,6 +76,13 @@ class LostMapTest {
     }
   }
 
+  /** Only servers that have forgotten a change let an older map define an index. */
+  private void createWithEmptyServers(String name) {
+    List<Rig.Follower> empty = THREE.stream().map(rig::server).toList();
+    create(name);
+    empty.forEach(server -> server.node().crash(false));
+  }
+
   /** Starts the servers, which must register in a map with those indexes. */
   private void assertServersGoOnWith(ClusterMap kept, String... names) {
     servers = THREE.stream().map(i -> rig.restart(i, kept)).toList();
@@ -96,6 +108,44 @@ class LostMapTest {
   }
 
   @Test
+  void anOlderMapDefinesNoIndexUntilMostOfAGroupHasConfirmedIt() {
+    ClusterMap stale = servers.getFirst().maps().current();
+    IndexInfo first = stale.indexes().getFirst();
+    List<byte[]> backup = stores();
+    apply(new Command.UpdateIndex(first.id(), 1, "{true}"));
+    ClusterMap kept = restore(backup);
+    climbPast(kept);
+    Rig.Follower behind = rig.restart(0, stale);
+
+    for (Command command :
+        List.of(
+            new Command.UpdateIndex(first.id(), 1, "{once}"),
+            new Command.UpdateIndex(first.id(), 2, "{twice}"),
+            creation("alias"))) {
+      assertThat(rig.await(client.coordinators().submit(command)))
+          .isInstanceOf(Outcome.Unknown.class);
+    }
+
+    behind.node().crash(false);
+    assertServersGoOnWith(kept, "first");
+    assertThat(rig.leadersMap().indexes()).isEqualTo(kept.indexes());
+    servers.getLast().node().crash(false);
+    rig.coordinators.kill(rig.coordinators.leader());
+    create("next");
+  }
+
+  @Test
+  void withEveryStoreLostTheMapComesFromServersThatKeptRunning() {
+    THREE.forEach(i -> restart(i, EMPTY));
+    rig.world.runFor(Duration.ofSeconds(4));
+    THREE.forEach(i -> rig.await(client.coordinators().declareLost(i)));
+
+    rig.await("the map", () -> rig.leadersMap().laidOut());
+    create("next");
+    assertThat(servers).allMatch(server -> server.maps().current().indexes().size() == 2);
+  }
+
+  @Test
   void aDeletionCountsWhicheverSideKnowsOfIt() {
     create("second");
     create("third");
@@ -115,7 +165,7 @@ class LostMapTest {
     create("later");
     ClusterMap kept = restore(backup);
     climbPast(kept);
-    create("later");
+    createWithEmptyServers("later");
     long id = rig.leadersMap().indexes().getLast().id();
 
     assertServersGoOnWith(kept, "first", "later", "later-" + id);
@@ -127,7 +177,7 @@ class LostMapTest {
     List<byte[]> backup = stores();
     create("later");
     ClusterMap kept = restore(backup);
-    create("other");
+    createWithEmptyServers("other");
     long id = kept.indexes().getLast().id();
     assertThat(rig.leadersMap().indexes().getLast().id()).isEqualTo(id);
     Rig.Follower waiting = rig.restart(0, kept);
@@ -155,6 +205,34 @@ class LostMapTest {
             assertThat(servers).allMatch(server -> server.maps().current().indexes().size() == 2));
 
     rig.await("the merger", () -> rig.leadersMap().indexes().size() == 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRunningServerLosesNothingToTheStepsOfAnOlderMap(boolean lostAnIndex) {
+    List<byte[]> backup = stores();
+    Group group = rig.leadersMap().group(0);
+    if (lostAnIndex) {
+      create("later");
+    } else {
+      apply(new Command.ChangeGroup(0, group.epoch(), group.leader(), group.inSync(), false));
+    }
+    ClusterMap kept = servers.getFirst().maps().current();
+    servers.forEach(server -> rig.world.isolate(server.node().self()));
+    client.node().crash(false);
+    THREE.forEach(i -> restart(i, backup.get(i)));
+    client = rig.follower(new Address("router-0", 1), List.of());
+    climbPast(kept);
+    apply(new Command.SetMembers(0, group.members(), group.members().reversed()));
+    rig.world.heal();
+    rig.world.invariant(
+        () ->
+            assertThat(servers)
+                .allMatch(each -> each.maps().current().group(0).epoch() == kept.group(0).epoch()));
+    rig.world.runFor(LONG);
+
+    assertThat(MapMerger.covers(rig.leadersMap(), kept)).isTrue();
+    assertThat(servers).allMatch(server -> server.maps().current().equals(rig.leadersMap()));
   }
 
   @Test

@@ -22,6 +22,19 @@ class MendingTest {
     }
   }
 
+  /** The last is away when the group goes on. */
+  private static void declareEachLostAndStartItAgain(Rig rig) {
+    for (int server : ALL) {
+      rig.kill(server);
+      rig.coordinator.apply(new Command.DeclareLost(server));
+      rig.run(10);
+      rig.disks.put(server + 3, rig.disk(server));
+      rig.start(server + 3);
+    }
+    rig.coordinator.apply(new Command.SetMembers(0, rig.group().members(), List.of(3, 4, 5)));
+    rig.settle();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
   void aListingSurvivesIfAnyMemberCanStillReadIt(int seed) {
@@ -85,22 +98,34 @@ class MendingTest {
     rig.run(30);
     assertThat(rig.get("id2")).isEqualTo("unconfirmed");
 
-    // The last holder is away when the group goes on.
-    for (int server : ALL) {
-      rig.kill(server);
-      rig.coordinator.apply(new Command.DeclareLost(server));
-      rig.run(10);
-      rig.disks.put(server + 3, rig.disk(server));
-      rig.start(server + 3);
-    }
-    rig.coordinator.apply(new Command.SetMembers(0, rig.group().members(), List.of(3, 4, 5)));
-    rig.settle();
+    declareEachLostAndStartItAgain(rig);
 
     assertThat(ids).filteredOn(id -> !rig.get(id).startsWith(id)).containsExactly("id1");
     assertThat(List.of(rig.get("id0"), rig.get("new"))).containsExactly("id0 twice", "text");
     rig.put("id1", "again");
     rig.run(1);
     assertThat(requireNonNull(rig.stored(3, "id1")).seqNo()).isGreaterThan(deletion.seqNo());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theOnlyCurrentCopyCountsThoughItsHolderIsDeclaredLostLast(boolean othersAreEmpty) {
+    var rig = new Rig();
+    rig.put("id1", "before");
+    rig.run(1);
+    MemoryDisk old = rig.disk(0).backup();
+    List<String> ids = rig.load("id", 100);
+    rig.run(1);
+    ALL.forEach(rig::kill);
+    rig.disks.put(0, othersAreEmpty ? new MemoryDisk() : old);
+    rig.disks.put(1, new MemoryDisk());
+    damage(rig, 2, "id0");
+    ALL.forEach(rig::start);
+    rig.run(10);
+
+    declareEachLostAndStartItAgain(rig);
+
+    assertThat(ids).filteredOn(id -> !rig.get(id).startsWith(id)).containsExactly("id0");
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.evenkeel.wire.Hashes;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,7 +54,23 @@ class EditedScanTest {
   void itShowsWhatWasEditedSinceAPointAndWhatIsAskedFor() {
     assertThat(scanned(at(5))).isEmpty();
     assertThat(scanned(at(3), "1", "never written")).containsExactlyInAnyOrder("1", "4", "5");
-    assertThat(scanned(at(2))).containsExactlyInAnyOrder("3", "4", "5");
+  }
+
+  @Test
+  void aFlawedCopyGivesNoPointToGoOnFrom() {
+    write(List.of(RecordStore.mark(GROUP, Flaw.HOLES)));
+
+    try (var scan = store.scan(GROUP, INDEX)) {
+      assertThat(scan.point()).isEqualTo(LogPoint.ORIGIN);
+    }
+    assertThat(store.scanEdited(GROUP, INDEX, at(5), List.of())).isNull();
+  }
+
+  @Test
+  void aPointFromBeforeTheListingsWereReplacedIsRefused() {
+    write(RecordStore.begin(GROUP, new GroupState(at(5), MARKS, 0, Map.of())));
+
+    assertThat(store.scanEdited(GROUP, INDEX, at(5), List.of())).isNull();
   }
 
   @Test

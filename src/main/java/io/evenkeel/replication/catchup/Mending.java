@@ -91,13 +91,28 @@ public final class Mending {
         && log.pointAt(point.position()).equals(point);
   }
 
-  /** Goes on with the work, and says whether those sources have nothing more to give. */
-  boolean takeFrom(List<Source> sources) {
+  private void followLog() {
     if (!log.equals(member.log())) {
       log = member.log();
       busy = false;
       triesLeft.clear();
     }
+  }
+
+  /** Notes for good that the copy lacks entries up to that point. */
+  void fallShortOf(LogPoint committed) {
+    followLog();
+    if (!busy) {
+      busy = true;
+      log.doubt();
+      var pass = new Pass(log);
+      pass.finish(() -> pass.repair.fallShortOf(committed));
+    }
+  }
+
+  /** Goes on with the work, and says whether those sources have nothing more to give. */
+  boolean takeFrom(List<Source> sources) {
+    followLog();
     Source source =
         sources.stream()
             .filter(each -> triesLeft.getOrDefault(each, TRIES) > 0)
@@ -174,7 +189,7 @@ public final class Mending {
                   steps -> mended.repair(steps, () -> promote(page.next()))));
     }
 
-    private void finish(Supplier<List<Disk.Step>> ending) {
+    void finish(Supplier<List<Disk.Step>> ending) {
       host.offLoop(ending, steps -> mended.repair(steps, () -> finished(!steps.isEmpty())));
     }
 

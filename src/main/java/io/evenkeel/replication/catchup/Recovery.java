@@ -89,7 +89,7 @@ public final class Recovery {
     report(group);
     heard.values().removeIf(each -> outdated(each, group));
     boolean heardAll = heard.keySet().containsAll(host.map.awaitedBy(group));
-    if (heardAll && member.log().flaw() != Flaw.NONE) {
+    if (heardAll) {
       mend(group);
     }
     if (!heardAll || !mayLead(group)) {
@@ -226,7 +226,21 @@ public final class Recovery {
             .map(Heard::report)
             .filter(each -> !each.from().equals(host.self) && each.last().position() > 0)
             .toList();
-    if (!mending.takeFrom(Stream.concat(fillers(others), pooled(others)).toList())) {
+    LogPoint committed =
+        others.stream()
+            .filter(each -> each.flaw() != Flaw.NONE)
+            .map(LogReport::applied)
+            .max(Comparator.naturalOrder())
+            .orElse(LogPoint.ORIGIN);
+    if (member.log().last().compareTo(committed) < 0
+        && !mayGiveUp(group)
+        && others.stream().noneMatch(each -> fills(ownReport(), each))) {
+      // The flawed copy may be away when the group goes on, so an old or empty one must pool too.
+      mending.fallShortOf(committed);
+      return;
+    }
+    if (member.log().flaw() == Flaw.NONE
+        || !mending.takeFrom(Stream.concat(fillers(others), pooled(others)).toList())) {
       return;
     }
     if (mayGiveUp(group) && isBestFlawed(group)) {
@@ -237,13 +251,22 @@ public final class Recovery {
     }
   }
 
-  /** The copies that can show their listings just as this one had them. */
+  private LogReport ownReport() {
+    return requireNonNull(heard.get(host.self.server())).report;
+  }
+
   private Stream<Mending.Source> fillers(List<LogReport> others) {
-    LogPoint own = member.log().state().applied();
     return others.stream()
-        .filter(each -> member.log().flaw() == Flaw.HOLES && each.flaw() != Flaw.DOUBTED)
-        .filter(each -> each.applied().compareTo(own) <= 0 && own.compareTo(each.last()) <= 0)
-        .map(each -> new Mending.Source(each.from(), own, false));
+        .filter(each -> fills(each, ownReport()))
+        .map(each -> new Mending.Source(each.from(), ownReport().applied(), false));
+  }
+
+  /** Whether one copy can show its listings just as another, which has holes, had them. */
+  private static boolean fills(LogReport source, LogReport holed) {
+    return holed.flaw() == Flaw.HOLES
+        && source.flaw() != Flaw.DOUBTED
+        && source.applied().compareTo(holed.applied()) <= 0
+        && holed.applied().compareTo(source.last()) <= 0;
   }
 
   /** A log that ends in an earlier epoch than another may end in entries that never committed. */
