@@ -104,7 +104,9 @@ public final class Coordinator {
     Leadership duties = leadership();
     boolean awaits = duties != null && duties.awaitsMap();
     return new Standing(
-        Member.name(index), working, awaits ? "leads, and waits for a server's map" : detail);
+        Member.name(index),
+        working && !awaits,
+        awaits ? "leads, and waits for a server's map" : detail);
   }
 
   private boolean inTouch() {

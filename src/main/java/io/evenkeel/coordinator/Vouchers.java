@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells a new leader when it may create or redefine an index. Its map could be from a backup, and
  * definitions that were changed on both sides cannot be merged. Every running server stores each
- * definition, so it waits until most members of some group know nothing that its map lacks.
- * That also finds a running server that has followed an older map's steps, once those passed its
+ * definition, so it waits until most members of some group know nothing that its map lacks. That
+ * also finds a running server that has followed an older map's steps, once those passed its
  * version.
  */
 final class Vouchers {
@@ -54,7 +54,8 @@ final class Vouchers {
       if (!asked.get(server) && !vouching.get(server)) {
         asked.set(server);
         Address address = now.server(server).address();
-        Replies.onLoop(Salvage.from(address, calls), loop, known -> answered(server, address, known));
+        Replies.onLoop(
+            Salvage.from(address, calls), loop, known -> answered(server, address, known));
       }
     }
   }

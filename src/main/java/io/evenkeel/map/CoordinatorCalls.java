@@ -43,7 +43,7 @@ public final class CoordinatorCalls {
   /**
    * A coordinator's own account.
    *
-   * @param working whether it votes and is in touch with a leader
+   * @param working whether it votes, is in touch with a leader, and has a map if it leads
    * @param detail its role, or what it is waiting for
    */
   public record Standing(String name, boolean working, String detail) {

@@ -120,7 +120,8 @@ public final class GroupRepair {
   public List<Disk.Step> fallShortOf(LogPoint committed) {
     var steps = new ArrayList<>(pool(editedUpTo(last.position())));
     steps.addAll(
-        RecordStore.begin(slot, new GroupState(committed, lastMarks, state.moved(), state.shares())));
+        RecordStore.begin(
+            slot, new GroupState(committed, lastMarks, state.moved(), state.shares())));
     steps.addAll(List.of(RecordStore.dropLog(slot), RecordStore.mark(slot, Flaw.DOUBTED)));
     return steps;
   }

@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 public interface RecordReader {
   /** A group's listings as they were at one position, in order of unsigned hash and then id. */
   interface Scan extends AutoCloseable {
-    /** The last entry whose changes the scan shows. A flawed copy is right at none, and gives the origin. */
+    /**
+     * The last entry whose changes the scan shows. A flawed copy is right at none, and gives the
+     * origin.
+     */
     LogPoint point();
 
     default long position() {
@@ -47,7 +50,8 @@ public interface RecordReader {
    * Scans the ids that the log edits between a point and now, and some more. The point is later
    * than now if a power loss undid the applying of entries that are still logged.
    *
-   * @return null unless the copy has no flaw, and its log has the entry at that point and every one in between
+   * @return null unless the copy has no flaw, and its log has the entry at that point and every one
+   *     in between
    */
   default @Nullable Edited scanEdited(int group, long indexId, LogPoint point, List<String> more) {
     return null;

@@ -143,7 +143,8 @@ public final class RecordStore implements RecordReader, AutoCloseable {
   @Override
   public @Nullable Edited scanEdited(int group, long indexId, LogPoint point, List<String> more) {
     return flaw(slot(group)) == Flaw.NONE
-? EditedScan.open(this, group, indexId, point, more) : null;
+        ? EditedScan.open(this, group, indexId, point, more)
+        : null;
   }
 
   /**

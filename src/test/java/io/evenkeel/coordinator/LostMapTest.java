@@ -254,9 +254,9 @@ class LostMapTest {
     assertThat(rig.coordinators.leader()).isEqualTo(-1);
 
     rig.await(client.coordinators().declareLost(2));
-    rig.await("all to work", rig.coordinators::allWork);
     THREE.forEach(rig::server);
     rig.world.runFor(LONG);
+    assertThat(rig.coordinators.allWork()).as("a leader with no map does not work").isFalse();
     assertThat(rig.leadersMap().servers()).as("empty servers found no cluster").isEmpty();
 
     assertServersGoOnWith(kept, "first");
