@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.client.CommandException;
 import io.evenkeel.client.Json;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,16 @@ final class ExportFormat {
   private static final String START = "evenkeel_export";
   private static final String END = "evenkeel_export_listings";
   private static final Set<String> OF_DELETED = Set.of("_id", "_version", "version_type", DELETED);
+  private static final Set<String> OF_HIT =
+      Set.of(
+          "version_type",
+          "found",
+          "sort",
+          "fields",
+          "highlight",
+          "inner_hits",
+          "matched_queries",
+          "ignored_field_values");
 
   /**
    * The index that was exported.
@@ -62,6 +73,12 @@ final class ExportFormat {
   static @Nullable Row read(long line, ObjectNode json, Supplier<String> text) {
     Row.Version version = version(json);
     if (json.has("_id") && json.get("_source") instanceof ObjectNode source) {
+      for (Map.Entry<String, JsonNode> field : json.properties()) {
+        if (!field.getKey().startsWith("_") && !OF_HIT.contains(field.getKey())) {
+          return new Row.Unreadable(
+              line, "it has " + Quote.of(field.getKey()) + " beside a _source, which no hit has");
+        }
+      }
       return version == null && isExternal(json)
           ? new Row.Unreadable(line, "its external _version is not a whole number")
           : new Row.Listing(

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Each field's type: the index's own, or else the one asked for, or else the survey's. */
@@ -24,6 +25,10 @@ final class FieldPlan {
 
   /** One value may decide how this many others are read. Any fewer could be slips of the pen. */
   private static final int DECIDED_BY_ONE = 20;
+
+  /** The names that a cluster keeps for itself. */
+  private static final Pattern METADATA =
+      Pattern.compile("_(id|index|source|routing|version|seq_no|field_names|ignored|ek.*)(\\..*)?");
 
   private final Survey survey;
   private final Map<String, FieldSurvey> surveyed;
@@ -128,7 +133,7 @@ final class FieldPlan {
         return false;
       }
     }
-    return !path.startsWith("_")
+    return !METADATA.matcher(path).matches()
         && List.of(path.split("\\.", -1)).stream().noneMatch(String::isBlank);
   }
 

@@ -24,6 +24,10 @@ final class FieldSurvey {
   private static final Pattern MONEY_NAME =
       Pattern.compile("salar|pay|wage|rate|price|amount|earning|income|compensation|bonus");
   private static final Pattern LEADING_ZERO = Pattern.compile("0\\d+");
+
+  /** Such dates are always read, since the field may be a date whatever its other values are. */
+  private static final Pattern IN_EITHER_ORDER = Pattern.compile("\\d\\d?[-./]\\d\\d?[-./]\\d{4}");
+
   private static final Pattern ONE_TOKEN = Pattern.compile("\\S+");
 
   /** A value, and where it stands. */
@@ -119,7 +123,7 @@ final class FieldSurvey {
     points.add(isShort && Values.isPoint(value), example);
     dates.add(
         isShort
-            && stillLikely(dates)
+            && (stillLikely(dates) || IN_EITHER_ORDER.matcher(text).lookingAt())
             && (respelled ? addDate(example) || isSerial(example) : isIsoDate(value)),
         example);
     if (value.isNumber()) {

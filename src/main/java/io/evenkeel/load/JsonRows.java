@@ -132,7 +132,12 @@ final class JsonRows {
   private boolean admitsGaps(String name) throws IOException {
     return switch (name) {
       case "timed_out" -> parser.currentToken() == JsonToken.VALUE_TRUE;
-      case "_shards" -> EXACT.<JsonNode>readTree(parser).path("failed").asInt() > 0;
+      case "_shards" -> {
+        // A shard with no running copy is not asked, and so has not failed.
+        JsonNode shards = EXACT.readTree(parser);
+        yield shards.path("failed").asInt() > 0
+            || shards.path("successful").asInt() < shards.path("total").asInt();
+      }
       default -> false;
     };
   }

@@ -1,9 +1,13 @@
 package io.evenkeel.load;
 
+import static java.util.Objects.requireNonNull;
+
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 enum NumericDate {
   /** A spreadsheet's: days since 30 December 1899, with the time of day as the fraction. */
   SERIAL(29_000, 73_000),
+  /** Year, month and day, as in 20240131. */
+  COMPACT(1980_01_01, 2099_12_31),
   SECONDS(3e8, 4.1e9),
   MILLISECONDS(3e11, 4.1e12);
 
@@ -40,10 +46,18 @@ enum NumericDate {
     double value = number.doubleValue();
     for (NumericDate kind : values()) {
       if (kind.least <= value && value <= kind.most) {
-        return kind;
+        return kind == COMPACT && compact(number) == null ? null : kind;
       }
     }
     return null;
+  }
+
+  private static @Nullable String compact(BigDecimal number) {
+    try {
+      return LocalDate.parse(number.toPlainString(), DateTimeFormatter.BASIC_ISO_DATE).toString();
+    } catch (DateTimeParseException noSuchDay) {
+      return null;
+    }
   }
 
   String toIso(BigDecimal number) {
@@ -56,6 +70,7 @@ enum NumericDate {
             ? time.toLocalDate().toString()
             : DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time);
       }
+      case COMPACT -> requireNonNull(compact(number));
       case SECONDS -> Instant.ofEpochMilli(Math.round(1000 * value)).toString();
       case MILLISECONDS -> Instant.ofEpochMilli(Math.round(value)).toString();
     };

@@ -2,6 +2,7 @@ package io.evenkeel.replication;
 
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Receipt;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** OpenSearch's rules for versions, and its words for a conflict. */
@@ -35,9 +36,12 @@ public final class Versions {
       return external.version();
     }
     long next = stored == null ? 1 : stored.version() + 1;
-    return op.condition() instanceof Condition.Exported(long version)
-        ? Math.max(version, next)
-        : next;
+    if (op.condition() instanceof Condition.Exported(long version)) {
+      // A restore that is run again, or a batch that is sent again, raises no version.
+      boolean same = stored != null && Arrays.equals(op.source(), stored.source());
+      return Math.max(version, same ? next - 1 : next);
+    }
+    return next;
   }
 
   public static Receipt.Fate fate(WriteOp op, @Nullable Listing stored) {

@@ -23,6 +23,16 @@ public record TaskState(
       String description,
       long startMillis,
       boolean background) {
+    /** A board keeps a thousand of these. */
+    private static final int DESCRIPTION_CHARACTERS = 1000;
+
+    public Label {
+      if (description.codePointCount(0, description.length()) > DESCRIPTION_CHARACTERS) {
+        int end = description.offsetByCodePoints(0, DESCRIPTION_CHARACTERS);
+        description = description.substring(0, end) + "...";
+      }
+    }
+
     public String id() {
       return router + ":" + number;
     }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.entry;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -213,6 +214,29 @@ class InferenceTest {
 
     assertThatThrownBy(() -> Sample.read(folder, hit, asDate)).hasMessageContaining("milliseconds");
     assertThatThrownBy(() -> Sample.read(folder, hit, byComma)).hasMessageContaining("as they are");
+  }
+
+  @Test
+  void datesAfterManyOtherValuesStillDecideTheOrder() throws IOException {
+    String cells = "Cook,Until filled\n".repeat(100) + "Cook,01/15/2027\nCook,03/01/2027\n";
+
+    assertThat(asDates(cells).getLast()).contains("2027-03-01");
+  }
+
+  @Test
+  void eightDigitsInADateFieldAreAYearAMonthAndADay() throws IOException {
+    assertThat(asDates("Cook,20240131\n").getFirst()).contains("2024-01-31");
+  }
+
+  @Test
+  void aNameWithAnUnderscoreIsTypedAtTheFirstLoadAsAtLaterOnes() throws IOException {
+    assertThat(Sample.read(folder, "{\"_updated\": \"2024-01-31\", \"_routing\": \"a\"}").types())
+        .containsExactly(entry("_updated", "date"));
+  }
+
+  private List<String> asDates(String cells) throws IOException {
+    var choices = new FieldPlan.Choices(Map.of("closes", "date"), null, null);
+    return Sample.read(folder, ("title,closes\n" + cells).getBytes(UTF_8), choices).rows();
   }
 
   @Test

@@ -226,6 +226,25 @@ class ListingFileTest {
     assertThat(Sample.read(folder, text).rows()).anyMatch(row -> row.contains("is partial"));
   }
 
+  @Test
+  void aShardThatWasNotAskedCountsAsLacking() throws IOException {
+    String page =
+        "{'_shards':{'total':3,'successful':2,'failed':0},'hits':{'hits':[{'_id':'a','_source':{}}]}}";
+
+    assertThat(Sample.read(folder, page.replace('\'', '"')).rows())
+        .anyMatch(row -> row.contains("is partial"));
+  }
+
+  @Test
+  void fieldsBesideASourceAreNotDropped() throws IOException {
+    String rows = "{'_id':'a','_source':{},'sort':[1]}\n{'_id':'b','_source':{},'title':'Cook'}\n";
+
+    assertThat(Sample.read(folder, rows.replace('\'', '"')).rows())
+        .satisfiesExactly(
+            hit -> assertThat(hit).isEqualTo("1: {}"),
+            other -> assertThat(other).contains("title", "beside"));
+  }
+
   private void assertRefused(String text, String cause) {
     assertThatThrownBy(() -> Sample.read(folder, text)).hasMessageContaining(cause);
   }

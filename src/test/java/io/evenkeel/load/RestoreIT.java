@@ -56,7 +56,6 @@ class RestoreIT {
   void theStepsForMovingChangeNothingAndBringBackNothing() throws Exception {
     putOddListings(EXTERNAL + 1234567890123456789L);
     send("PUT", "/jobs/_doc/gone" + EXTERNAL + 1234567890123456791L, "{}");
-    send("POST", "/jobs/_refresh", "");
     JsonNode mapping = send("GET", "/jobs/_mapping", "");
     List<String> steps =
         Pattern.compile("(?s)```sh\n(.*?)```")

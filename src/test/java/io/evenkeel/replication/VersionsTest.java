@@ -100,7 +100,8 @@ class VersionsTest {
     assertThat(rig.delete("gone", seventh).version()).isEqualTo(7);
     assertThat(status(external("gone", 6, false))).isEqualTo(409);
     assertThat(written(rig.write(rig.op("live", "two", seventh))).version()).isEqualTo(7);
-    assertThat(written(rig.write(rig.op("live", "two", seventh))).version()).isEqualTo(8);
+    assertThat(written(rig.write(rig.op("live", "two", seventh))).version()).isEqualTo(7);
+    assertThat(written(rig.write(rig.op("live", "three", seventh))).version()).isEqualTo(8);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.Response;
 import io.evenkeel.testing.TestCluster;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -111,6 +112,20 @@ class UnusualTextIT {
         send("POST", "/_analyze", "{'filter':[%s'trim'],'text':'nurse'}".formatted(grow.repeat(5)));
     assertThat(refused.status()).isEqualTo(400);
     assertThat(refused.text()).contains("1 MiB");
+  }
+
+  @Test
+  void aListingThatEveryPatternMarksAllOverIsShownWithoutFragments() {
+    ok("PUT", "/jobs/_doc/long?refresh", "{'t':'%s'}".formatted("a ".repeat(30_000)));
+    String clauses = String.join(",", Collections.nCopies(100, "{'prefix':{'t':'a'}}"));
+    String search =
+        "{'_source':false,'query':{'bool':{'should':[%s]}},'highlight':{'fields':{'t':{}}}}"
+            .formatted(clauses);
+
+    JsonNode hit = ok("POST", "/jobs/_search", search).at("/hits/hits/0");
+
+    assertThat(hit.path("_id").asText()).isEqualTo("long");
+    assertThat(hit.has("highlight")).isFalse();
   }
 
   private List<String> found(String query) {

@@ -111,6 +111,13 @@ class TaskBoardTest {
         .containsExactly("r:0");
   }
 
+  @Test
+  void aTasksDescriptionIsKeptShort() {
+    var label = new TaskState.Label("r", 1, "a", "😀".repeat(400_000), 0, true);
+
+    assertThat(label.description()).hasSizeLessThan(2100).endsWith("😀...");
+  }
+
   private Entry find(String id) {
     return board.find(new Lookup(List.of(id), false)).entries().getFirst();
   }

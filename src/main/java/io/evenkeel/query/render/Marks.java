@@ -1,6 +1,7 @@
 package io.evenkeel.query.render;
 
 import io.evenkeel.schema.LuceneLayout;
+import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.schema.analysis.TextReader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,6 +16,9 @@ import org.apache.lucene.util.BytesRef;
 final class Marks {
   /** A stretch of the text that is the {@link Sought} word of that number. */
   record Mark(int start, int end, int word, int position) {}
+
+  /** A mark, and its places in the lists. A term has one for each pattern that fits it. */
+  private static final int MARK_BYTES = 48;
 
   private final Sought sought;
   private final List<Mark> found = new ArrayList<>();
@@ -47,6 +51,7 @@ final class Marks {
     words.elementsCount = 0;
     sought.wordsOf(term, words);
     for (int i = 0; i < words.size() && base + from < Math.min(end, base + to); i++) {
+      Budget.current().make(MARK_BYTES);
       found.add(new Mark(base + from, Math.min(end, base + to), words.get(i), position + place));
     }
   }
