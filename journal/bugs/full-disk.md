@@ -10,7 +10,8 @@ Kind: crash or hang
 **Cause.** The first opening of the store was outside the loop that retries.
 
 **Fix.** It enters that loop, unless the store is refused: locked, not permitted, or of another server, cluster or format.
-`data/` and `records/` are also synced in their parents when they are made. That was a lead from reading, and has no test: it needs a power cut.
+`data/` and `records/` are also synced in their parents when they are made. That was a lead from reading. `RocksDiskTest.aNewStoresFoldersAreSyncedInTheirParents` watches the syncs.
+A coordinator's folder had the same gap at `--new-cluster`.
 
 **Test.** `DamagedStoresIT.aServerThatCannotOpenItsStoreAtFirstKeepsTrying`. The case failed on d0e3946.
 

@@ -6,6 +6,7 @@ import io.evenkeel.local.Lifetime;
 import io.evenkeel.local.NodeLog;
 import io.evenkeel.local.SettingsFolder;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.NativeFolder;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -41,6 +42,8 @@ abstract class NodeCommand implements Callable<Integer> {
     Lifetime.obey();
     System.setErr(new LogLines(System.err));
     Thread.setDefaultUncaughtExceptionHandler(this::crash);
+    System.getProperties()
+        .putIfAbsent("io.netty.native.workdir", NativeFolder.temporaryOr(data).toString());
     AutoCloseable node = start(settings().cluster());
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
     LOG.info("{}{} as process {}", name, NodeLog.STARTED, ProcessHandle.current().pid());

@@ -83,6 +83,7 @@ public final class Coordinator {
         CoordinatorCalls.AskTicket.class, loop, _ -> completedFuture(coordinator.offerTicket()));
     calls.serve(CoordinatorCalls.Excuse.class, loop, coordinator::excuse);
     calls.serve(CoordinatorCalls.Inquire.class, loop, _ -> completedFuture(coordinator.standing()));
+    calls.serve(SecondOpinion.Ask.class, loop, ask -> SecondOpinion.answers(ask.server(), calls));
     loop.every(TICK, coordinator::tick);
     coordinator.membership.start();
     return coordinator;

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.evenkeel.runtime.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -54,22 +55,13 @@ final class FileDisk implements Disk {
   @Override
   public void replace(byte[] bytes) {
     try {
-      createDurably(folder);
+      DurableFiles.createFolder(folder);
       Path fresh = folder.resolve("map.log.new");
       Files.write(fresh, bytes, CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
       Files.move(fresh, file, StandardCopyOption.ATOMIC_MOVE);
       syncFolder(folder);
     } catch (IOException e) {
       throw failed(e);
-    }
-  }
-
-  private static void createDurably(Path folder) throws IOException {
-    Path parent = folder.getParent();
-    if (parent != null && !Files.isDirectory(folder)) {
-      createDurably(parent);
-      Files.createDirectories(folder);
-      syncFolder(parent);
     }
   }
 

@@ -30,6 +30,7 @@ final class Leadership {
   private final Prober prober;
   private final Planner planner;
   private final Vouchers vouchers;
+  private final SecondOpinion secondOpinion;
   private Census census = new Census(ClusterMap.EMPTY);
   private boolean planning;
   private boolean salvaging;
@@ -44,6 +45,7 @@ final class Leadership {
     prober = new Prober(loop, calls, this::submitOwn);
     planner = new Planner(parts.cluster(), parts.tuning().grace(), loop.random());
     vouchers = new Vouchers(runner::map, loop, calls, this::offered);
+    secondOpinion = new SecondOpinion(parts.cluster().coordinators(), loop, calls);
   }
 
   CompletableFuture<CoordinatorCalls.Reply> submit(List<Command> commands) {
@@ -89,7 +91,17 @@ final class Leadership {
     }
     vouchers.ask();
     prober.round(census());
+    if (prober.hearsNobody()) {
+      secondOpinion.seek(runner.map(), this::giveWay);
+    }
     plan();
+  }
+
+  private void giveWay() {
+    if (prober.hearsNobody() && runner.leads()) {
+      LOG.warn("The servers answer another coordinator but not this one, which steps down.");
+      runner.resign();
+    }
   }
 
   void plan() {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Prober {
   private static final int SUSPECTS_PER_ROUND = 200;
   private static final int OTHERS_PER_ROUND = 50;
+  private static final int DEAF_ROUNDS = 4;
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   /** A server that its peers have evicted needs less proof than one that only we cannot reach. */
@@ -46,6 +47,7 @@ final class Prober {
   private final BitSet unreachable = new BitSet();
   private int suspectCursor;
   private int cursor;
+  private int roundsUnanswered;
 
   Prober(Loop loop, Calls calls, Consumer<Command> submit) {
     this.loop = loop;
@@ -56,6 +58,7 @@ final class Prober {
   void round(Census census) {
     ClusterMap map = census.map();
     int servers = map.servers().size();
+    roundsUnanswered = servers == 0 ? 0 : Math.min(roundsUnanswered + 1, DEAF_ROUNDS);
     silentSinceNanos.keySet().removeIf(run -> !map.server(run.server()).replica().equals(run));
     for (int i = 0, found = 0; i < servers && found < SUSPECTS_PER_ROUND; i++) {
       suspectCursor = (suspectCursor + 1) % servers;
@@ -69,6 +72,11 @@ final class Prober {
       cursor = (cursor + 1) % servers;
       probe(map.server(cursor), census);
     }
+  }
+
+  /** Whether no server at all has answered for some rounds. */
+  boolean hearsNobody() {
+    return roundsUnanswered == DEAF_ROUNDS;
   }
 
   /** Whether the server's last probe was refused, and did not merely time out. */
@@ -112,6 +120,7 @@ final class Prober {
   private void answered(
       ServerInfo server, Probe.@Nullable Reply reply, long askedNanos, long patienceNanos) {
     asked.remove(server.id());
+    roundsUnanswered = reply == null ? roundsUnanswered : 0;
     boolean answers = reply != null && reply.bootId() == server.bootId();
     if (answers || !server.live()) {
       silentSinceNanos.remove(server.replica());

@@ -38,6 +38,7 @@ final class RaftRunner implements Transport {
       MapReplica.Listener listener) {}
 
   private static final long SILENCE_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long RESIGNED_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Parts parts;
   private final LogStore store;
@@ -46,7 +47,8 @@ final class RaftRunner implements Transport {
   private final RaftNode node;
   private final Map<Member, Long> heardNanos = new HashMap<>();
   private final Map<Member, Position> acknowledged = new HashMap<>();
-  private int forgottenInTerm = -1;
+  private int spentTerm = -1;
+  private long standsFromNanos;
   private Position floor;
   private long leaderCommitIndex;
   private int caughtUpInTerm = -1;
@@ -55,6 +57,7 @@ final class RaftRunner implements Transport {
     this.parts = parts;
     this.store = store;
     this.floor = floor;
+    standsFromNanos = parts.loop().nowNanos();
     executor = new LoopExecutor(parts.loop());
     replica = new MapReplica(parts.cluster().groupSize(), parts.loop(), parts.listener());
     node =
@@ -134,7 +137,7 @@ final class RaftRunner implements Transport {
     } else if (packet.body() instanceof RaftPacket.AppendRefused refused) {
       Position held = acknowledged.getOrDefault(packet.from(), Position.START);
       if (held.term() == packet.term() && refused.expectedIndex() <= held.index() + 1) {
-        forgottenInTerm = packet.term();
+        spentTerm = packet.term();
       }
     }
   }
@@ -142,7 +145,10 @@ final class RaftRunner implements Transport {
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
     RaftPacket packet = RaftPackets.pack((Member) target, message);
-    if (clearsFloor(packet)) {
+    boolean abstains =
+        packet.body() instanceof RaftPacket.Candidacy
+            && parts.loop().nowNanos() - standsFromNanos < 0;
+    if (clearsFloor(packet) && !abstains) {
       parts.network().send(parts.cluster().coordinators().get(packet.to().index()), packet);
     }
   }
@@ -176,13 +182,24 @@ final class RaftRunner implements Transport {
     return leader() == store.self().index() && inTouch();
   }
 
+  /** Makes it step down soon, and stand for no election for a while, which it would win. */
+  void resign() {
+    spentTerm = node.getTerm().getTerm();
+    standsFromNanos = parts.loop().nowNanos() + RESIGNED_NANOS;
+  }
+
+  /** Keeps to the resignation of the node that this one replaces. */
+  void succeed(RaftRunner earlier) {
+    standsFromNanos = earlier.standsFromNanos;
+  }
+
   /**
    * Whether it leads a term that is of no more use. MicroRaft never sends a follower what that one
    * has acknowledged, so only a new term brings one with an old disk up to date.
    */
   boolean mustStepDown() {
     return leader() == store.self().index()
-        && (forgottenInTerm == node.getTerm().getTerm() || lacksQuorum());
+        && (spentTerm == node.getTerm().getTerm() || lacksQuorum());
   }
 
   /**

@@ -75,8 +75,12 @@ final class Seat {
 
   /** The store has been in this process's hands throughout, so no survey is needed. */
   void restart() {
+    RaftRunner earlier = runner;
     interrupt();
     mend();
+    if (earlier != null) {
+      requireNonNull(runner).succeed(earlier);
+    }
   }
 
   /** Stops the node until {@link #mend} succeeds. */

@@ -3,6 +3,7 @@ package io.evenkeel.local;
 import io.evenkeel.client.CommandException;
 import io.evenkeel.config.ClusterConfig;
 import io.evenkeel.coordinator.CoordinatorNode;
+import io.evenkeel.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +21,8 @@ public final class FirstStart {
 
   /** Refuses a used folder, so that the option cannot linger in a script until a disk is lost. */
   public static void prepare(ClusterConfig cluster, int coordinator, Path data) throws IOException {
-    try (Stream<Path> files = Files.list(Files.createDirectories(data))) {
+    DurableFiles.createFolder(data);
+    try (Stream<Path> files = Files.list(data)) {
       if (files.findAny().isPresent()) {
         throw new CommandException(data + " is not empty; run again without --new-cluster.");
       }

@@ -72,7 +72,7 @@ public final class RocksDisk implements Disk {
   public static RocksDisk open(Path path) {
     var folder = new RocksFolder(path);
     try {
-      RocksSettings.loadLibrary();
+      RocksSettings.loadLibrary(path);
       DurableFiles.createFolder(path);
       try {
         return new RocksDisk(folder);

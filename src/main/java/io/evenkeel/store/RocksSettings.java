@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.runtime.Background;
+import io.evenkeel.runtime.NativeFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,17 +79,24 @@ final class RocksSettings implements AutoCloseable {
   /**
    * Loads the library from a folder that is deleted at once. RocksDB's own way deletes its copy
    * only at a clean exit, which leaves 17 MB behind for each killed process.
+   *
+   * @param fallback where to make that folder if the temporary one will not do
    */
-  static synchronized void loadLibrary() throws IOException {
+  static synchronized void loadLibrary(Path fallback) throws IOException {
     if (loaded) {
       return;
     }
-    Path folder = Files.createTempDirectory("evenkeel-rocksdb");
+    Path folder = Files.createTempDirectory(NativeFolder.temporaryOr(fallback), "evenkeel-rocksdb");
     try {
       NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
       RocksDB.loadLibrary();
       startThreads();
       loaded = true;
+    } catch (UnsatisfiedLinkError e) {
+      throw StoreException.refusal(
+          "cannot load RocksDB's library. If its folder is mounted noexec, name another with"
+              + " EVENKEEL_JAVA_OPTS=-Djava.io.tmpdir=DIR: "
+              + e.getMessage());
     } finally {
       try (Stream<Path> files = Files.list(folder)) {
         for (Path file : files.toList()) {

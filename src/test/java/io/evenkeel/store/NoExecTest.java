@@ -2,7 +2,6 @@ package io.evenkeel.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,10 +12,10 @@ class NoExecTest {
   /** Opens a store in that folder. */
   public static void main(String[] args) {
     RocksDisk.open(Path.of(args[0])).close();
+    System.out.println("It opened.");
   }
 
   @Test
-  @KnownBug("noexec-temporary-folder")
   void aStoreOpensThoughNothingInTheTemporaryFolderMayRun(@TempDir Path dir) throws IOException {
     Path temporary = Files.createDirectory(dir.resolve("tmp"));
     Process child =
@@ -38,6 +37,6 @@ class NoExecTest {
             .redirectErrorStream(true)
             .start();
 
-    assertThat(child.inputReader().readAllAsString()).doesNotContain("UnsatisfiedLinkError");
+    assertThat(child.inputReader().readAllAsString()).contains("It opened.");
   }
 }

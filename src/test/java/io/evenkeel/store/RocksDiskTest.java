@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Niceness;
 import io.evenkeel.sim.SimWorld;
+import io.evenkeel.testing.Syncs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -445,5 +446,19 @@ class RocksDiskTest {
     assertThat(Files.readAllLines(maps).stream().filter(line -> line.contains("librocksdbjni")))
         .isNotEmpty()
         .allMatch(line -> line.endsWith("(deleted)"));
+  }
+
+  @Test
+  void aNewStoresFoldersAreSyncedInTheirParents() throws Exception {
+    Path data = parent.resolve("data");
+
+    List<Path> synced =
+        Syncs.during(
+            () -> {
+              RocksDisk.open(data.resolve("records")).close();
+              return null;
+            });
+
+    assertThat(synced).contains(parent, data);
   }
 }
