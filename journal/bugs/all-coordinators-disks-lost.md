@@ -16,5 +16,3 @@ Using `--new-cluster` for this was rejected: a folder left from a trial would ta
 **Test.** `LostMapTest.withEveryStoreLostTheMapComesFromTheServersDisksOnTheOperatorsWord`.
 
 **Cost.** A drain or a `declare-lost` that no server had stored must be given again.
-
-These tests were not all run without the fix.

@@ -11,9 +11,8 @@ Kind: crash or hang
 
 **Fix.** A read that fails in two runs, with no sound round of the files between them, is damage, unless permissions explain it. A file is missing if the error names it and it is not there.
 A folder that cannot be renamed, or is a link, has its files copied out and is emptied.
+At first that copy ended at a file's first bad sector, as a tester of storage read in the code. It goes on past one, and `RescueTest.aCopyOfAFileLacksOnlyItsBadSector` shows it.
 
 **Test.** `RescueTest.aReadThatFailsAgainAfterReopeningIsDamage` and `aFolderThatCannotBeRenamedIsEmptiedAndKeepsItsPlace`. The case failed on d0e3946.
 
 **Cost.** When `records` is a mount point or a link, the disk of `data/` needs room for the damaged store.
-
-These tests were not all run without the fix.

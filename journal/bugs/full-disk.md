@@ -16,5 +16,3 @@ A coordinator's folder had the same gap at `--new-cluster`.
 **Test.** `DamagedStoresIT.aServerThatCannotOpenItsStoreAtFirstKeepsTrying`. The case failed on d0e3946.
 
 **Cost.** `start` reports such a server as started. Its log and the cluster's health show that it is not serving.
-
-These tests were not all run without the fix.

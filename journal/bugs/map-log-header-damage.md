@@ -14,5 +14,3 @@ Kind: crash or hang
 **Test.** `LogStoreTest` damages every byte from the first, where it began at the ninth. Its file of a later format now has a sound checksum. The case failed on d0e3946.
 
 **Cost.** Four bytes.
-
-These tests were not all run without the fix.

@@ -25,6 +25,6 @@ notes the version at which the earlier release left off, and such a store takes 
 definitions to offer. Keeping the unlisted indexes' bytes and going on was rejected: the older map can give their ids to new indexes.
 `EarlierReleasesIT.anOlderMapAtTheFirstStartErasesNothing` shows it.
 
-**Test.** `LostMapTest`, of which only the router's test was seen to fail without the fix, and the tester's script, which failed on d0e3946 and holds now. The fault simulator's servers run the guard.
+**Test.** `LostMapTest`, each case of which was seen to fail with its part of the fix taken out, and the tester's script, which failed on d0e3946 and holds now. The fault simulator's servers run the guard.
 
 **Cost.** Each change of a server's groups, of an index or of the pinned words writes and syncs the whole map on that server. `map.log` is format 6, and the map grows by some ten bytes for each index ever deleted.

@@ -15,5 +15,3 @@ The founding has an entry of its own, ahead of the layout. In one entry, a leade
 **Test.** `LostMapTest.aServerOfAnotherFoundingNeitherJoinsNorTakesOver` and `storesOfTheFirstFoundingOutlastARollingReturnToThem`. Both cases failed on d0e3946.
 
 **Cost.** One more version of the map at the first start. All clusters that earlier releases founded have the founding 0, so two of those are not told apart.
-
-These tests were not all run without the fix.

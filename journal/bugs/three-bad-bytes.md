@@ -31,5 +31,3 @@ Whether anything is lost cannot be known, so the group waits for the operator.
 
 **Cost.** A damaged server reads its whole store two or three times, and writes it once, before it joins. In return, only the damaged groups are copied.
 The store has one more kind of row, only in flawed copies, and `ReadPage` one more field. The readers depend on RocksDB's file formats, which `RescueTest` holds them to.
-
-These tests were not all run without the fix.

@@ -14,5 +14,3 @@ Kind: other
 **Test.** `LocalClusterTest`. The case failed on d0e3946.
 
 **Cost.** None.
-
-These tests were not all run without the fix.

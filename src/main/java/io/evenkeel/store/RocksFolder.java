@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.runtime.DurableFiles;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -31,6 +33,7 @@ import org.slf4j.LoggerFactory;
 /** Tells whether the store in a folder is damaged, and moves one that is out of the way. */
 record RocksFolder(Path path) {
   private static final Logger LOG = LoggerFactory.getLogger(RocksFolder.class);
+  private static final int PAGE_BYTES = 4 << 10;
   private static final String DAMAGE_MARK = "DAMAGED";
   private static final String CONDEMNED_MARK = "CONDEMNED";
   private static final String FAILED_READ_MARK = "UNREADABLE";
@@ -215,8 +218,11 @@ record RocksFolder(Path path) {
     IOUtils.rm(draft);
     Files.createDirectories(draft);
     for (Path file : files()) {
-      try (InputStream in = Files.newInputStream(file)) {
-        DurableFiles.write(draft.resolve(file.getFileName()), out -> copyReadable(in, out), true);
+      try (FileChannel in = FileChannel.open(file)) {
+        DurableFiles.write(
+            draft.resolve(file.getFileName()),
+            out -> copyReadable(in, Channels.newChannel(out)::write),
+            true);
       }
     }
     Files.move(draft, aside);
@@ -229,19 +235,22 @@ record RocksFolder(Path path) {
     Files.delete(path.resolve(DAMAGE_MARK));
   }
 
-  private static void copyReadable(InputStream in, OutputStream out) throws IOException {
-    byte[] block = new byte[1 << 16];
-    while (true) {
-      int length;
+  /** Takes each page of a file in turn. */
+  interface Pages {
+    void take(ByteBuffer page) throws IOException;
+  }
+
+  /** A page that the disk cannot read is given as zeros, which fail their checksum. */
+  static void copyReadable(SeekableByteChannel file, Pages out) throws IOException {
+    long size = file.size();
+    for (long at = 0; at < size; at += PAGE_BYTES) {
+      ByteBuffer page = ByteBuffer.allocate((int) Math.min(PAGE_BYTES, size - at));
       try {
-        length = in.read(block);
+        file.position(at).read(page);
       } catch (IOException badSector) {
-        return;
+        LOG.debug("Byte {} of a file cannot be read", at, badSector);
       }
-      if (length < 0) {
-        return;
-      }
-      out.write(block, 0, length);
+      out.take(page.clear());
     }
   }
 

@@ -19,7 +19,6 @@ import org.slf4j.LoggerFactory;
  */
 final class RocksScraps {
   private static final Logger LOG = LoggerFactory.getLogger(RocksScraps.class);
-  private static final int PAGE_BYTES = 4 << 10;
 
   private RocksScraps() {}
 
@@ -40,18 +39,12 @@ final class RocksScraps {
     }
   }
 
-  /** A page that the disk cannot read is left as zeros. A mapping would crash on it. */
+  /** It is read, since a mapping would crash on a bad sector. */
   private static ByteBuffer contents(Path path, Arena arena) throws IOException {
     try (FileChannel file = FileChannel.open(path)) {
       ByteBuffer bytes = arena.allocate(file.size()).asByteBuffer();
-      for (int at = 0; at < bytes.limit(); at += PAGE_BYTES) {
-        try {
-          file.read(bytes.slice(at, Math.min(PAGE_BYTES, bytes.limit() - at)), at);
-        } catch (IOException e) {
-          LOG.debug("Byte {} of {} cannot be read", at, path, e);
-        }
-      }
-      return bytes.order(LITTLE_ENDIAN);
+      RocksFolder.copyReadable(file, bytes::put);
+      return bytes.clear().order(LITTLE_ENDIAN);
     }
   }
 

@@ -10,7 +10,10 @@ import io.evenkeel.map.Layout;
 import io.evenkeel.map.Lineage;
 import io.evenkeel.map.MapMerger;
 import io.evenkeel.wire.Hashes;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,6 +25,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.compress.utils.SeekableInMemoryByteChannel;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -168,6 +172,29 @@ class RescueTest {
     }
     assertThat(folder).isSymbolicLink();
     assertThat(parent.resolve("records.damaged-1")).isNotEmptyDirectory();
+  }
+
+  @Test
+  void aCopyOfAFileLacksOnlyItsBadSector() throws IOException {
+    byte[] bytes = new byte[200_000];
+    new Random(1).nextBytes(bytes);
+    var copy = new ByteArrayOutputStream();
+
+    try (var file =
+        new SeekableInMemoryByteChannel(bytes) {
+          @Override
+          public int read(ByteBuffer into) throws IOException {
+            if (position() <= 5_000 && position() + into.remaining() > 5_000) {
+              throw new IOException("Input/output error");
+            }
+            return super.read(into);
+          }
+        }) {
+      RocksFolder.copyReadable(file, Channels.newChannel(copy)::write);
+    }
+
+    Arrays.fill(bytes, 4_096, 8_192, (byte) 0);
+    assertThat(copy.toByteArray()).isEqualTo(bytes);
   }
 
   @Test
