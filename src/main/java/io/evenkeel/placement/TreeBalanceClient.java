@@ -1,5 +1,6 @@
 package io.evenkeel.placement;
 
+import java.util.stream.Stream;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
@@ -37,10 +38,15 @@ public final class TreeBalanceClient implements BalanceClient {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_HEAT_WORDS = 100;
 
-  /** The steered words as counted just now, and which of them are tracked, worst first. */
-  private record Survey(Description about, Counted counted, int[] tracked, List<Integer> missing) {
+  /**
+   * Words as counted just now, and which of them are tracked, worst first.
+   *
+   * @param words the steered ones, and any others that may be over their limits
+   */
+  private record Survey(
+      Description about, long[] words, Counted counted, int[] tracked, List<Integer> missing) {
     long[] worstWords(int limit) {
-      return Arrays.stream(tracked).limit(limit).mapToLong(i -> about.words()[i]).toArray();
+      return Arrays.stream(tracked).limit(limit).mapToLong(i -> words[i]).toArray();
     }
   }
 
@@ -66,7 +72,7 @@ public final class TreeBalanceClient implements BalanceClient {
       int i = survey.tracked()[rank];
       words.add(
           new Balance.Word(
-              indexOf(survey.about().words()[i]),
+              indexOf(survey.words()[i]),
               names.get(rank),
               tally.mean(i),
               tally.max()[i],
@@ -89,10 +95,10 @@ public final class TreeBalanceClient implements BalanceClient {
         .thenCombine(
             tree.gather(new CountEach(new long[] {hash}), TIMEOUT),
             (survey, each) -> {
-              int position = Arrays.binarySearch(survey.about().words(), hash);
+              boolean steered = Arrays.binarySearch(survey.about().words(), hash) >= 0;
               Map<String, Integer> counts = byName(answerOf(each));
-              boolean tracked = Arrays.stream(survey.tracked()).anyMatch(i -> i == position);
-              return new WordBalance(tracked, position >= 0, counts, namesOf(each.missing()));
+              boolean tracked = Arrays.stream(survey.tracked()).anyMatch(i -> survey.words()[i] == hash);
+              return new WordBalance(tracked, steered, counts, namesOf(each.missing()));
             });
   }
 
@@ -155,26 +161,35 @@ public final class TreeBalanceClient implements BalanceClient {
   private CompletableFuture<Survey> survey() {
     return tree.gather(new Describe(), TIMEOUT)
         .thenApply(TreeBalanceClient::answerOf)
-        .thenCompose(
-            about ->
-                tree.gather(new Count(whole(about.words()), maps.current().version(), 0), TIMEOUT)
-                    .thenApply(counted -> survey(about, counted)));
+        .thenCompose(about -> survey(about, new SteeredWords(about.words()), List.of()))
+        .thenCompose(this::withOverlooked);
   }
 
-  private static Revision whole(long[] words) {
-    return Revision.between(SteeredWords.NONE, new SteeredWords(words));
+  /** The list trails the counts by a census, and for longer while a server does not answer that. */
+  private CompletableFuture<Survey> withOverlooked(Survey first) {
+    long[] more = first.counted().overlooked().stream().mapToLong(Long::longValue).toArray();
+    return more.length == 0
+        ? CompletableFuture.completedFuture(first)
+        : survey(first.about(), new SteeredWords(first.words()).revised(more, new long[0]), first.missing());
   }
 
-  private Survey survey(Description about, Gathered<Counted> gathered) {
-    Counted counted = answerOf(gathered);
-    Tally tally = counted.tally();
-    int[] tracked =
-        Arrays.stream(counted.tracked(about.words(), CensusTaker.pinnedIn(maps.current())))
-            .boxed()
-            .sorted(Comparator.comparingDouble(i -> -tally.ratio(i)))
-            .mapToInt(Integer::intValue)
-            .toArray();
-    return new Survey(about, counted, tracked, gathered.missing());
+  /** Counts these words. {@code unheard} are the servers that had no say in which they are. */
+  private CompletableFuture<Survey> survey(Description about, SteeredWords words, List<Integer> unheard) {
+    var count = new Count(Revision.between(SteeredWords.NONE, words), maps.current().version(), 0);
+    return tree.gather(count, TIMEOUT)
+        .thenApply(
+            gathered -> {
+              Counted counted = answerOf(gathered);
+              int[] tracked =
+                  Arrays.stream(counted.tracked(words.hashes(), CensusTaker.pinnedIn(maps.current())))
+                      .boxed()
+                      .sorted(Comparator.comparingDouble(i -> -counted.tally().ratio(i)))
+                      .mapToInt(Integer::intValue)
+                      .toArray();
+              List<Integer> missing =
+                  Stream.concat(unheard.stream(), gathered.missing().stream()).distinct().toList();
+              return new Survey(about, words.hashes(), counted, tracked, missing);
+            });
   }
 
   private CompletableFuture<List<String>> names(long[] words) {

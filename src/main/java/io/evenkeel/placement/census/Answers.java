@@ -1,5 +1,7 @@
 package io.evenkeel.placement.census;
 
+import io.evenkeel.placement.limits.Deal;
+import io.evenkeel.placement.steering.Floors;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.map.ClusterMap;
@@ -184,13 +186,15 @@ public final class Answers {
     }
     boolean up = self < map.servers().size() && map.server(self).state() == ServerInfo.State.UP;
     int[] counts = desk.countsAsOf(words, asOf == null ? map : asOf);
+    Floors floors = loads.means().floors();
     return new Counted(
         up ? Tally.of(self, counts) : Tally.NONE,
         up ? stake : Stake.NONE,
         leading.moved().getAsLong(),
         leading.waited().getAsLong(),
         up && map.server(self).filling() ? Map.of(self, counts[SteeredWords.TOTAL]) : Map.of(),
-        map.indexes().stream().map(index -> Schema.parse(index.definition()).wordSpace()).toList());
+        map.indexes().stream().map(index -> Schema.parse(index.definition()).wordSpace()).toList(),
+        up ? counter.counts().unsteered(words, word -> Deal.capAt(floors.trackedFrom(word)) + 1) : List.of());
   }
 
   private CountsBy countHere(WordCounts counts, long[] words) {

@@ -256,7 +256,9 @@ public final class CensusTaker {
     listings = tally.sums()[SteeredWords.TOTAL];
     float worst = (float) tally.worstRatio(answer.tracked(counted.hashes(), means.pinned()));
     if (census.isWhole()) {
-      endFillings(answer, Math.max(worst, worstAgainstFloor(counted, tally, means.floors())));
+      double listed = Math.max(worst, worstAgainstFloor(counted, tally, means.floors()));
+      // A word that has yet to join the list may be all on one server.
+      endFillings(answer, answer.overlooked().isEmpty() ? listed : Math.max(listed, tally.servers()));
     }
     var dealer = new Dealer(answer.stake(), counted, means, round);
     if (writesAreStuck) {

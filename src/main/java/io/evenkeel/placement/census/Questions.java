@@ -76,6 +76,8 @@ public final class Questions {
    * @param waited how many writes have waited for balance
    * @param filling how many listings each filling server serves
    * @param spaces the word spaces of the indexes that every server has
+   * @param overlooked words that were not asked for, and of which a server has so much that they
+   *     may be over their limits. Only writes that claimed no room, or a redefinition, leave any
    */
   public record Counted(
       Tally tally,
@@ -83,7 +85,8 @@ public final class Questions {
       long moved,
       long waited,
       Map<Integer, Integer> filling,
-      List<Integer> spaces) {
+      List<Integer> spaces,
+      List<Long> overlooked) {
     /**
      * The positions of the tracked words, less those of an index that some server has deleted
      * already.
@@ -101,7 +104,8 @@ public final class Questions {
           moved + other.moved,
           waited + other.waited,
           union(filling, other.filling),
-          spaces.stream().filter(other.spaces::contains).toList());
+          spaces.stream().filter(other.spaces::contains).toList(),
+          News.inTurn(List.of(overlooked, other.overlooked)));
     }
   }
 

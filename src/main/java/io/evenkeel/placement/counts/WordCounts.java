@@ -173,7 +173,7 @@ public final class WordCounts {
    * The common words that the list lacks and that should be steered. Of too many, each word space
    * gives an equal number of its commonest.
    */
-  List<Long> unsteered(SteeredWords list, LongToIntFunction fromCount) {
+  public List<Long> unsteered(SteeredWords list, LongToIntFunction fromCount) {
     IntPredicate wanted = number -> rows.total(number) >= fromCount.applyAsInt(rows.word(number));
     var spaces = new BitSet();
     forEachCommonOutside(

@@ -5,23 +5,21 @@ import io.evenkeel.verify.history.Event.Health;
 /**
  * Judges each look at a healthy cluster, and how long an excess lasts. Give it the looks in order.
  *
- * <p>Every healthy look above the limit is a violation. Those of an excess that a server found on
- * its return are counted apart, since no listing could go to it while it was away. That ends when
- * the cluster stops saying that it is filling, or with a whole look within the limit once all that
- * was written meanwhile is due to show.
+ * <p>Every healthy look above the limit is a violation. Those of the excess that a server found on
+ * its return are counted apart, since no listing could go to it while it was away. They are the
+ * unbroken row from that return, while the cluster says that it is filling, and for no longer than
+ * moves need.
  */
 final class BalanceCheck {
   private static final long LONGEST_SPELL_MICROS = 15_000_000;
-
-  /** A write that was taken just before a return has this long to show. */
-  private static final long WRITES_SHOW_MICROS = 2_000_000;
+  private static final long LONGEST_RETURN_MICROS = 3_000_000;
+  private static final long NOT_YET = -1;
 
   private final Spell spell = new Spell();
   private final Findings findings;
   private boolean wasFilling;
   private boolean returning;
-  private boolean wasHealthy = true;
-  private long returnedAt;
+  private long excessSince = NOT_YET;
 
   BalanceCheck(Findings findings) {
     this.findings = findings;
@@ -30,18 +28,22 @@ final class BalanceCheck {
   void check(Health look) {
     long micros = spell.extend(look);
     // A server can leave its groups and be back between two looks.
-    returning = !look.healthy() || (look.filling() && (returning || !wasFilling));
-    if (!wasHealthy || !wasFilling) {
-      returnedAt = look.time();
+    if (!look.healthy() || (look.filling() && !wasFilling)) {
+      returning = true;
+      excessSince = NOT_YET;
     }
-    wasHealthy = look.healthy();
     wasFilling = look.filling();
     if (look.healthy()) {
       boolean within = look.worst() <= Health.PROMISED_RATIO;
+      if (!within && excessSince == NOT_YET) {
+        excessSince = look.time();
+      }
+      returning &= look.filling() && (within || look.time() - excessSince <= LONGEST_RETURN_MICROS);
       Promise promise = returning ? Promise.RETURNED : Promise.BALANCED;
       findings.check(promise, within, look.time(), look::toString);
       findings.check(Promise.LEVELLED, micros <= LONGEST_SPELL_MICROS, look.time(), look::toString);
-      returning &= !within || look.partial() || look.time() - returnedAt < WRITES_SHOW_MICROS;
+      // A report that lacks a server does not show the words level.
+      returning &= !within || look.partial();
     }
   }
 

@@ -292,17 +292,29 @@ class CheckerTest {
     var lacksItsCounts = new Health(3_000_000, true, "a", 1.1, 0, 0, true, true);
 
     assertThat(broken(away(0), filling(1, 2), filling(2, 1.4))).containsExactly(Promise.RETURNED);
-    assertThat(broken(away(0), filling(1, 1.2), filling(2, 1.4))).containsExactly(Promise.RETURNED);
-    assertThat(broken(away(0), filling(1, 1.2), lacksItsCounts, filling(3_000_001, 2)))
+    assertThat(broken(away(0), filling(1, 2), filling(3_000_001, 1.4)))
+        .containsExactly(Promise.RETURNED);
+    assertThat(broken(away(0), lacksItsCounts, filling(3_000_001, 2)))
         .containsExactly(Promise.RETURNED);
   }
 
   @Test
   void aReturnExplainsNoExcessOnceTheWordsWereLevelOrTheFillingHasEnded() {
-    assertThat(broken(away(0), filling(1, 2), filling(2_000_001, 1.3), filling(2_000_002, 1.31)))
+    assertThat(broken(away(0), filling(1, 2), filling(2, 1.3), filling(3, 1.31)))
         .containsExactly(Promise.RETURNED, Promise.BALANCED);
+    assertThat(broken(away(0), filling(1, 1.2), filling(2, 1.4))).containsExactly(Promise.BALANCED);
     assertThat(broken(away(0), filling(1, 1.3), green(2, 1.31))).containsExactly(Promise.BALANCED);
     assertThat(broken(away(0), green(1, 1.31))).containsExactly(Promise.BALANCED);
+  }
+
+  @Test
+  void aReturnExplainsNoExcessAfterThreeSeconds() {
+    var lacksCounts = new Health(2, true, "a", 1.1, 0, 0, true, true);
+
+    assertThat(broken(away(0), filling(1, 2), filling(3_000_002, 1.4)))
+        .containsExactly(Promise.RETURNED, Promise.BALANCED);
+    assertThat(broken(away(0), filling(1, 2), lacksCounts, filling(3_000_002, 1.4)))
+        .containsExactly(Promise.RETURNED, Promise.BALANCED);
   }
 
   @Test
@@ -312,7 +324,7 @@ class CheckerTest {
     assertThat(broken(green(0, 1.4), late)).containsExactly(Promise.BALANCED, Promise.LEVELLED);
     assertThat(broken(green(0, 1.4), green(1, 1.2), late)).containsExactly(Promise.BALANCED);
     assertThat(broken(away(0), filling(1, 1.4), filling(15_000_002, 1.4)))
-        .containsExactly(Promise.RETURNED, Promise.LEVELLED);
+        .containsExactly(Promise.RETURNED, Promise.BALANCED, Promise.LEVELLED);
   }
 
   private static Health green(long time, double ratio) {
