@@ -86,7 +86,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | Bug | Status |
 |---|---|
 | [A server does not start when the temporary folder is mounted noexec](noexec-temporary-folder.md) | Open |
-| [Deleting many listings that are slow to analyse holds up other indexes' writes](slow-listings-hold-other-writes.md) | Open |
+| [Deleting many listings that are slow to analyse held up other indexes' writes](slow-listings-hold-other-writes.md) | Partly fixed |
 | [One listing, definition or query could end a process through analysis](unbounded-analysis.md) | Partly fixed |
 | [Small bulks of updates ran a router out of heap](bulk-updates-kill-router.md) | Fixed |
 | [A store with an unreadable sector, or on its own mount point, was never repaired](damage-never-repaired.md) | Fixed |
@@ -124,7 +124,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | Bug | Status |
 |---|---|
 | [`verify` took any 404 for success, and never sent some kinds of request](gaps-in-verify.md) | Fixed |
-| [Three tests had been loosened, or ran too few seeds](loosened-tests.md) | Fixed |
+| [Four tests had been loosened, or ran too few seeds](loosened-tests.md) | Fixed |
 
 ## Others
 

@@ -1,4 +1,4 @@
-# Three tests had been loosened, or ran too few seeds
+# Four tests had been loosened, or ran too few seeds
 
 Status: fixed
 Kind: test
@@ -13,3 +13,6 @@ The new test removes file by file and leaves such a folder, as `rm -r` does. It 
 
 **`OutageTest`** ran its sudden load on 40 seeds, though 2 of 100 had evicted a healthy server. It now runs 100, and still allows one. Of 160 seeds, one evicted. In it, seven of one server's eight neighbours in one zone stayed silent
 for 1.9 to 4.8 s, while those in the other zone answered within 0.3 s. That cannot be told from the loss of a zone, after which writes must resume in 3 s, so the eviction is right.
+
+**`WordCountsTest`** was loosened later, when counts left the heap: it asked for the unsteered words from a count of 24, where it had asked from 1. Only words of 24 or more were indexed for that question, and a lower count was taken for 24 without a word.
+No caller asks for less. The counts now go through every word if one does, and the test has its first assertion back, beside the one from 24.

@@ -12,7 +12,10 @@ that came before it. When a generation that follows the delete has settled, afte
 The tombstone of an id that never existed needs no wait.
 
 An id that comes back sooner stays where it was, like an edit: that is about 7 s, and 10 ms more for each group. The tester's script waits only 3 s, and so still shows [15, 0, 0]. With 9 s it gives [5, 5, 5].
-Settling in 2 s would have passed it, and would have made every search that takes longer start again.
+
+The wait was checked again. Its first second lets one batch follow a run of deletes. The other 6 are not needed for a right answer, since the entry rules out older maps whenever it is logged. They are needed for searches to finish:
+a search may name a map for 5 s, and one that names a map which is ruled out starts again. With a wait under 3 s, a feed that deletes and lists ids again all the time would restart every search that takes over about 2 s, each time.
+An id that stays where it was still claims its room, so the bound holds, and the cost is a move later. The wait stays.
 
 A new leader knows of no batch, so its first such write keeps its server and brings one about.
 

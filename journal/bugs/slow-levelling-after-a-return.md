@@ -6,10 +6,20 @@ Kind: balance
 `verify --listings 12000 --clients 2` had shown spells of up to 6.6 s in which the ratio did not change. `VerifyIT` failed at random, and one of its histories showed
 a word within 1.3x after a return, and at 1.54x in the next look.
 
-The rise may have been [late news](unlevel-at-a-return.md#the-test) of earlier writes, but the system allowed a real one too. Writes stayed unchecked until the returning server lacked under 3% of all listings, which a small index that was filled in its absence exceeds. They now claim
+## The rise
+
+It was a fault of the balance report, which counted only the steered words. The census lists new ones, and each of its steps waits 2 s for a server that does not answer. So an index that was filled meanwhile was missing from a report that called itself whole.
+The look was level, and the next was not. A script that stops a server, fills an index and reads the report from the return showed that in 2 of 22 returns. The first guess, that the writes had been late to show, was wrong.
+
+Each server now names the words that it was not asked for and has more of than any cap allows, and the report counts those too. Nor does a filling end while there are any. The script then showed no rise in 47 returns.
+`ShareCounterTest.aCountNamesTheWordsThatWereNotAskedForAndMayBeOverTheirLimits` and `RedefinedWordIT.theBalanceReportHasItFromTheSwitch` test it.
+
+The system allowed a real rise too. Writes stayed unchecked until the returning server lacked under 3% of all listings, which a small index that was filled in its absence exceeds. They now claim
 their room from its return if it has its groups and lacks at most 2,000 listings. `WatcherTest` has that rule, and fails without it. A server that lacks more still leaves writes unchecked while it fills, and health yellow.
 
-The standstill was not traced in a running cluster. The code had four ways to cause one, and all are closed for a word that is over its limit, by [its aim](stuck-words.md):
+## The standstill
+
+It was not traced in a running cluster. The code had four ways to cause one, and all are closed for a word that is over its limit, by [its aim](stuck-words.md):
 
 - A move had to cut the listing's cost by 40%, and a fruitless search rested for up to 8 s.
 - When few moves were wanted, one leader in turn had the duty for 250 ms, whether or not it had a listing to move.
@@ -19,7 +29,14 @@ The standstill was not traced in a running cluster. The code had four ways to ca
 Afterwards that command, with 14 kills, pauses, restarts, cuts and redefinitions, had 5 of 240 healthy looks above 1.3x. Each was alone, and [at a return](unlevel-at-a-return.md).
 
 One standstill remains unexplained. In 1 of 33 runs of `VerifyIT`'s command, a word stood at 1.38x for 5 s while health was yellow, writes claimed their room, and other listings moved. It fell 6 s after a
-batch of 500 moves, which is when those listings may move again. That fits, but the history has no counts by server to prove it. Shortening the 6 s would make slow searches start again, and was not tried.
-`VerifyIT.noHealthyLookIsAboveTheLimitEvenAtAServersReturn` fails for it as for any excess at a return.
+batch of 500 moves, which is when those listings may move again. The history has no counts by server to prove that.
+
+It did not come again in over 100 returns, most with each leader's plans and counts logged. Those showed that a returning server can be filled past 1.2x in the first batches, with listings that cannot leave for 6 s. So one cap that is too high is enough,
+and the code had two ways to deal one. A server took the deal of a census whenever it had answered that census, even if its answer came too late to be counted, or it still took itself to be down. The means were then those of the others,
+a third too high for an index that it lacked, and it could grant moves up to 1.5x. A deal now names the servers that it was made without, and they take nothing from it. Nor does one that did not count itself.
+
+`LedgerTest.aServerWhoseStakeCameTooLateTakesNoRoomFromThatDeal` fails without the first of those rules. That this caused the standstill is a fit, and no proof, so the bug stays partly fixed. A server that misses a census keeps only the little room that it held back, until the next.
+
+`VerifyIT.promisesHoldWhileRealProcessesAreKilledAndFrozen` fails if it comes again, and the run's folder is kept.
 
 It costs writes a short wait just after a return.

@@ -23,14 +23,13 @@ given to a server only once that server is back and in sync, which is what healt
 "Every promise held" beside 2.61x. It also passed over any word that the cluster called unlevelable. Both excuses are gone: every healthy look above 1.3x is
 a violation, and the exit code is not 0.
 
-Violations are counted in two rows. One has the excess that a server found on its return. The cluster must be saying that a server is filling, and the row ends with the first
-whole look within 1.3x from 2 s after the return. An excess may last 15 s, as before. The other row has all the rest.
-
-The 2 s were added after a failing run, 1 of 37. Its first look was at 1.22x, 0.2 s after writes began to claim their room again. The next had 67 of a word's 199 listings on one of four servers, which is what
-three servers sharing all of it gives. So the listings were most likely written in the server's absence, and the first report did not have them yet. The history cannot prove that. A write has 2 s to show.
+Violations are counted in two rows. One has the excess that a server found on its return: the unbroken run of looks from that return, for at most 3 s, while the cluster says that a server is filling.
+The first whole look within 1.3x ends it. The other row has all the rest.
 
 `VerifyIT` allows only the first row. The original rule is its `noHealthyLookIsAboveTheLimitEvenAtAServersReturn`, which is expected to fail at times.
 Histories have format 6, which records whether a server was filling.
 
-A tester who wrote none of this judged the new rule **weaker** than the old at a return. The argument above covers only the instant of the return. It does not justify 15 s, or a rise
-after a level look. Those are [an open bug](slow-levelling-after-a-return.md), which only the test that is expected to fail shows. Once that is fixed, the row should end after about 3 s, and lose its 2 s.
+For a time the first row ran for up to 15 s, and took in a new excess within 2 s of the return, which had been added after a failing run. A tester who wrote none of this judged that **weaker** than the argument above allows.
+That failing run had found [a fault of the report](slow-levelling-after-a-return.md#the-rise), and both allowances are gone. The 3 s are not part of the argument: they are time for the moves, which took at most 1 s in over 100 returns on an overloaded machine.
+
+Leaving a returning server out of the means until it is level was considered. It answers searches for its listings meanwhile, so that is the second way out under another name.

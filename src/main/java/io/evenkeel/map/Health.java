@@ -159,7 +159,8 @@ public record Health(
     return servers.stream().map(id -> map.server(id).zone()).distinct().count();
   }
 
-  private Health with(Status best, String problem) {
+  /** This health with one more problem, and no better than that status. */
+  public Health with(Status best, String problem) {
     var all = new ArrayList<>(problems);
     all.add(problem);
     Status capped = status.atLeast(best) ? best : status;

@@ -24,6 +24,7 @@ import io.evenkeel.replication.Placer;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Network;
 import io.evenkeel.runtime.ThreadLoop;
+import io.evenkeel.runtime.Workers;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.ChangeListener;
 import io.evenkeel.store.Listing;
@@ -44,6 +45,9 @@ import java.util.concurrent.Executor;
 public final class PlacementService implements Placer, ChangeListener, AutoCloseable {
   private static final Duration WAITS_LOGGED_EVERY = Duration.ofSeconds(10);
 
+  /** An index keeps at most two of these threads busy, however slow its listings are. */
+  private static final int ANALYSTS = 8;
+
   /** The parts of a server that placement works with. */
   public record Host(
       int server,
@@ -60,6 +64,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   private final boolean steers;
   private final ThreadLoop counting = new ThreadLoop("word-counts");
   private final ThreadLoop planning = new ThreadLoop("move-plans");
+  private final Workers analysts = new Workers("word-analysis", ANALYSTS, Duration.ofSeconds(5));
   private final Loads loads;
   private final Scratch scratch;
   private final ShareCounter counter;
@@ -92,6 +97,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
         new ShareCounter(
             host.server(),
             counting,
+            analysts,
             host.maps(),
             host.records(),
             host.holdings(),
@@ -105,7 +111,8 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
     moves =
         new MoveDriver(
             host.maps(),
-            new MoveDriver.Tools(planning, host.records(), loads, tickets, waits::stuck, steers));
+            new MoveDriver.Tools(
+                planning, analysts, host.records(), loads, tickets, waits::stuck, steers));
     census =
         new CensusTaker(
             counting, host.tree(), host.maps(), host.coordinators(), host.network(), steers);
@@ -254,6 +261,7 @@ public final class PlacementService implements Placer, ChangeListener, AutoClose
   @Override
   public void close() {
     counting.execute(counter::close);
+    analysts.close();
     planning.close();
     counting.close();
     scratch.close();

@@ -1,6 +1,5 @@
 package io.evenkeel.placement;
 
-import java.util.stream.Stream;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapSource;
@@ -32,6 +31,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Builds balance reports from counts gathered through the tree at the time of asking. */
 public final class TreeBalanceClient implements BalanceClient {
@@ -97,7 +97,8 @@ public final class TreeBalanceClient implements BalanceClient {
             (survey, each) -> {
               boolean steered = Arrays.binarySearch(survey.about().words(), hash) >= 0;
               Map<String, Integer> counts = byName(answerOf(each));
-              boolean tracked = Arrays.stream(survey.tracked()).anyMatch(i -> survey.words()[i] == hash);
+              boolean tracked =
+                  Arrays.stream(survey.tracked()).anyMatch(i -> survey.words()[i] == hash);
               return new WordBalance(tracked, steered, counts, namesOf(each.missing()));
             });
   }
@@ -170,18 +171,23 @@ public final class TreeBalanceClient implements BalanceClient {
     long[] more = first.counted().overlooked().stream().mapToLong(Long::longValue).toArray();
     return more.length == 0
         ? CompletableFuture.completedFuture(first)
-        : survey(first.about(), new SteeredWords(first.words()).revised(more, new long[0]), first.missing());
+        : survey(
+            first.about(),
+            new SteeredWords(first.words()).revised(more, new long[0]),
+            first.missing());
   }
 
   /** Counts these words. {@code unheard} are the servers that had no say in which they are. */
-  private CompletableFuture<Survey> survey(Description about, SteeredWords words, List<Integer> unheard) {
+  private CompletableFuture<Survey> survey(
+      Description about, SteeredWords words, List<Integer> unheard) {
     var count = new Count(Revision.between(SteeredWords.NONE, words), maps.current().version(), 0);
     return tree.gather(count, TIMEOUT)
         .thenApply(
             gathered -> {
               Counted counted = answerOf(gathered);
               int[] tracked =
-                  Arrays.stream(counted.tracked(words.hashes(), CensusTaker.pinnedIn(maps.current())))
+                  Arrays.stream(
+                          counted.tracked(words.hashes(), CensusTaker.pinnedIn(maps.current())))
                       .boxed()
                       .sorted(Comparator.comparingDouble(i -> -counted.tally().ratio(i)))
                       .mapToInt(Integer::intValue)

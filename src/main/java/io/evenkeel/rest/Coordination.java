@@ -10,6 +10,8 @@ import io.evenkeel.map.Health;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.ServerInfo;
+import io.evenkeel.placement.RedefinedWords;
+import io.evenkeel.placement.TreeBalanceClient;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.SharedCall;
@@ -65,6 +67,7 @@ public final class Coordination {
   private final SharedCall<RollCall> rollCalls;
   private final SharedCall<Unsearchable> unsearchable;
   private final CatchUp catchUp;
+  private final RedefinedWords redefined;
   private volatile boolean warmingUp;
   private final AtomicInteger failedChecks = new AtomicInteger();
   private final AtomicReference<Poll> lastPoll =
@@ -84,6 +87,7 @@ public final class Coordination {
     this.standings = standings;
     rollCalls = new SharedCall<>(() -> RollCall.take(tree, maps));
     unsearchable = new SharedCall<>(() -> Unsearchable.gather(tree));
+    redefined = new RedefinedWords(new TreeBalanceClient(tree, maps));
     catchUp = new CatchUp(maps, coordinators, this::isCoordinated, rollCalls::get);
   }
 
@@ -108,7 +112,19 @@ public final class Coordination {
     List<ServerInfo> silent = (current ? roll : new RollCall(Set.of(), 0)).absent(map);
     List<String> partial =
         unready.join().partialIndexes(map, silent.stream().map(ServerInfo::id).toList());
-    return new Checkup(map, health(map, silent).withPartialIndexes(partial));
+    return new Checkup(map, withUnlevelWords(health(map, silent).withPartialIndexes(partial), map));
+  }
+
+  /** Only a green cluster is asked, since a count would wait for a server that does not answer. */
+  private Health withUnlevelWords(Health health, ClusterMap map) {
+    boolean due =
+        health.status() == Health.Status.GREEN
+            && cluster.placement() == ClusterConfig.Placement.TWO_CHOICE;
+    Health found = health;
+    for (String problem : due ? redefined.problems(map).join() : List.<String>of()) {
+      found = found.with(Health.Status.YELLOW, problem);
+    }
+    return found;
   }
 
   /** Blocks until a checkup meets the condition or the time is up, and returns the last one. */

@@ -102,7 +102,7 @@ final class CensusModel {
     Arrays.parallelSetAll(
         stakes, id -> ledgers.get(id).stake(round, id, words, group -> passed[group]));
     Stake all = Arrays.stream(up).mapToObj(id -> stakes[id]).reduce(Stake.NONE, Stake::merge);
-    Deal deal = new Dealer(all, words, means, round).deal();
+    Deal deal = new Dealer(all, words, means, round).deal(List.of());
     ledgers.parallelStream().forEach(ledger -> ledger.take(deal, words));
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.Request;
+import io.evenkeel.client.Response;
 import io.evenkeel.local.Wait;
 import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
@@ -36,6 +37,32 @@ class RedefinedWordIT {
   @KnownBug(value = "unlevel-after-a-redefinition", sometimes = true)
   void itIsLevelFromTheSwitch() {
     assertThat(ratio()).isLessThanOrEqualTo(PROMISE);
+  }
+
+  /** Nothing is written, so the word only gets more level after health has been read. */
+  @Test
+  void healthIsGreenOnlyOnceItIsLevelOrNamed() {
+    Request green = Request.get("/_cluster/health?wait_for_status=green&timeout=60s");
+
+    JsonNode health = cluster.client().send(green).orThrow().json();
+
+    if (!health.path("unlevelable_words").toString().contains("tag=late")) {
+      assertThat(ratio()).isLessThanOrEqualTo(PROMISE);
+    }
+  }
+
+  @Test
+  void theBalanceReportHasItFromTheSwitch() {
+    JsonNode[] report = new JsonNode[1];
+    Wait.until(
+        Duration.ofMinutes(1),
+        () -> {
+          Response reply = cluster.send("GET", "/_evenkeel/balance", "");
+          report[0] = reply.json();
+          return reply.ok() && report[0].path("missing").isEmpty();
+        });
+
+    assertThat(report[0].at("/worst/word").asText()).isEqualTo("tag=late");
   }
 
   @Test

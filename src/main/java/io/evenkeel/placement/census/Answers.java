@@ -1,7 +1,5 @@
 package io.evenkeel.placement.census;
 
-import io.evenkeel.placement.limits.Deal;
-import io.evenkeel.placement.steering.Floors;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.map.ClusterMap;
@@ -23,8 +21,10 @@ import io.evenkeel.placement.census.Questions.Steer;
 import io.evenkeel.placement.claims.Desk;
 import io.evenkeel.placement.counts.ShareCounter;
 import io.evenkeel.placement.counts.WordCounts;
+import io.evenkeel.placement.limits.Deal;
 import io.evenkeel.placement.limits.Stake;
 import io.evenkeel.placement.rule.Loads;
+import io.evenkeel.placement.steering.Floors;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.placement.steering.Tally;
@@ -107,18 +107,28 @@ public final class Answers {
     tree.register(
         CountGroups.class,
         loop,
-        each -> whenExact(counts -> new CountsBy(counts.byGroup(each.words()))),
+        each ->
+            whenExact(
+                counter::nearlyCaughtUp, counts -> new CountsBy(counts.byGroup(each.words()))),
         CountsBy::merge);
     tree.register(Name.class, loop, name -> completedFuture(names(name.words())), Names::merge);
     tree.register(NameUnlevelable.class, loop, _ -> completedFuture(unlevelable), Names::merge);
   }
 
   private <A> CompletableFuture<A> whenExact(Function<WordCounts, A> answer) {
+    return whenExact(counter::caughtUp, answer);
+  }
+
+  private <A> CompletableFuture<A> whenExact(
+      Supplier<CompletableFuture<Void>> caughtUp, Function<WordCounts, A> answer) {
     // A map that the counter has yet to see can start a recount, which empties the counts.
     counter.mapChanged(maps.current());
     CompletableFuture<Void> exact = counter.exact();
-    return (exact.isDone() ? exact : exact.applyToEither(loop.after(RECOUNT_PATIENCE), _ -> null))
-        .thenApply(_ -> answer.apply(exactCounts()));
+    CompletableFuture<Void> recounted =
+        exact.isDone() ? exact : exact.applyToEither(loop.after(RECOUNT_PATIENCE), _ -> null);
+    return recounted
+        .thenCompose(_ -> caughtUp.get())
+        .thenApplyAsync(_ -> answer.apply(exactCounts()), loop);
   }
 
   private WordCounts exactCounts() {
@@ -129,8 +139,11 @@ public final class Answers {
   }
 
   private CompletableFuture<Counted> countOnceMapHasCome(Count count) {
+    // All indexes' writes may be waiting for a census, so it does not wait for a slow index.
+    Supplier<CompletableFuture<Void>> caughtUp =
+        count.round() == 0 ? counter::caughtUp : counter::nearlyCaughtUp;
     return maps.atLeast(count.mapVersion())
-        .thenComposeAsync(_ -> whenExact(_ -> count(count)), loop);
+        .thenComposeAsync(_ -> whenExact(caughtUp, _ -> count(count)), loop);
   }
 
   private Polled poll(Poll poll) {
@@ -182,9 +195,12 @@ public final class Answers {
         throw new IllegalStateException("the census's map is out of date");
       }
       loads.censusTaken();
-      stake = desk.stake(count.round(), self, words, asOf);
+      stake = desk.stake(count.round(), self, words, asOf).without(words, counter.departedBy(asOf));
     }
     boolean up = self < map.servers().size() && map.server(self).state() == ServerInfo.State.UP;
+    if (!up && count.round() != 0) {
+      counter.ledger().revoke(); // The deal will be made without this stake.
+    }
     int[] counts = desk.countsAsOf(words, asOf == null ? map : asOf);
     Floors floors = loads.means().floors();
     return new Counted(
@@ -194,7 +210,9 @@ public final class Answers {
         leading.waited().getAsLong(),
         up && map.server(self).filling() ? Map.of(self, counts[SteeredWords.TOTAL]) : Map.of(),
         map.indexes().stream().map(index -> Schema.parse(index.definition()).wordSpace()).toList(),
-        up ? counter.counts().unsteered(words, word -> Deal.capAt(floors.trackedFrom(word)) + 1) : List.of());
+        up
+            ? counter.counts().unsteered(words, word -> Deal.capAt(floors.trackedFrom(word)) + 1)
+            : List.of());
   }
 
   private CountsBy countHere(WordCounts counts, long[] words) {

@@ -258,7 +258,8 @@ public final class CensusTaker {
     if (census.isWhole()) {
       double listed = Math.max(worst, worstAgainstFloor(counted, tally, means.floors()));
       // A word that has yet to join the list may be all on one server.
-      endFillings(answer, answer.overlooked().isEmpty() ? listed : Math.max(listed, tally.servers()));
+      endFillings(
+          answer, answer.overlooked().isEmpty() ? listed : Math.max(listed, tally.servers()));
     }
     var dealer = new Dealer(answer.stake(), counted, means, round);
     if (writesAreStuck) {
@@ -268,7 +269,7 @@ public final class CensusTaker {
         new Steer(
             Revision.between(shared, means.words()),
             means.bySlot(),
-            dealer.deal(),
+            dealer.deal(census.missing()),
             means.aims(),
             stuck.unlevelable(),
             worst,

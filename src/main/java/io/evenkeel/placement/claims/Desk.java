@@ -96,8 +96,11 @@ public final class Desk {
     List.copyOf(awaitingDeal).forEach(Runnable::run);
   }
 
-  /** Ends the claims for these changes, which the counts have just taken. */
-  public void landed(int group, List<Change> changes) {
+  /**
+   * Ends the claims for these committed changes. They cannot be cancelled any more, and hold their
+   * room until the changes are {@code counted}, which must complete on the loop.
+   */
+  public void landed(int group, List<Change> changes, CompletableFuture<Void> counted) {
     for (Change change : changes) {
       Listing before = change.before();
       Listing now = change.latest();
@@ -108,7 +111,8 @@ public final class Desk {
       for (long ticket : tickets == null ? List.<Long>of() : tickets) {
         Granted ended = granted.remove(ticket);
         if (ended != null) {
-          ledger.landed(ended.item.claim(), group, now.owner().generation());
+          long generation = now.owner().generation();
+          var _ = counted.thenRun(() -> ledger.landed(ended.item.claim(), group, generation));
         }
       }
     }

@@ -3,9 +3,9 @@ package io.evenkeel.placement.counts;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,17 +17,22 @@ public final class Inflow {
 
   private static final byte[] NO_SOURCE = {};
 
+  /** Hears of a group's changes as the counter takes them. It must not read sources. */
+  @FunctionalInterface
+  public interface Landing {
+    void landed(int group, List<Change> changes, CompletableFuture<Void> counted);
+  }
+
   private final ShareCounter counter;
-  private final BiConsumer<Integer, List<Change>> landed;
+  private final Landing landed;
   private final long mostBytes;
   private final AtomicLong waitingBytes = new AtomicLong();
 
-  /** {@code landed} hears of a group's changes after the counter, and must not read sources. */
-  public Inflow(ShareCounter counter, BiConsumer<Integer, List<Change>> landed) {
+  public Inflow(ShareCounter counter, Landing landed) {
     this(counter, landed, MOST_BYTES);
   }
 
-  Inflow(ShareCounter counter, BiConsumer<Integer, List<Change>> landed, long mostBytes) {
+  Inflow(ShareCounter counter, Landing landed, long mostBytes) {
     this.counter = counter;
     this.landed = landed;
     this.mostBytes = mostBytes;
@@ -39,9 +44,9 @@ public final class Inflow {
       waitingBytes.addAndGet(bytes);
       counting.execute(
           () -> {
-            counter.apply(group, position, changes);
-            landed.accept(group, changes);
-            waitingBytes.addAndGet(-bytes);
+            CompletableFuture<Void> counted = counter.apply(group, position, changes);
+            landed.landed(group, changes, counted);
+            var _ = counted.thenRun(() -> waitingBytes.addAndGet(-bytes));
           });
     } else {
       List<Change> bare =
@@ -51,7 +56,7 @@ public final class Inflow {
       counting.execute(
           () -> {
             counter.missed(group, position);
-            landed.accept(group, bare);
+            landed.landed(group, bare, CompletableFuture.completedFuture(null));
           });
     }
   }

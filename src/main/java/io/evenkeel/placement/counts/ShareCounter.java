@@ -1,12 +1,8 @@
 package io.evenkeel.placement.counts;
 
 import com.carrotsearch.hppc.LongHashSet;
-import com.carrotsearch.hppc.LongIntHashMap;
-import com.carrotsearch.hppc.LongLongHashMap;
 import io.evenkeel.index.Edition;
 import io.evenkeel.index.HeldListings;
-import io.evenkeel.index.segment.Identity;
-import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
@@ -15,23 +11,22 @@ import io.evenkeel.placement.limits.Claim;
 import io.evenkeel.placement.limits.Ledger;
 import io.evenkeel.placement.rule.Report;
 import io.evenkeel.placement.steering.News;
-import io.evenkeel.placement.steering.Sketch;
 import io.evenkeel.placement.steering.SteeredWords;
+import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.schema.PlacementWords;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.WordKeys;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
-import io.evenkeel.store.ListingId;
 import io.evenkeel.store.Owner;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.store.StoreException;
-import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,11 +34,10 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
-import org.apache.datasketches.frequencies.FrequentLongsSketch;
-import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,50 +54,6 @@ public final class ShareCounter implements Ledger.Counts {
 
   private static final long MOST_WAITING_BYTES = Inflow.MOST_BYTES / 2;
 
-  private static final int LOOKED_AGAIN_ONE_IN = 2000;
-  private static final int MOST_POLLS_BETWEEN_LOOKS = 10;
-
-  /** So many writes between two polls are sample enough to spot risers by. */
-  private static final int MOST_SKETCHED = 200;
-
-  /**
-   * Where one group's counts stand.
-   *
-   * <p>Invariant: they are each search index's listings at one position plus the changes after it,
-   * with owners as of one generation.
-   */
-  private static final class Share {
-    /** By index id. An index that was created since the last recount has none. */
-    final LongLongHashMap countedAt = new LongLongHashMap();
-
-    long position;
-    long generation;
-
-    /** Whether this server serves none of the group, whatever an old copy of it here says. */
-    boolean servesNone;
-
-    /** The latest version of each listing that moves in a later generation. */
-    final Map<ListingId, Listing> moving = new HashMap<>();
-
-    /** How many listings of each index are counted. */
-    final LongIntHashMap listings = new LongIntHashMap();
-
-    /** The changes that have come while the group waits to be recounted, by position. */
-    final Map<Long, List<Change>> waiting = new TreeMap<>();
-
-    long waitingBytes;
-
-    /** The index must show this position, since changes up to it may not be among those waiting. */
-    long leastIndexed;
-
-    /** Drops the waiting changes, so that the recount has to cover them. */
-    void dropWaiting() {
-      leastIndexed = Math.max(leastIndexed, position);
-      waiting.clear();
-      waitingBytes = 0;
-    }
-  }
-
   /** Lends out the search indexes, by id. */
   public interface Holdings {
     void read(Consumer<Map<Long, HeldListings>> reading);
@@ -114,7 +64,8 @@ public final class ShareCounter implements Ledger.Counts {
   private final MapSource maps;
   private final RecordReader records;
   private final Holdings holdings;
-  private final Supplier<SteeredWords> steered;
+  private final Newcomers newcomers;
+  private final Backlog backlog;
   private final Map<Integer, Share> shares = new HashMap<>();
   private final SequencedSet<Integer> toRecount = new LinkedHashSet<>();
   private final Scratch scratch;
@@ -128,20 +79,12 @@ public final class ShareCounter implements Ledger.Counts {
   private Runnable listener = () -> {};
   private long recountingSinceNanos;
   private long changes;
-  private long changesAtNews;
 
-  // The unsteered words that were common at the last look.
-  private List<Long> common = List.of();
-  private long changesAtLook;
-  private long listAtLook;
-  private int pollsSinceLook;
-
-  private long sketched;
-  private FrequentLongsSketch written = Sketch.open();
-
+  /** {@code analysts} are the threads that may spend long on a listing. */
   public ShareCounter(
       int self,
       Loop loop,
+      Executor analysts,
       MapSource maps,
       RecordReader records,
       Holdings holdings,
@@ -154,7 +97,8 @@ public final class ShareCounter implements Ledger.Counts {
     this.loop = loop;
     this.maps = maps;
     this.records = records;
-    this.steered = steered;
+    newcomers = new Newcomers(counts, steered);
+    backlog = new Backlog(loop, analysts, this::count);
   }
 
   public WordCounts counts() {
@@ -186,6 +130,33 @@ public final class ShareCounter implements Ledger.Counts {
     return exact;
   }
 
+  /** Completes, on the loop, when the changes that have come so far are in the counts. */
+  public CompletableFuture<Void> caughtUp() {
+    return backlog.cleared();
+  }
+
+  /** The same, but it does not wait for long. */
+  public CompletableFuture<Void> nearlyCaughtUp() {
+    CompletableFuture<Void> all = caughtUp();
+    return all.isDone() ? all : all.acceptEither(loop.after(Backlog.PATIENCE), _ -> {});
+  }
+
+  /** By word space, how many listings that map has elsewhere although they are still counted. */
+  public int[] departedBy(ClusterMap map) {
+    int[] departed = new int[WordKeys.SPACES];
+    for (Backlog.Part part : backlog.parts().toList()) {
+      IndexInfo index = Objects.requireNonNull(counted.index(part.indexId));
+      long generation = generationIn(map, part.group);
+      departed[Schema.parse(index.definition()).wordSpace()] +=
+          (int)
+              part.moves()
+                  .map(move -> move.latest().owner())
+                  .filter(owner -> owner.previous() == self && owner.generation() <= generation)
+                  .count();
+    }
+    return departed;
+  }
+
   /** How long ago the last recount began. */
   long recountingForNanos() {
     return loop.nowNanos() - recountingSinceNanos;
@@ -205,6 +176,7 @@ public final class ShareCounter implements Ledger.Counts {
     var progress = new HashMap<Integer, Report.Progress>();
     shares.forEach(
         (id, each) -> progress.put(id, new Report.Progress(each.position, each.generation)));
+    backlog.holdBack(progress);
     return progress;
   }
 
@@ -221,22 +193,23 @@ public final class ShareCounter implements Ledger.Counts {
     return owner.server() == self || owner.previous() == self;
   }
 
-  public void apply(int group, long position, List<Change> committed) {
+  /** Completes, on the loop, when the counts have the changes, or a recount is to cover them. */
+  public CompletableFuture<Void> apply(int group, long position, List<Change> committed) {
     followIndexes();
     Share share = shareOf(group);
     share.position = position;
     if (toRecount.contains(group)) {
-      share.waiting.put(position, committed);
-      share.waitingBytes += Change.bytes(committed);
-      if (shares.values().stream().mapToLong(each -> each.waitingBytes).sum()
-          > MOST_WAITING_BYTES) {
+      var done = new CompletableFuture<Void>();
+      share.keep(new Share.Entry(position, committed, done));
+      if (shares.values().stream().mapToLong(Share::waitingBytes).sum() > MOST_WAITING_BYTES) {
         share.dropWaiting();
       }
-      return;
+      return done;
     }
     publish(group, share, maps.current());
-    count(group, share, position, committed);
+    CompletableFuture<Void> done = submit(group, position, committed);
     listener.run();
+    return done;
   }
 
   /** Takes the place of {@link #apply} for changes that were not kept. */
@@ -245,25 +218,58 @@ public final class ShareCounter implements Ledger.Counts {
     startRecount(group);
   }
 
-  private void count(int group, Share share, long position, List<Change> committed) {
+  private CompletableFuture<Void> submit(int group, long position, List<Change> committed) {
+    Share share = shareOf(group);
+    var byIndex = new TreeMap<Long, List<Backlog.Worded>>();
     for (Change change : committed) {
-      long indexId = change.latest().indexId();
-      if (!share.servesNone
-          && position > share.countedAt.get(indexId)
-          && counted.index(indexId) != null) {
-        Listing after = servedOrNull(change.after(), share.generation);
-        Claim difference =
-            count(group, servedOrNull(change.before(), share.generation), after, change.analysis());
-        if (change.isMove()) {
-          ledger.moved(difference, group, change.latest().owner().generation());
-        } else if (after != null) {
-          sketch(difference.gained());
-        }
-        if (isMoving(share, change.latest())) {
-          share.moving.put(change.latest().fullId(), change.latest());
-        }
+      IndexInfo index = counted.index(change.latest().indexId());
+      if (!share.servesNone && index != null && position > share.countedAt.get(index.id())) {
+        byIndex
+            .computeIfAbsent(index.id(), _ -> new ArrayList<>())
+            .add(worded(change, Schema.parse(index.definition()), share.generation));
       }
     }
+    return CompletableFuture.allOf(
+        byIndex.entrySet().stream()
+            .map(each -> new Backlog.Part(group, position, each.getKey(), each.getValue()))
+            .map(backlog::add)
+            .toArray(CompletableFuture[]::new));
+  }
+
+  private Backlog.Worded worded(Change change, Schema schema, long generation) {
+    Words before = wordsOf(change.before(), schema, Change.UNANALYSED, generation);
+    Words after = wordsOf(change.after(), schema, change.analysis(), generation);
+    return new Backlog.Worded(change, before, change.isMove() && before != null ? before : after);
+  }
+
+  /** Null unless the listing is served here in that generation or a later one. */
+  private @Nullable Words wordsOf(
+      @Nullable Listing listing, Schema schema, byte[] analysis, long generation) {
+    boolean served =
+        listing != null
+            && !listing.deleted()
+            && (listing.owner().server() == self || listing.owner().at(generation) == self);
+    return listing != null && served ? new Words(schema, listing, analysis) : null;
+  }
+
+  private void count(Backlog.Part part) {
+    Share share = shareOf(part.group);
+    for (Backlog.Worded each : part.changes) {
+      Change change = each.change();
+      Listing latest = change.latest();
+      Words after = servedOrNull(change.after(), each.after(), share.generation);
+      Words before = servedOrNull(change.before(), each.before(), share.generation);
+      Claim difference = count(part.group, part.indexId, before, after);
+      if (change.isMove()) {
+        ledger.moved(difference, part.group, latest.owner().generation());
+      } else if (after != null) {
+        newcomers.written(difference.gained());
+      }
+      if (latest.owner().generation() > share.generation) {
+        share.moving.put(latest.fullId(), new Share.Version(latest, each.after()));
+      }
+    }
+    listener.run();
   }
 
   /** Follows the indexes, the published moves, and which groups this server serves. */
@@ -280,36 +286,23 @@ public final class ShareCounter implements Ledger.Counts {
 
   /** Takes what has happened since the last call. */
   public News takeNews(LongToIntFunction commonFrom) {
-    // Looking at every word takes milliseconds, and a few changes bring none far past the mark.
-    long few = counts.count(SteeredWords.EVERY_LISTING) / LOOKED_AGAIN_ONE_IN;
-    long listId = steered.get().id();
-    if (changes - changesAtLook >= few
-        || listId != listAtLook
-        || ++pollsSinceLook >= MOST_POLLS_BETWEEN_LOOKS) {
-      common = counts.unsteered(steered.get(), commonFrom);
-      changesAtLook = changes;
-      listAtLook = listId;
-      pollsSinceLook = 0;
-    }
-    var news = new News(changes - changesAtNews, sketched, Sketch.of(written), common);
-    changesAtNews = changes;
-    sketched = 0;
-    written = Sketch.open();
-    return news;
+    return newcomers.take(changes, commonFrom);
   }
 
   /** Forgets the group's counts, which was replaced whole, and takes them again. */
   public void recount(int group) {
-    shares.remove(group);
+    shareOf(group).position = 0;
     startRecount(group);
   }
 
   private void startRecount(int group) {
     followIndexes();
     changes += 1 + counts.clear(group);
+    backlog.drop(part -> part.group == group);
+    Share old = shareOf(group);
+    old.dropWaiting();
     var share = new Share();
-
-    share.position = shareOf(group).position;
+    share.position = old.position;
     share.leastIndexed = share.position;
     share.servesNone = servesNone(maps.current(), group);
     shares.put(group, share);
@@ -325,6 +318,7 @@ public final class ShareCounter implements Ledger.Counts {
   /** Stops recounting. */
   public void close() {
     toRecount.clear();
+    backlog.drop(_ -> true);
   }
 
   private Share shareOf(int group) {
@@ -333,47 +327,42 @@ public final class ShareCounter implements Ledger.Counts {
 
   /** Counts the moves that the map has published. */
   private void publish(int group, Share share, ClusterMap map) {
-    long published = group < map.groups().size() ? map.group(group).generation() : 0;
+    long published = generationIn(map, group);
     if (published > share.generation && !toRecount.contains(group)) {
-      for (Listing listing : share.moving.values()) {
+      for (Share.Version each : share.moving.values()) {
+        Listing listing = each.listing();
         Claim difference =
             count(
                 group,
-                servedOrNull(listing, share.generation),
-                servedOrNull(listing, published),
-                Change.UNANALYSED);
+                listing.indexId(),
+                servedOrNull(listing, each.words(), share.generation),
+                servedOrNull(listing, each.words(), published));
         ledger.moved(difference, group, listing.owner().generation());
       }
       share.generation = published;
-      share.moving.values().removeIf(listing -> listing.owner().generation() <= published);
-
+      share.moving.values().removeIf(each -> each.listing().owner().generation() <= published);
       listener.run();
     }
   }
 
-  private static boolean isMoving(Share share, Listing listing) {
-
-    return listing.owner().generation() > share.generation;
+  private static long generationIn(ClusterMap map, int group) {
+    return group < map.groups().size() ? map.group(group).generation() : 0;
   }
 
-  private @Nullable Listing servedOrNull(@Nullable Listing listing, long generation) {
-    boolean served =
-        listing != null && !listing.deleted() && listing.owner().at(generation) == self;
-    return served ? listing : null;
+  private @Nullable Words servedOrNull(
+      @Nullable Listing listing, @Nullable Words words, long generation) {
+    return listing != null && listing.owner().at(generation) == self ? words : null;
   }
 
   /** Replaces one served listing by another. Either may be absent. Returns the difference. */
-  private Claim count(
-      int group, @Nullable Listing before, @Nullable Listing after, byte[] analysis) {
-    if ((before != null && after != null)
-        ? before.seqNo() == after.seqNo()
-        : Objects.equals(before, after)) {
+  private Claim count(int group, long indexId, @Nullable Words before, @Nullable Words after) {
+    if (Objects.equals(before, after)) {
       return Claim.NOTHING;
     }
     changes++;
     // An edit keeps most of its words, and their counts are left alone.
-    var lost = LongHashSet.from(wordsOf(before, Change.UNANALYSED).hashes());
-    PlacementWords words = wordsOf(after, analysis);
+    var lost = LongHashSet.from((before == null ? PlacementWords.NONE : before.get()).hashes());
+    PlacementWords words = after == null ? PlacementWords.NONE : after.get();
     long[] hashes = words.hashes();
     int[] gainedAt = new int[hashes.length];
     long[] found = new long[hashes.length];
@@ -392,27 +381,9 @@ public final class ShareCounter implements Ledger.Counts {
     if (before == null || after == null) {
       int step = before == null ? 1 : -1;
       counts.addListings(group, step);
-      shareOf(group).listings.addTo(Objects.requireNonNullElse(after, before).indexId(), step);
+      shareOf(group).listings.addTo(indexId, step);
     }
     return difference;
-  }
-
-  private PlacementWords wordsOf(@Nullable Listing listing, byte[] analysis) {
-    byte[] source = listing == null ? null : listing.source();
-    IndexInfo index = listing == null ? null : counted.index(listing.indexId());
-    if (listing == null || source == null || index == null) {
-      return PlacementWords.NONE;
-    }
-    Schema schema = Schema.parse(index.definition());
-    return schema.analyse(source, listing.mappingVersion(), analysis).words(schema.wordSpace());
-  }
-
-  private void sketch(long[] gained) {
-    if (sketched < MOST_SKETCHED) {
-      sketched++;
-      SteeredWords list = steered.get();
-      Arrays.stream(gained).filter(word -> list.slotOf(word) < 0).forEach(written::update);
-    }
   }
 
   private boolean servesNone(ClusterMap map, int id) {
@@ -441,6 +412,7 @@ public final class ShareCounter implements Ledger.Counts {
 
   private void forget(IndexInfo deleted) {
     int space = Schema.parse(deleted.definition()).wordSpace();
+    backlog.drop(part -> part.indexId == deleted.id());
     counts.clearSpace(space);
     ledger.clearSpace(space);
     shares.forEach(
@@ -455,16 +427,22 @@ public final class ShareCounter implements Ledger.Counts {
 
   private void continueRecount() {
     followIndexes();
+    var waiting = new LinkedHashMap<Integer, Share>();
+    toRecount.forEach(group -> waiting.put(group, shareOf(group)));
+    var done = new ArrayList<Integer>();
     try (var tally = new IndexTally(counts, scratch)) {
-      holdings.read(lent -> recountFrom(lent, tally));
+      var recount = new Recount(self, counted, records, tally);
+      holdings.read(lent -> done.addAll(recount.count(waiting, lent)));
     } catch (StoreException | InternalError failure) {
       LOG.warn("Could not count the words of some groups; trying again", failure);
-      toRecount.forEach(
-          group -> {
+      done.clear();
+      waiting.forEach(
+          (group, share) -> {
             counts.clear(group);
-            shareOf(group).listings.clear();
+            share.listings.clear();
           });
     }
+    done.forEach(this::catchUp);
     if (toRecount.isEmpty()) {
       exact.complete(null);
       mapChanged(maps.current());
@@ -474,98 +452,13 @@ public final class ShareCounter implements Ledger.Counts {
     }
   }
 
-  /**
-   * Counts each waiting group that every index has caught up with. It waits until all of them are
-   * reconciled, since a tally first has to learn the segments' terms, and counts are of no use
-   * before they are whole.
-   */
-  private void recountFrom(Map<Long, HeldListings> lent, IndexTally tally) {
-    var schemas = new IdentityHashMap<HeldListings, Schema>();
-    for (IndexInfo index : counted.indexes()) {
-      HeldListings held = lent.get(index.id());
-      if (held == null) {
-        return;
-      }
-      schemas.put(held, Schema.parse(index.definition()));
-    }
-    boolean reconciled =
-        schemas.keySet().stream()
-            .allMatch(held -> held.positions().keySet().containsAll(toRecount));
-    List<Integer> done = new ArrayList<>();
-    for (int group : toRecount) {
-      Share share = shareOf(group);
-      long generation = group < counted.groups().size() ? counted.group(group).generation() : 0;
-      share.moving.clear();
-      if (!reconciled) {
-        // Reconciling can take minutes, and will cover all of these.
-        share.dropWaiting();
-      } else if (schemas.keySet().stream()
-          .allMatch(
-              held ->
-                  positionOf(held, group) >= share.leastIndexed
-                      && findMoving(group, generation, held))) {
-        share.generation = generation;
-        schemas.forEach(
-            (held, schema) -> {
-              int listings =
-                  tally.add(
-                      group,
-                      held.segments(),
-                      schema,
-                      role -> role.group() == group && role.owner().at(generation) == self);
-              changes += listings;
-              share.listings.put(held.indexId(), listings);
-              share.countedAt.put(held.indexId(), positionOf(held, group));
-            });
-        done.add(group);
-      }
-    }
-    for (int group : done) {
-      catchUp(
-          group,
-          schemas.keySet().stream().mapToLong(held -> positionOf(held, group)).min().orElse(0));
-    }
-  }
-
-  private static long positionOf(HeldListings held, int group) {
-    return Objects.requireNonNull(held.positions().get(group));
-  }
-
-  /** Notes the group's moving listings. Returns false if one has changed since it was indexed. */
-  private boolean findMoving(int group, long generation, HeldListings held) {
-    Share share = shareOf(group);
-
-    var buffer = new BytesRefBuilder();
-    boolean[] current = {true};
-    for (LiveSegment live : held.segments()) {
-      IndexTally.forEachSlot(
-          live,
-          role ->
-              role.group() == group
-                  && role.owner().generation() > generation
-                  && concerns(role.owner()),
-          slot -> {
-            String id = live.segment().id(slot, buffer).utf8ToString();
-            Listing stored = records.get(group, held.indexId(), Hashes.of(id), id);
-            if (stored == null
-                || stored.deleted()
-                || Identity.stamp(stored) != live.segment().stamp(slot)) {
-              current[0] = false;
-            } else {
-              share.moving.put(stored.fullId(), stored);
-            }
-          });
-    }
-    return current[0];
-  }
-
-  /** Goes on from counts that are as of that position, with the changes that came meanwhile. */
-  private void catchUp(int group, long position) {
+  /** Goes on from a recount, with the changes that came meanwhile. */
+  private void catchUp(int group) {
     Share share = shareOf(group);
     toRecount.remove(group);
-
-    share.position = Math.max(share.position, position);
-    share.waiting.forEach((at, committed) -> count(group, share, at, committed));
-    share.dropWaiting();
+    changes += Arrays.stream(share.listings.values().toArray()).sum();
+    for (Share.Entry entry : share.takeWaiting()) {
+      Futures.relay(submit(group, entry.position(), entry.changes()), entry.done());
+    }
   }
 }

@@ -18,8 +18,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import java.util.function.LongToIntFunction;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.LongHeap;
 import org.jspecify.annotations.Nullable;
 
@@ -170,29 +170,23 @@ public final class WordCounts {
   }
 
   /**
-   * The common words that the list lacks and that should be steered. Of too many, each word space
-   * gives an equal number of its commonest.
+   * The words that the list lacks and that have at least their word space's count, which must be
+   * positive. Of too many, each word space gives an equal number of its commonest.
    */
   public List<Long> unsteered(SteeredWords list, LongToIntFunction fromCount) {
-    IntPredicate wanted = number -> rows.total(number) >= fromCount.applyAsInt(rows.word(number));
+    int[] from = new int[WordKeys.SPACES];
+    Arrays.setAll(from, space -> fromCount.applyAsInt(WordKeys.of(space, 0)));
     var spaces = new BitSet();
-    forEachCommonOutside(
-        list,
-        number -> {
-          if (wanted.test(number)) {
-            spaces.set(spaceOf(number));
-          }
-        });
+    forEachOutside(list, from, number -> spaces.set(spaceOf(number)));
     LongHeap[] commonest = new LongHeap[WordKeys.SPACES];
     spaces.stream()
         .forEach(space -> commonest[space] = new LongHeap(News.MOST_COMMON / spaces.cardinality()));
-    forEachCommonOutside(
+    forEachOutside(
         list,
-        number -> {
-          if (wanted.test(number)) {
-            commonest[spaceOf(number)].insertWithOverflow((long) rows.total(number) << 32 | number);
-          }
-        });
+        from,
+        number ->
+            commonest[spaceOf(number)].insertWithOverflow(
+                (long) rows.total(number) << 32 | number));
     return News.inTurn(spaces.stream().mapToObj(space -> drain(commonest[space])).toList());
   }
 
@@ -229,6 +223,23 @@ public final class WordCounts {
           most[space] = Math.max(most[space], rows.total(number));
         });
     return most;
+  }
+
+  /** It looks at the rare words only if some are wanted. */
+  private void forEachOutside(SteeredWords list, int[] fromBySpace, IntConsumer action) {
+    IntConsumer ifEnough =
+        number -> {
+          if (rows.total(number) >= fromBySpace[spaceOf(number)]) {
+            action.accept(number);
+          }
+        };
+    if (Arrays.stream(fromBySpace).allMatch(from -> from >= COMMON_FROM)) {
+      forEachCommonOutside(list, ifEnough);
+    } else {
+      IntStream.range(UNKNOWN + 1, rows.end())
+          .filter(number -> rows.total(number) > 0 && list.slotOf(rows.word(number)) < 0)
+          .forEach(ifEnough);
+    }
   }
 
   private void forEachCommonOutside(SteeredWords list, IntConsumer action) {

@@ -14,6 +14,8 @@ import java.util.List;
  * @param tight the words that have an aim. A server keeps none of their room in its next stake
  * @param starved the servers that lacked credit, in the order in which they share a small one
  * @param losers how many claims wanted to take words away, on all those servers
+ * @param absent the servers whose stakes did not reach the census. The means are not over them, so
+ *     none may take the deal
  */
 public record Deal(
     long round,
@@ -24,7 +26,8 @@ public record Deal(
     List<Long> tight,
     List<Integer> starved,
     int servers,
-    long losers) {
+    long losers,
+    List<Integer> absent) {
   /**
    * The highest cap, as a multiple of the mean. The hundredth up to the promise is for whoever
    * audits it, and cannot count all servers at one instant.

@@ -62,7 +62,8 @@ public final class Dealer {
     return floorHolders.values();
   }
 
-  public Deal deal() {
+  /** {@code absent} are the servers that did not answer the census in time. */
+  public Deal deal(List<Integer> absent) {
     int[] caps = new int[words.length];
     int[] credit = new int[words.length];
     var closed = new ArrayList<Long>();
@@ -85,7 +86,16 @@ public final class Dealer {
     var starved = new ArrayList<>(stake.starved());
     Collections.shuffle(starved, new SplittableRandom(round));
     return new Deal(
-        round, caps, unlistedCaps, credit, closed, tight, starved, stake.servers(), stake.losers());
+        round,
+        caps,
+        unlistedCaps,
+        credit,
+        closed,
+        tight,
+        starved,
+        stake.servers(),
+        stake.losers(),
+        absent);
   }
 
   private boolean isExcused(int slot) {

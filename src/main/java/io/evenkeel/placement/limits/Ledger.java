@@ -213,7 +213,7 @@ public final class Ledger {
 
   /** Takes a deal by that list, if it was made from the last stake and is not taken yet. */
   public void take(Deal deal, SteeredWords words) {
-    if (!stakedRound.equals(OptionalLong.of(deal.round()))) {
+    if (!stakedRound.equals(OptionalLong.of(deal.round())) || deal.absent().contains(stakedAs)) {
       return;
     }
     stakedRound = OptionalLong.empty();

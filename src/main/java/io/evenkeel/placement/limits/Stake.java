@@ -50,6 +50,16 @@ public record Stake(
         Stream.concat(starved.stream(), other.starved.stream()).toList());
   }
 
+  /** This stake, if so many of each word space's counted listings are gone, with any words. */
+  public Stake without(SteeredWords words, int[] listingsBySpace) {
+    long[] sums = leastSums.clone();
+    for (int slot = 1; slot < sums.length; slot++) {
+      int gone = listingsBySpace[WordKeys.spaceOf(words.hashes()[slot])];
+      sums[slot] = Math.max(0, sums[slot] - gone);
+    }
+    return new Stake(servers, sums, most, mostUnlisted, gainers, losers, capped, starved);
+  }
+
   private static int[] higher(int[] first, int[] second) {
     int[] both = new int[first.length];
     Arrays.setAll(both, i -> Math.max(first[i], second[i]));

@@ -3,6 +3,7 @@ package io.evenkeel.placement.moves;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.placement.counts.Words;
 import io.evenkeel.placement.moves.KnownListings.Known;
 import io.evenkeel.placement.moves.Planner.Planned;
 import io.evenkeel.replication.Placer;
@@ -81,7 +82,8 @@ final class LedGroup {
     byte[] source = Objects.requireNonNull(listing.source());
     long[] words = known.wordsOf(listing);
     if (words == null) {
-      words = Schema.parse(index.definition()).wordHashes(source, listing.mappingVersion());
+      Schema schema = Schema.parse(index.definition());
+      words = Words.inTurn(listing, () -> schema.wordHashes(source, listing.mappingVersion()));
     }
     var learnt =
         new Known(listing.fullId(), listing.seqNo(), listing.owner(), words, source.length);

@@ -1,5 +1,7 @@
 package io.evenkeel.placement.moves;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.evenkeel.index.Edition;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +39,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has each group that this server leads plan its moves, whenever a report or a map may have given
- * it cause. It does all of placement's reading and analysing of stored listings, on its own loop.
- * Methods are for that loop unless they say otherwise.
+ * it cause. It also learns the words of stored listings. Methods are for its loop unless they say
+ * otherwise.
  */
 public final class MoveDriver {
   private static final Logger LOG = LoggerFactory.getLogger(MoveDriver.class);
@@ -53,11 +56,13 @@ public final class MoveDriver {
   /**
    * What all the groups of one server share.
    *
+   * @param analysts the threads that learn the words of the listings that writes replace
    * @param stuck hears of the words for which a leaving server's listings find no room
    * @param steers false under hash placement, where only a leaving server's listings move
    */
   public record Tools(
       Loop loop,
+      Executor analysts,
       RecordReader records,
       Loads loads,
       Tickets tickets,
@@ -69,6 +74,13 @@ public final class MoveDriver {
   private final Map<Integer, LedGroup> led = new ConcurrentHashMap<>();
   private final Map<Integer, Long> epochs = new HashMap<>();
   private final Set<Integer> moving = new HashSet<>();
+
+  /** By index, the last learning that was asked for. One index's take turns. */
+  private final Map<Long, CompletableFuture<Void>> learning = new ConcurrentHashMap<>();
+
+  /** The indexes of which a caller's thread is learning a listing. */
+  private final Set<Long> learningHere = ConcurrentHashMap.newKeySet();
+
   private volatile @Nullable Mover mover;
   private List<IndexInfo> indexes = List.of();
   private boolean queued;
@@ -127,22 +139,37 @@ public final class MoveDriver {
    */
   public CompletableFuture<Void> learn(
       int group, IndexInfo index, Listing first, List<String> following) {
-    return CompletableFuture.runAsync(
+    Runnable task =
         () -> {
           LedGroup ledGroup = groupOf(group);
           ledGroup.learn(first, index);
           if (first.source() != null && first.source().length < ledGroup.known.room()) {
             ledGroup.learn(following, index);
           }
-        },
-        tools.loop());
+        };
+    CompletableFuture<Void> learnt =
+        learning.compute(
+            index.id(),
+            (_, last) ->
+                (last == null ? completedFuture(null) : last.exceptionally(_ -> null))
+                    .thenRunAsync(task, tools.analysts()));
+    return learnt.whenComplete((_, _) -> learning.remove(index.id(), learnt));
   }
 
-  /** Learns the words of one listing on the caller's thread, which may be any. */
+  /**
+   * Learns the words of one listing on the caller's thread, which may be any. It does nothing while
+   * another is busy with that index, so that slow listings cannot take them all.
+   */
   public void learnHere(int group, Listing listing) {
     IndexInfo index = maps.current().index(listing.indexId());
-    if (index != null && listing.mappingVersion() <= index.mappingVersion()) {
-      groupOf(group).learn(listing, index);
+    if (index != null
+        && listing.mappingVersion() <= index.mappingVersion()
+        && learningHere.add(index.id())) {
+      try {
+        groupOf(group).learn(listing, index);
+      } finally {
+        learningHere.remove(index.id());
+      }
     }
   }
 

@@ -82,6 +82,7 @@ public final class Planner<M extends Movable> {
     choice = new Choice(loads);
     this.group = group;
     pacedAtNanos = nowNanos - PACED_EVERY_NANOS;
+    restingSinceNanos = nowNanos;
   }
 
   /**

@@ -23,6 +23,7 @@ import io.evenkeel.store.Owner;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** One server that has 39 listings with a word, and so room for two more. */
@@ -67,10 +68,25 @@ class DeskTest {
     granted(1);
     count++;
     var listing = new Listing(1, 1, "a", new byte[0], 1, false, 0, 1, 0, Owner.of(0));
-    desk.landed(0, List.of(new Change(null, listing)));
+    desk.landed(0, List.of(new Change(null, listing)), CompletableFuture.completedFuture(null));
     node.send(node.self(), new Cancel(List.of(1L)));
 
     assertThat(granted(2, 3)).containsExactly(2L);
+  }
+
+  @Test
+  void aWriteThatHasLandedHoldsItsRoomUntilItIsCountedHoweverLongThatTakes() {
+    granted(1);
+    var listing = new Listing(1, 1, "a", new byte[0], 1, false, 0, 1, 0, Owner.of(0));
+    var counted = new CompletableFuture<Void>();
+    desk.landed(0, List.of(new Change(null, listing)), counted);
+    node.send(node.self(), new Cancel(List.of(1L)));
+    world.runFor(Duration.ofSeconds(11));
+    assertThat(granted(2, 3)).containsExactly(2L);
+
+    counted.complete(null);
+
+    assertThat(granted(4, 5)).containsExactly(4L);
   }
 
   /** Asks room for new listings, each with its ticket's number as the hash of its id. */
@@ -87,7 +103,7 @@ class DeskTest {
   private void census() {
     SteeredWords list = SteeredWords.NONE;
     var stake = desk.stake(++round, 0, list, ClusterMap.EMPTY);
-    desk.take(new Dealer(stake, list, Means.NONE, round).deal(), list);
+    desk.take(new Dealer(stake, list, Means.NONE, round).deal(List.of()), list);
   }
 
   private final class OneWord implements Ledger.Counts {

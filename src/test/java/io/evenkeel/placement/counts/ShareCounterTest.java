@@ -1,6 +1,7 @@
 package io.evenkeel.placement.counts;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -18,6 +19,7 @@ import io.evenkeel.placement.census.Answers;
 import io.evenkeel.placement.census.Questions;
 import io.evenkeel.placement.claims.Desk;
 import io.evenkeel.placement.rule.Loads;
+import io.evenkeel.placement.rule.Report;
 import io.evenkeel.placement.steering.Means;
 import io.evenkeel.placement.steering.SteeredWords;
 import io.evenkeel.runtime.Address;
@@ -31,7 +33,6 @@ import io.evenkeel.store.Change;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import io.evenkeel.store.RecordReader;
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.tree.Gathered;
 import io.evenkeel.tree.Tree;
 import java.lang.management.ManagementFactory;
@@ -45,6 +46,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +79,7 @@ class ShareCounterTest {
       new ShareCounter(
           self,
           loop,
+          task -> analysts().execute(task),
           maps,
           store,
           reading -> reading.accept(Map.of(this.held.indexId(), this.held)),
@@ -86,6 +89,9 @@ class ShareCounterTest {
   private SplittableRandom random = new SplittableRandom(1);
 
   private boolean toldOfMaps = true;
+
+  /** Analyses wait here while it is set. */
+  private @Nullable List<Runnable> stalled;
 
   ShareCounterTest() {
     maps.apply(new Command.CreateIndex("jobs", DEFINITION, 0, 1));
@@ -121,7 +127,7 @@ class ShareCounterTest {
   void changesThatComeFasterThanTheyAreCountedAreNotKeptAndTheCountsEndExact() {
     assertExact();
     var landed = new ArrayList<Change>();
-    var inflow = new Inflow(counter, (_, changes) -> landed.addAll(changes), 5_000);
+    var inflow = new Inflow(counter, (_, changes, _) -> landed.addAll(changes), 5_000);
     int sent = 0;
     for (int step = 0; step < 2_000; step++) {
       int group = step % GROUPS;
@@ -142,19 +148,104 @@ class ShareCounterTest {
 
   /** Every index's writes wait for this thread, however slow one index's analysis is. */
   @Test
-  @KnownBug("slow-listings-hold-other-writes")
   void aDeletedListingIsNotAnalysedOnTheThreadThatGrantsRoom() {
     assertExact();
     byte[] source = ("{\"t\": \"" + "w1 ".repeat(500_000) + "\"}").getBytes(UTF_8);
     var stored = new Listing(indexId(), 0, "a", source, 1, false, 1, 1, 1, Owner.of(self));
     var deleted = new Listing(indexId(), 0, "a", null, 2, false, 2, 1, 1, Owner.of(self));
-    counter.apply(0, 1, List.of(new Change(null, stored)));
+    commit(0, 1, new Change(null, stored));
+    world.runFor(Duration.ofSeconds(1));
+    stalled = new ArrayList<>();
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = threads.getCurrentThreadAllocatedBytes();
 
-    counter.apply(0, 2, List.of(new Change(stored, deleted)));
+    commit(0, 2, new Change(stored, deleted));
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(source.length);
+    resumeAnalyses();
+    before = threads.getCurrentThreadAllocatedBytes();
+    world.runFor(Duration.ofMillis(1));
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(source.length);
+    assertThat(counter.counts().count(Schema.parse(DEFINITION).keyOf("w1"))).isZero();
+  }
+
+  @Test
+  void anIndexWhoseAnalysisStandsStillHoldsUpNeitherAnotherNorACensus() {
+    String definition = Schema.parse(DEFINITION).inWordSpace(1);
+    Schema other = Schema.parse(definition);
+    var created = new Command.ChangeIndexes.NewIndex("other", definition, 0);
+    maps.apply(new Command.ChangeIndexes(2, Map.of(indexId(), 1), created, Map.of(), List.of()));
+    long otherId = maps.current().indexes().getLast().id();
+    Listing slow = listing(indexId(), 1);
+    Listing quick = listing(otherId, 2);
+    commit(0, 1, new Change(null, slow));
+    world.runFor(Duration.ofSeconds(1));
+    Tree tree = answeringTree();
+
+    stalled = new ArrayList<>();
+    commit(0, 2, new Change(slow, listing(indexId(), 3).withOwner(Owner.of(self + 1))));
+    List<Runnable> stuck = stalled;
+    stalled = null;
+    commit(0, 3, new Change(null, quick));
+
+    assertThat(census(tree, 1).missing()).doesNotContain(self);
+    assertThat(counter.counts().count(other.keyOf("w1"))).isOne();
+    assertThat(counter.counts().count(Schema.parse(DEFINITION).keyOf("w1"))).isOne();
+    assertThat(census(tree).missing()).as("a report, which must be exact").contains(self);
+    stuck.forEach(Runnable::run);
+    assertThat(census(tree).missing()).doesNotContain(self);
+    assertThat(counter.counts().count(Schema.parse(DEFINITION).keyOf("w1"))).isZero();
+  }
+
+  @Test
+  void aListingThatHasMovedAwayDoesNotRaiseTheMeanWhileItWaitsToBeAnalysed() {
+    Listing listing = listing(indexId(), 1);
+    commit(0, 1, new Change(null, listing));
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(counter.counts().count(Schema.parse(DEFINITION).keyOf("w1"))).isOne();
+
+    stalled = new ArrayList<>();
+    Owner moved = listing.owner().movedTo(self + 1, generation(0) + 1);
+    commit(0, 2, new Change(listing, listing.withOwner(moved)));
+    assertThat(counter.departedBy(maps.current())).containsOnly(0);
+    publish(0);
+
+    assertThat(counter.departedBy(maps.current())[0]).isOne();
+    assertThat(counter.progress()).containsEntry(0, new Report.Progress(1, generation(0) - 1));
+  }
+
+  @Test
+  void aCountNamesTheWordsThatWereNotAskedForAndMayBeOverTheirLimits() {
+    Tree tree = answeringTree();
+    for (int count = 1; count <= 42; count++) {
+      assertThat(requireNonNull(census(tree).answer()).overlooked()).isEmpty();
+      commit(0, count, new Change(null, listing(indexId(), count)));
+    }
+
+    assertThat(requireNonNull(census(tree).answer()).overlooked())
+        .containsExactly(Schema.parse(DEFINITION).keyOf("w1"));
+  }
+
+  private Listing listing(long indexId, long seqNo) {
+    byte[] source = "{\"t\": \"w1\"}".getBytes(UTF_8);
+    return new Listing(indexId, 0, "a", source, 1, false, seqNo, 1, 1, Owner.of(self));
+  }
+
+  /** An analysis takes a few milliseconds, so that changes, maps and recounts overtake it. */
+  private Executor analysts() {
+    List<Runnable> held = stalled;
+    return held != null
+        ? held::add
+        : task -> loop.schedule(Duration.ofMillis(random.nextLong(3) * random.nextInt(30)), task);
+  }
+
+  private void resumeAnalyses() {
+    requireNonNull(stalled).forEach(Runnable::run);
+    stalled = null;
+  }
+
+  private void commit(int group, long position, Change change) {
+    var _ = counter.apply(group, position, List.of(change));
   }
 
   @Test
@@ -193,8 +284,9 @@ class ShareCounterTest {
     assertThat(maps.current().group(0).owners()).doesNotContain(self);
     for (Listing old : List.copyOf(store.groups.get(0).values())) {
       var moved = new Change(old, old.withOwner(Owner.of(self + 1)));
-      counter.apply(0, ++store.positions[0], List.of(moved));
+      commit(0, ++store.positions[0], moved);
     }
+    world.runFor(Duration.ofSeconds(1));
 
     assertThat(counter.counts().count(SteeredWords.EVERY_LISTING)).isZero();
   }
@@ -243,9 +335,14 @@ class ShareCounterTest {
   }
 
   private Gathered<Questions.Counted> census(Tree tree) {
+    return census(tree, 0);
+  }
+
+  private Gathered<Questions.Counted> census(Tree tree, long round) {
     var words = Questions.Revision.between(SteeredWords.NONE, SteeredWords.NONE);
     var gathered =
-        tree.gather(new Questions.Count(words, maps.current().version(), 0), Duration.ofSeconds(3));
+        tree.gather(
+            new Questions.Count(words, maps.current().version(), round), Duration.ofSeconds(3));
     assertThat(world.runUntil(gathered::isDone, Duration.ofSeconds(30))).isTrue();
     return gathered.join();
   }
@@ -268,7 +365,7 @@ class ShareCounterTest {
     Change change = change(group);
     long position = ++store.positions[group];
     if (counter.concerns(change)) {
-      loop.execute(() -> counter.apply(group, position, List.of(change)));
+      loop.execute(() -> commit(group, position, change));
     }
   }
 

@@ -117,13 +117,15 @@ class WordCountsTest {
                 random.longs(WORDS, 0, WORDS).distinct().toArray(), new long[0]);
       }
       int[] bySlot = counts.counts(list);
-      List<Long> others = counts.unsteered(list, _ -> WordCounts.COMMON_FROM);
+      List<Long> others = counts.unsteered(list, _ -> 1);
+      List<Long> common = counts.unsteered(list, _ -> WordCounts.COMMON_FROM);
       int mostOutside = 0;
       for (int each = 0; each < WORDS; each++) {
         int slot = list.slotOf(each);
         int sum = Arrays.stream(plain[each]).sum();
         assertThat(slot < 0 ? sum : bySlot[slot]).isEqualTo(sum);
-        assertThat(others.contains((long) each))
+        assertThat(others.contains((long) each)).isEqualTo(slot < 0 && sum > 0);
+        assertThat(common.contains((long) each))
             .isEqualTo(slot < 0 && sum >= WordCounts.COMMON_FROM);
         mostOutside = Math.max(mostOutside, slot < 0 ? sum : 0);
       }

@@ -4,13 +4,41 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.placement.steering.Aim;
 import io.evenkeel.placement.steering.SteeredWords;
+import io.evenkeel.schema.WordKeys;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class LedgerTest {
   private static final Claim GAIN = Claim.gaining(new long[] {1});
   private static final Claim LOSS = new Claim(new long[0], new long[] {1});
+
+  /** A server that is just back has none of the word, and the others' mean is a third too high. */
+  @Test
+  void aServerWhoseStakeCameTooLateTakesNoRoomFromThatDeal() {
+    var servers =
+        new Servers(new int[] {0, 100}, new int[] {0, 100}, new int[] {0, 100}, new int[2]);
+    servers.round++;
+    Stake others = servers.stake(0, 0).merge(servers.stake(1, 0)).merge(servers.stake(2, 0));
+    servers.stake(3, 0);
+
+    servers.ledgers.get(3).take(servers.deal(others, 3), servers.list);
+
+    assertThat(servers.claimAll(3, GAIN)).isZero();
+    servers.census(0);
+    assertThat(servers.claimAll(3, GAIN)).isBetween(1, Deal.capAt(75));
+  }
+
+  @Test
+  void listingsThatAreGoneButStillCountedLowerOnlyTheirOwnIndexsSums() {
+    var words = new SteeredWords(new long[] {SteeredWords.EVERY_LISTING, 1, 2, WordKeys.of(1, 1)});
+    var stake =
+        new Stake(
+            1, new long[] {90, 50, 2, 40}, new int[4], new int[0], 0, 0, List.of(), List.of());
+
+    assertThat(stake.without(words, new int[] {3, 0}).leastSums()).containsExactly(90, 47, 0, 40);
+  }
 
   @Test
   void aServerGainsNothingBeforeItsFirstDeal() {

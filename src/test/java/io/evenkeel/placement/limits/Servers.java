@@ -36,9 +36,9 @@ final class Servers {
     return ledgers.get(server).stake(round, server, list, _ -> passed);
   }
 
-  Deal deal(Stake stakes) {
+  Deal deal(Stake stakes, Integer... absent) {
     Means means = Means.of(list, new float[list.size()], Set.of()).withAims(aims);
-    return new Dealer(stakes, list, means, round).deal();
+    return new Dealer(stakes, list, means, round).deal(List.of(absent));
   }
 
   /** Takes a whole census, in which moves up to that generation have passed. */

@@ -1,0 +1,105 @@
+package io.evenkeel.placement.counts;
+
+import io.evenkeel.index.HeldListings;
+import io.evenkeel.index.segment.Identity;
+import io.evenkeel.index.segment.LiveSegment;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.store.Change;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.RecordReader;
+import io.evenkeel.wire.Hashes;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.lucene.util.BytesRefBuilder;
+
+/** One attempt to take some groups' counts from the search indexes, as of one map. */
+record Recount(int self, ClusterMap map, RecordReader records, IndexTally tally) {
+  /**
+   * Counts each of the groups that every index has caught up with, and returns those. It waits
+   * until all of them are reconciled, since a tally first has to learn the segments' terms, and
+   * counts are of no use before they are whole.
+   */
+  List<Integer> count(Map<Integer, Share> groups, Map<Long, HeldListings> lent) {
+    var schemas = new IdentityHashMap<HeldListings, Schema>();
+    for (IndexInfo index : map.indexes()) {
+      HeldListings held = lent.get(index.id());
+      if (held == null) {
+        return List.of();
+      }
+      schemas.put(held, Schema.parse(index.definition()));
+    }
+    if (!schemas.keySet().stream()
+        .allMatch(held -> held.positions().keySet().containsAll(groups.keySet()))) {
+      // Reconciling can take minutes, and will cover all of these.
+      groups.values().forEach(Share::dropWaiting);
+      return List.of();
+    }
+    return groups.keySet().stream()
+        .filter(group -> count(group, Objects.requireNonNull(groups.get(group)), schemas))
+        .toList();
+  }
+
+  private boolean count(int group, Share share, Map<HeldListings, Schema> schemas) {
+    long generation = group < map.groups().size() ? map.group(group).generation() : 0;
+    share.moving.clear();
+    for (var each : schemas.entrySet()) {
+      HeldListings held = each.getKey();
+      if (positionOf(held, group) < share.leastIndexed
+          || !findMoving(group, share, generation, held, each.getValue())) {
+        return false;
+      }
+    }
+    share.generation = generation;
+    schemas.forEach(
+        (held, schema) -> {
+          int listings =
+              tally.add(
+                  group,
+                  held.segments(),
+                  schema,
+                  role -> role.group() == group && role.owner().at(generation) == self);
+          share.listings.put(held.indexId(), listings);
+          share.countedAt.put(held.indexId(), positionOf(held, group));
+        });
+    long least =
+        schemas.keySet().stream().mapToLong(held -> positionOf(held, group)).min().orElse(0);
+    share.position = Math.max(share.position, least);
+    return true;
+  }
+
+  private static long positionOf(HeldListings held, int group) {
+    return Objects.requireNonNull(held.positions().get(group));
+  }
+
+  /** Notes the group's moving listings. Returns false if one has changed since it was indexed. */
+  private boolean findMoving(
+      int group, Share share, long generation, HeldListings held, Schema schema) {
+    var buffer = new BytesRefBuilder();
+    boolean[] current = {true};
+    for (LiveSegment live : held.segments()) {
+      IndexTally.forEachSlot(
+          live,
+          role ->
+              role.group() == group
+                  && role.owner().generation() > generation
+                  && (role.owner().server() == self || role.owner().previous() == self),
+          slot -> {
+            String id = live.segment().id(slot, buffer).utf8ToString();
+            Listing stored = records.get(group, held.indexId(), Hashes.of(id), id);
+            if (stored == null
+                || stored.deleted()
+                || Identity.stamp(stored) != live.segment().stamp(slot)) {
+              current[0] = false;
+            } else {
+              var words = new Words(schema, stored, Change.UNANALYSED);
+              share.moving.put(stored.fullId(), new Share.Version(stored, words));
+            }
+          });
+    }
+    return current[0];
+  }
+}
