@@ -2,6 +2,7 @@ package io.evenkeel.http;
 
 import io.evenkeel.http.Exchange.Phase;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Permit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -59,7 +60,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean owesContinue;
   private boolean advancing;
   private boolean socketFull;
-  private boolean paused;
+  private volatile boolean paused;
   private boolean closing;
 
   /** It starts on {@code threads}, and between requests moves to those that are wanted. */
@@ -250,10 +251,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       }
       if (exchange.phase() == Phase.READY) {
         threads.io().requestStarted();
+        Permit permit = threads.io().permitFor(context.channel(), () -> paused);
         exchange.run(
             threads,
-            threads.io().permitFor(context.channel()),
-            reply -> context.executor().execute(() -> finish(context, exchange, reply)));
+            permit,
+            reply -> context.executor().execute(() -> finish(context, exchange, permit, reply)));
       }
       if (!exchange.isReadOnly()) {
         return;
@@ -262,9 +264,17 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  private void finish(ChannelHandlerContext context, Exchange exchange, Reply reply) {
+  private void finish(
+      ChannelHandlerContext context, Exchange exchange, Permit permit, Reply reply) {
     threads.io().requestFinished();
     exchange.answer(reply);
+    if (paused && !exchange.isReadOnly() && permit.state() == Permit.State.ENDED) {
+      // The client may have gone, so its other requests are dropped, and this reply is the last.
+      closing = true;
+      while (unanswered.size() > 1) {
+        unanswered.removeLast().abandon();
+      }
+    }
     if (context.channel().isActive()) {
       advance(context);
       moveIfWanted(context);

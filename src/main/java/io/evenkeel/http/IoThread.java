@@ -8,6 +8,7 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /**
  * An event loop that lets work gather while it is busy. A thread that is woken for each request
@@ -42,12 +43,17 @@ final class IoThread extends SingleThreadIoEventLoop {
     var _ = scheduleWithFixedDelay(stalls::tick, 0, period, TimeUnit.NANOSECONDS);
   }
 
-  /** The permit of a request that this thread has just read from the channel. */
-  Permit permitFor(Channel channel) {
+  /**
+   * The permit of a request that this thread has just read from the channel.
+   *
+   * @param unread whether the channel is not being read. A close then waits at the client, behind
+   *     the rest of its pipeline
+   */
+  Permit permitFor(Channel channel, BooleanSupplier unread) {
     long readNanos = stalls.nowNanos();
     return () -> {
       boolean current = stalls.isCurrentFor(readNanos);
-      if (Hangups.hasEnded(channel)) {
+      if (Hangups.hasEnded(channel) || (unread.getAsBoolean() && !stalls.isFresh(readNanos))) {
         return Permit.State.ENDED;
       }
       return current ? Permit.State.HOLDS : Permit.State.IN_DOUBT;

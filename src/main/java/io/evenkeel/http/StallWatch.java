@@ -38,6 +38,11 @@ final class StallWatch {
     tickNanos = now;
   }
 
+  /** Whether a request that it read at that time is new, and did not wait out a stall either. */
+  boolean isFresh(long readNanos) {
+    return clock.nowNanos() - readNanos <= STALL_NANOS && readNanos - resumedNanos >= BACKLOG_NANOS;
+  }
+
   /** Whether the thread would have seen a close behind a request that it had read at that time. */
   boolean isCurrentFor(long readNanos) {
     long tick = tickNanos;

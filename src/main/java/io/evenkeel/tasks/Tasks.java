@@ -4,6 +4,7 @@ import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.Request;
 import io.evenkeel.tasks.TaskBoard.Entry;
 import io.evenkeel.tasks.TaskBoard.Lookup;
@@ -69,16 +70,24 @@ public final class Tasks {
   /**
    * Starts the work on a thread of its own, and returns its id. It blocks until every router can
    * find that id. If it throws, the work is never started.
+   *
+   * @param client that of the request. One that has gone would never learn the id
    */
-  public String start(Operation operation) {
+  public String start(Operation operation, Permit client) {
     Task task = begin(operation, true);
     report();
-    if (!task.posted
-        .copy()
-        .completeOnTimeout(false, PATIENCE.toSeconds(), TimeUnit.SECONDS)
-        .join()) {
+    try {
+      if (!task.posted
+          .copy()
+          .completeOnTimeout(false, PATIENCE.toSeconds(), TimeUnit.SECONDS)
+          .join()) {
+        throw noBoard();
+      }
+      client.require();
+    } catch (ApiException notStarted) {
+      end(task, "{}");
       forget(task);
-      throw noBoard();
+      throw notStarted;
     }
     Thread.startVirtualThread(() -> finish(task, operation));
     return task.id();

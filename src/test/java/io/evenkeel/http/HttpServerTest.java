@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.http.RawClient.Reply;
+import io.evenkeel.local.Wait;
 import io.evenkeel.rest.RawJson;
 import io.evenkeel.runtime.MemoryBudget;
+import io.evenkeel.runtime.Permit;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -40,6 +42,7 @@ class HttpServerTest {
   private static final Duration LONG = Duration.ofMinutes(5);
 
   private final BlockingQueue<CompletableFuture<RestResponse>> held = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Permit> permits = new LinkedBlockingQueue<>();
   private final MemoryBudget budget = new MemoryBudget(700_000);
   private final ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor();
   private List<Route> routes;
@@ -65,6 +68,7 @@ class HttpServerTest {
                     request -> RestResponse.text(200, request.params().require("id")))
                 .on("GET", "/{index}/_doc/{id}"),
             Route.immediate("busy", Role.READ, HttpServerTest::busy).on("GET", "/_busy/{mark}"),
+            Route.of("permit", Role.WRITE, this::holdPermit).on("POST", "/_permit"),
             Route.of("slow_read", Role.READ, _ -> hold()).on("GET", "/_slow"),
             Route.of("slow_write", Role.WRITE, _ -> hold()).on("POST", "/_slow").body(LIMIT),
             Route.blocking(
@@ -192,6 +196,26 @@ class HttpServerTest {
     write.complete(RestResponse.text(201, ""));
     held.take().complete(RestResponse.text(200, ""));
     assertThat(List.of(client.reply().status(), client.reply().status())).containsExactly(201, 200);
+  }
+
+  @Test
+  void aWriteIsGivenUpIfItsClientsCloseCouldHideBehindAFullPipeline() throws Exception {
+    listen(new MemoryBudget(2 << 20), LONG, LONG);
+    for (int i = 0; i < 100; i++) {
+      client.head("POST /_permit");
+    }
+    Permit permit = permits.take();
+
+    assertThat(Wait.until(Duration.ofSeconds(30), () -> permit.state() == Permit.State.ENDED))
+        .isTrue();
+
+    held.take().complete(RestResponse.text(200, ""));
+    assertThat(permits.poll(500, TimeUnit.MILLISECONDS)).as("the writes behind it").isNull();
+  }
+
+  private CompletableFuture<RestResponse> holdPermit(RestRequest request) {
+    permits.add(request.permit());
+    return hold();
   }
 
   @Test

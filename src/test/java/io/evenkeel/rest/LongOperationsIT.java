@@ -1,16 +1,20 @@
 package io.evenkeel.rest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.ClusterClient;
 import io.evenkeel.client.Request;
 import io.evenkeel.client.Response;
+import io.evenkeel.local.NodeFolder;
 import io.evenkeel.local.Wait;
 import io.evenkeel.testing.TestCluster;
 import java.io.IOException;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -97,6 +101,45 @@ class LongOperationsIT {
     cluster.client().send(Request.ndjson("/jobs/_bulk?refresh", others)).orThrow();
 
     assertThat(finished(task).at("/response/deleted").asInt()).isEqualTo(LISTINGS / 4);
+  }
+
+  @Test
+  void aTaskDoesNotStartOnceItsClientHasHungUp() throws IOException {
+    List<NodeFolder> servers =
+        IntStream.range(0, 3).mapToObj(i -> cluster.local().node("server-" + i)).toList();
+    servers.forEach(NodeFolder::pause);
+    try (var socket = new Socket(cluster.url().getHost(), cluster.url().getPort())) {
+      String request = "POST /jobs/_delete_by_query?q=*&wait_for_completion=false HTTP/1.1\r\n\r\n";
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      Wait.sleep(Duration.ofMillis(400));
+    } finally {
+      servers.forEach(NodeFolder::resume);
+    }
+
+    assertThat(
+            Wait.until(
+                Duration.ofSeconds(60),
+                () -> send("GET", "/_tasks", "").findValues("action").isEmpty()))
+        .isTrue();
+    Wait.sleep(Duration.ofSeconds(1));
+    cluster.local().awaitHealth("green", Duration.ofSeconds(90));
+    assertThat(count("*")).isEqualTo(LISTINGS);
+  }
+
+  @Test
+  void anExportStaysWithItsIndexWhenItsAliasMoves() {
+    send("PUT", "/jobs/_alias/live", "");
+    JsonNode first = send("GET", "/live/_export?size=1", "");
+    send("PUT", "/next", "");
+    send(
+        "POST",
+        "/_aliases",
+        "{'actions': [{'remove': {'index': 'jobs', 'alias': 'live'}}, {'add': {'index': 'next', 'alias': 'live'}}]}");
+    String rest = "/_export?cursor=" + first.get("next").asText();
+
+    assertThat(send("GET", "/live" + rest, "")).isEqualTo(send("GET", "/jobs" + rest, ""));
+    assertThat(cluster.send("GET", "/next" + rest, "").status()).isEqualTo(400);
+    send("DELETE", "/next", "");
   }
 
   private static double bestScore(String search) {

@@ -18,6 +18,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Pages through every listing in the record store. The cursor holds all the state, so any router
@@ -26,6 +28,7 @@ import java.util.List;
 public final class Export {
   private static final int DEFAULT_SIZE = 1_000;
   private static final int MAX_SIZE = 10_000;
+  private static final Pattern INDEX_OF_CURSOR = Pattern.compile("([0-9]{1,18})-");
 
   private final Indexes indexes;
   private final DocumentClient documents;
@@ -46,10 +49,7 @@ public final class Export {
 
   private RestResponse page(RestRequest request) {
     Params params = request.params();
-    if (!params.has("cursor")) {
-      indexes.catchUp();
-    }
-    OpenIndex index = indexes.named(params.require("index")).join();
+    OpenIndex index = indexOf(params);
     boolean deleted = params.choice("deleted", "false", "true").equals("true");
     int groups = coordination.map().groups().size();
     if (groups == 0) {
@@ -76,6 +76,19 @@ public final class Export {
           json.writeEndArray();
           json.writeStringField("next", next == null ? null : prefix + format(next));
         });
+  }
+
+  /** A later page stays with the first one's index, wherever an alias has gone. */
+  private OpenIndex indexOf(Params params) {
+    String name = params.require("index");
+    Matcher cursor = INDEX_OF_CURSOR.matcher(params.get("cursor", ""));
+    if (!cursor.lookingAt()) {
+      indexes.catchUp();
+    } else if (indexes.catalog().resolve(name).stream()
+        .noneMatch(each -> each.name().equals(name))) {
+      return indexes.withId(name, Long.parseLong(cursor.group(1)));
+    }
+    return indexes.named(name).join();
   }
 
   private static String format(Cursor cursor) {

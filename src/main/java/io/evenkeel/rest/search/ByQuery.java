@@ -81,7 +81,7 @@ public final class ByQuery implements Operation {
           Route.blocking(
                   kind.endpoint.substring(1),
                   Role.WRITE,
-                  http -> new ByQuery(kind, http, searcher, refresher).answer(tasks))
+                  http -> new ByQuery(kind, http, searcher, refresher).answer(tasks, http.permit()))
               .params(ByQueryRequest.PARAMETERS)
               .body(SearchParser.MAX_BODY_BYTES);
       routes.add(
@@ -127,12 +127,12 @@ public final class ByQuery implements Operation {
     }
   }
 
-  private RestResponse answer(Tasks tasks) {
+  private RestResponse answer(Tasks tasks, Permit asker) {
     if (waitedFor) {
       tasks.run(this);
       return tally.response();
     }
-    return RestResponse.ok(Json.object().put("task", tasks.start(this)));
+    return RestResponse.ok(Json.object().put("task", tasks.start(this, asker)));
   }
 
   @Override
