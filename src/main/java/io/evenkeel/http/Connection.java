@@ -267,7 +267,6 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private void finish(
       ChannelHandlerContext context, Exchange exchange, Permit permit, Reply reply) {
     threads.io().requestFinished();
-    exchange.answer(reply);
     if (paused && !exchange.isReadOnly() && permit.state() == Permit.State.ENDED) {
       // The client may have gone, so its other requests are dropped, and this reply is the last.
       closing = true;
@@ -275,6 +274,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         unanswered.removeLast().abandon();
       }
     }
+    exchange.answer(reply);
     if (context.channel().isActive()) {
       advance(context);
       moveIfWanted(context);
