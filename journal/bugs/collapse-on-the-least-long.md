@@ -1,14 +1,16 @@
-# Collapsing joins the value -2^63 with the listings that have none
+# Collapsing joined the value -2^63 with the listings that have none
 
-Status: open
+Status: fixed
 Kind: wrong answer
 
 **Found by** a tester of search answers.
 
-**How it shows.** One hit stands for both groups, where OpenSearch gives two.
+**How it showed.** One hit stood for both groups, where OpenSearch gives two.
 
-**Cause.** `Collapse` sorts by the field with -2^63 for a missing value, and a hit's group is that sort value.
+**Cause.** `Collapse` sorted by the field with -2^63 for a missing value, and a hit's group is that sort value.
 
-**Fix left to try.** A numeric sort value that says by itself that it is missing, as a keyword's does. That changes the kernel's ranking and the packed answers.
+**Fix.** A number's group is a text, `SortKey.NumberAsText`, so it travels and merges as a keyword does, which has a value for none. The packed answers are unchanged.
 
 **Test.** `FacetsIT.theLeastLongIsAGroupOfItsOwn`.
+
+**Cost.** A collapse on a number makes a short string for each listing that contends for the page.

@@ -1,6 +1,6 @@
 # One listing, definition or query could end a process through analysis
 
-Status: partly fixed
+Status: fixed
 Kind: crash or hang
 
 Found by testers of crashes and of clients, in five cases: regex-listing-kills-servers, long-listing-kills-servers, regex-redefine-kills-servers,
@@ -32,16 +32,19 @@ Counts are the same on every node, which a deadline would not be: a delete must 
 
 The first limits were too tight, as a tester of the fixes found. `(.*)\bEOE\b.*` is quadratic, so descriptions of 7,000 characters lost their words in the upgrade. Such a pattern
 is tried only at the start of a line, which changes no match. Stored listings get ten times the steps, and one that is indexed in part is logged. And 1,200 long synonym rules
-did not restore: pairs were charged too much. A stored definition that is past the limits still cannot be created again, so its export restores only with `--definition`.
-`AnalysisLimitsTest.aDefinitionThatAnEarlierReleaseStoredCanBeCreatedAgain` shows that.
+did not restore: pairs were charged too much.
+
+A stored definition that was past the limits could not be created again, so its export did not restore. `load` creates such an index with `restored=true`, which refuses only what would
+fill a quarter of the router's heap or run for minutes. A restored listing also had a tenth of the steps that servers give it, so the router counted other words than they indexed.
 
 RE2/J was ruled out, since stored patterns may have look-arounds.
 
 ## Tests
 
+`EarlierReleasesIT.aFolderThatIsPastTheLimitsOfAnalysisStartsAndItsExportRestores`, on a folder whose servers d0e3946 ends at every start.
 `AnalysisLimitsTest`, `TicksTest`, and `UnusualTextIT.analyzeRefusesWhatWouldNeverEndOrFillTheHeap`.
 
 ## Cost
 
-A field with a pattern is matched twice, the first time more slowly. Other chains pay a call for each token. The search index is format 6, so it is rebuilt once:
+A field with a pattern is matched twice, the first time more slowly. Other chains pay a call for each token. The search index has a new format, so it is rebuilt once:
 an earlier one may hold terms that analysis would not give again. A router runs two `_analyze` requests at a time.

@@ -180,7 +180,10 @@ public final class LoadCommand implements Callable<Integer> {
       JsonRows.EXACT
           .withValueToUpdate(wanted)
           .readValue(Json.object().<JsonNode>set("mappings", additions));
-      client.send(Request.put(target.path(), wanted)).orThrow();
+      boolean restored = definitionFile == null && survey.exported() != null;
+      client
+          .send(Request.put(target.path() + (restored ? "?restored=true" : ""), wanted))
+          .orThrow();
     } else if (!plan.additions().isEmpty()) {
       client.send(Request.put(target.path() + "/_mapping", additions)).orThrow();
     }

@@ -36,9 +36,6 @@ import java.util.Objects;
  */
 public record Collapse(
     String field, SortField group, int hidden, Map<String, SearchRequest> innerHits) {
-  /** The stored number of the group of listings without one. */
-  private static final long NO_NUMBER = Long.MIN_VALUE;
-
   static SortField groupBy(ParseContext context, String path) {
     FieldType type = context.sortable(path);
     if (!(type instanceof FieldType.Keyword || type instanceof FieldType.Numeric)) {
@@ -49,9 +46,13 @@ public record Collapse(
     return type instanceof FieldType.Keyword
         ? sort
         : new SortField(
-            new SortKey.Numeric(path, false, false, NO_NUMBER),
-            value ->
-                value.number() == NO_NUMBER ? NullNode.getInstance() : sort.writer().apply(value),
+            new SortKey.NumberAsText(path),
+            value -> {
+              String text = value.text();
+              return text == null
+                  ? NullNode.getInstance()
+                  : sort.writer().apply(SortValue.of(SortKey.NumberAsText.number(text)));
+            },
             sort.reader());
   }
 
@@ -80,6 +81,7 @@ public record Collapse(
     return switch (key) {
       case SortKey.Keyword k -> k.field();
       case SortKey.Numeric k -> k.field();
+      case SortKey.NumberAsText k -> k.field();
       default -> "";
     };
   }
@@ -112,12 +114,13 @@ public record Collapse(
 
   private Node members(SortValue value) {
     String text = value.text();
-    if (text != null) {
+    if (text == null) {
+      return Nodes.not(new Node.Exists(field));
+    } else if (group.key() instanceof SortKey.Keyword) {
       return new Node.TermSet(field, List.of(text));
     }
-    return group.key() instanceof SortKey.Keyword || value.number() == NO_NUMBER
-        ? Nodes.not(new Node.Exists(field))
-        : new Node.NumberRange(field, value.number(), value.number());
+    long number = SortKey.NumberAsText.number(text);
+    return new Node.NumberRange(field, number, number);
   }
 
   /**

@@ -51,6 +51,7 @@ public final class Editions {
     }
     if (!request.isEmpty() && indexing(next).equals(indexing(definition))) {
       definition.setAll(next);
+      schema.countSearchAnalyzerChange(definition);
       var end = new Redefinition.End(Redefinition.Outcome.APPLIED, nowMillis, 0, "");
       return with(definition, new Redefinition(mappingVersion, nowMillis, end));
     }

@@ -152,6 +152,7 @@ final class MappingMerge {
     }
     var keys = new TreeSet<>(DEFAULTS.keySet());
     update.fieldNames().forEachRemaining(keys::add);
+    keys.add("print_format");
     keys.removeAll(CHANGEABLE);
     keys.removeAll(Set.of("type", "properties", "fields"));
     for (String key : keys) {
@@ -165,6 +166,9 @@ final class MappingMerge {
 
   private static String valueOf(JsonNode mapping, String key) {
     JsonNode value = mapping.path(key);
+    if (key.equals("print_format") && value.isMissingNode()) {
+      return mapping.path("format").asText("strict_date_optional_time").split("\\|\\|", 2)[0];
+    }
     return value.isMissingNode()
         ? DEFAULTS.getOrDefault(key, "null")
         : value.isValueNode() ? value.asText() : value.toString();

@@ -144,7 +144,10 @@ final class MappingParser {
               options.choice("type", NumberKind.LONG), options.flag("coerce", true));
       case "date" -> {
         String format = options.optionalText("format");
-        yield new FieldType.Date(format == null ? DateFormat.DEFAULT : DateFormat.of(format));
+        DateFormat reading = format == null ? DateFormat.DEFAULT : DateFormat.of(format);
+        String printing = options.optionalText("print_format");
+        yield new FieldType.Date(
+            printing == null ? reading : reading.printingAs(DateFormat.of(printing)));
       }
       case "geo_point" -> new FieldType.Geo();
       default -> throw options.unsupported("type", name);

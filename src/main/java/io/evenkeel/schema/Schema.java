@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -105,6 +106,15 @@ public final class Schema {
 
   /** Checks the body of a request to create an index, which may be empty, and defines it. */
   public static String define(byte[] body) {
+    return define(body, Analyzers::check);
+  }
+
+  /** The same for the definition in an export, which an earlier release may have stored. */
+  public static String defineRestored(byte[] body) {
+    return define(body, Analyzers::checkRestored);
+  }
+
+  private static String define(byte[] body, Consumer<JsonNode> checkAnalysis) {
     var request =
         new Options(StrictJson.body(body, "parse_exception"), "create index", "parse_exception");
     ObjectNode definition = StrictJson.newObject().put("format", FORMAT);
@@ -117,7 +127,7 @@ public final class Schema {
             mappings, Objects.requireNonNullElse(request.get("mappings"), StrictJson.newObject()));
     request.object("aliases").finish();
     request.finish();
-    Analyzers.check(analysisOf(definition));
+    checkAnalysis.accept(analysisOf(definition));
     return checked(definition.toString());
   }
 
@@ -193,6 +203,7 @@ public final class Schema {
     var merge = new MappingMerge();
     merge.merge(grown.withObjectProperty("mappings"), mappings);
     merge.addedPaths().forEach(path -> grown.withObjectProperty("added").put(path, mappingVersion));
+    countSearchAnalyzerChange(grown);
     if (next != null) {
       MappingOverlay.follow(
           grown.withObject("/next/mappings"),
@@ -202,6 +213,25 @@ public final class Schema {
           path -> grown.withObject("/next/added").put(path, mappingVersion));
     }
     return grown.toString();
+  }
+
+  /** How often a field that already existed has had its {@code search_analyzer} changed. */
+  public int searchAnalyzerChanges() {
+    return definition.path("search_analyzer_changes").asInt();
+  }
+
+  /** Notes in a definition that follows this one whether it makes such a change. */
+  void countSearchAnalyzerChange(ObjectNode changed) {
+    if (changesASearchAnalyzer(definition.get("mappings"), changed.get("mappings"))) {
+      changed.put("search_analyzer_changes", searchAnalyzerChanges() + 1);
+    }
+  }
+
+  private static boolean changesASearchAnalyzer(JsonNode before, JsonNode after) {
+    return !before.path("search_analyzer").asText().equals(after.path("search_analyzer").asText())
+        || before
+            .propertyStream()
+            .anyMatch(each -> changesASearchAnalyzer(each.getValue(), after.path(each.getKey())));
   }
 
   /** A copy of the mappings, as {@code GET _mapping} shows them. */
@@ -301,7 +331,11 @@ public final class Schema {
   public Checked checkLeniently(byte[] source) {
     ValueCollector values =
         read(
-            parseSource(source), Integer.MAX_VALUE, false, Budget.For.LISTING, ValueCollector::new);
+            parseSource(source),
+            Integer.MAX_VALUE,
+            false,
+            Budget.For.RESTORED_LISTING,
+            ValueCollector::new);
     return new Checked(values.finish().words(wordSpace()).hashes(), new byte[0], null);
   }
 

@@ -47,20 +47,21 @@ interface ValueSink {
           term(path, type, term);
         }
       }
-      case FieldType.Numeric type -> readNumber(path, type, value);
+      case FieldType.Numeric type -> readNumber(field, type, value);
       case FieldType.Date type -> number(path, type.format().parse(value.asText()));
-      case FieldType.Geo _ -> point(path, GeoPoint.parse(value));
+      case FieldType.Geo _ -> point(path, GeoPoint.parse(value, field.ignoreMalformed()));
     }
   }
 
-  private void readNumber(String path, FieldType.Numeric type, JsonNode value) {
-    if (type.coerce() && value.isTextual() && value.textValue().isEmpty()) {
+  private void readNumber(Mapped.Leaf field, FieldType.Numeric type, JsonNode given) {
+    JsonNode value = type.coerce() && "".equals(given.textValue()) ? field.nullValue() : given;
+    if (value == null || (type.coerce() && "".equals(value.textValue()))) {
       return;
     }
     BigDecimal number = NumberKind.decimal(value);
     if (!type.coerce() && (value.isTextual() || !type.kind().holdsExactly(number))) {
       throw new IllegalArgumentException("it needs converting, and [coerce] is off");
     }
-    number(path, type.kind().stored(number, RoundingMode.DOWN));
+    number(field.path(), type.kind().stored(number, RoundingMode.DOWN));
   }
 }

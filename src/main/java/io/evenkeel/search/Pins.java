@@ -1,7 +1,5 @@
 package io.evenkeel.search;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.evenkeel.index.Edition;
@@ -10,13 +8,12 @@ import io.evenkeel.query.plan.Plan;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.statistics.Combinations;
 import io.evenkeel.statistics.Statistics;
 import io.evenkeel.statistics.StatisticsClient;
 import io.evenkeel.statistics.StatisticsClients;
 import io.evenkeel.wire.Hashes;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -30,16 +27,11 @@ public final class Pins {
   public record Pinned(List<Statistics> statistics, int mark) {}
 
   private static final int MARKS = (1 << Statistics.VERSION_BITS) - 1;
-  private static final int COMBINATIONS_KEPT = 1000;
 
   private static final LoadingCache<Schema, Integer> READINGS =
       Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(Pins::hashOfReading);
 
   private final StatisticsClients statistics;
-
-  /** By the mark that this router gave to a search of several indexes, each one's own mark. */
-  private final Cache<Integer, List<Integer>> combinations =
-      Caffeine.newBuilder().maximumSize(COMBINATIONS_KEPT).executor(Runnable::run).build();
 
   Pins(StatisticsClients statistics) {
     this.statistics = statistics;
@@ -51,18 +43,12 @@ public final class Pins {
   }
 
   private static int hashOfReading(Schema schema) {
-    Map<String, String> analyzers = new TreeMap<>();
-    findSearchAnalyzers("", schema.mappings(), analyzers);
-    String text = schema.edition() + " " + analyzers + schema.settings().path("analysis");
+    String text =
+        schema.edition()
+            + " "
+            + schema.searchAnalyzerChanges()
+            + schema.settings().path("analysis");
     return Math.floorMod(Hashes.of(text), MARKS);
-  }
-
-  private static void findSearchAnalyzers(
-      String path, JsonNode mapping, Map<String, String> found) {
-    if (mapping.path("search_analyzer").isTextual()) {
-      found.put(path, mapping.get("search_analyzer").asText());
-    }
-    mapping.forEachEntry((name, within) -> findSearchAnalyzers(path + "/" + name, within, found));
   }
 
   /** The 404 for a page that cannot have the weights of the one before. */
@@ -97,35 +83,39 @@ public final class Pins {
     return of(index).first();
   }
 
-  /**
-   * The weights for a search of several indexes. Their mark is a hash, so only a router that has
-   * seen those weights together, or still has them as its newest, can find them again.
-   */
+  /** The weights for a search of several indexes. Their mark is a hash of each one's own. */
   public CompletableFuture<Pinned> find(List<IndexInfo> indexes, Plan plan) {
     int wanted = Cursors.markIn(plan);
-    List<Integer> known = combinations.getIfPresent(wanted);
-    boolean remembered = known != null && known.size() == indexes.size();
-    return Futures.all(
-            IntStream.range(0, indexes.size())
-                .mapToObj(
-                    i ->
-                        known != null && remembered
-                            ? find(indexes.get(i), known.get(i))
-                            : newest(indexes.get(i)))
-                .toList())
-        .thenApply(
-            found -> {
+    Combinations combinations = statistics.combinations();
+    List<Long> ids = indexes.stream().map(IndexInfo::id).toList();
+    return Futures.all(indexes.stream().map(this::newest).toList())
+        .thenCompose(
+            newest -> {
               List<Integer> marks =
                   IntStream.range(0, indexes.size())
-                      .mapToObj(i -> mark(indexes.get(i), found.get(i).version()))
+                      .mapToObj(i -> mark(indexes.get(i), newest.get(i).version()))
                       .toList();
               int mark = 1 + Math.floorMod(Hashes.of(marks.toString()), MARKS);
-              if (wanted != 0 && wanted != mark) {
-                throw expired();
-              }
-              combinations.put(mark, marks);
-              return new Pinned(found, mark);
+              return wanted == 0 || wanted == mark
+                  ? combinations
+                      .remember(new Combinations.Key(mark, ids), marks)
+                      .thenApply(_ -> new Pinned(newest, mark))
+                  : combinations
+                      .find(new Combinations.Key(wanted, ids))
+                      .thenCompose(earlier -> findEach(indexes, earlier))
+                      .thenApply(found -> new Pinned(found, wanted));
             });
+  }
+
+  private CompletableFuture<List<Statistics>> findEach(
+      List<IndexInfo> indexes, List<Integer> marks) {
+    if (marks.isEmpty()) {
+      throw expired();
+    }
+    return Futures.all(
+        IntStream.range(0, marks.size())
+            .mapToObj(i -> find(indexes.get(i), marks.get(i)))
+            .toList());
   }
 
   private StatisticsClient of(IndexInfo index) {

@@ -59,6 +59,7 @@ final class Shapes {
       case SortKey.Score _, SortKey.Id _ -> key;
       case SortKey.Numeric k ->
           new SortKey.Numeric(field.apply(k.field()), k.descending(), k.useMax(), k.missing());
+      case SortKey.NumberAsText k -> new SortKey.NumberAsText(field.apply(k.field()));
       case SortKey.Keyword k ->
           new SortKey.Keyword(field.apply(k.field()), k.descending(), k.useMax(), k.missingFirst());
       case SortKey.Distance k ->

@@ -16,10 +16,12 @@ public final class StatisticsClients {
   private final Map<Edition, StatisticsClient> byEdition = new ConcurrentHashMap<>();
   private final Function<Edition, StatisticsClient> start;
   private final MapSource maps;
+  private final Combinations combinations;
 
   /** A new version is unpacked on the executor, which takes too long for the loop. */
   public StatisticsClients(Loop loop, Calls calls, MapSource maps, Executor unpacking) {
     this.maps = maps;
+    combinations = new Combinations(calls, maps);
     start = id -> new StatisticsClient(id, loop, calls, maps, unpacking);
     maps.subscribe(
         loop,
@@ -31,6 +33,10 @@ public final class StatisticsClients {
 
   public StatisticsClient of(Edition edition) {
     return byEdition.computeIfAbsent(edition, start);
+  }
+
+  public Combinations combinations() {
+    return combinations;
   }
 
   /** As {@link StatisticsClient#refresh}, for every index. */

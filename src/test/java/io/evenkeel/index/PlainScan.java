@@ -142,6 +142,10 @@ final class PlainScan {
       case SortKey.Numeric k ->
           SortValue.of(
               pick(sample.numbers().get(k.field()).stream(), k.useMax()).orElse(k.missing()));
+      case SortKey.NumberAsText k ->
+          pick(sample.numbers().get(k.field()).stream(), false)
+              .map(number -> SortValue.of(SortKey.NumberAsText.text(number)))
+              .orElse(SortKey.NumberAsText.MISSING);
       case SortKey.Keyword k ->
           pick(sample.terms().get(k.field()).stream(), k.useMax())
               .map(SortValue::of)

@@ -250,6 +250,7 @@ final class RandomPlans {
   private SortValue cursor(SortKey key) {
     return switch (key) {
       case SortKey.Score _ -> SortValue.ofDouble(random.nextInt(6) * 0.5);
+      case SortKey.NumberAsText _ -> SortKey.NumberAsText.MISSING;
       case SortKey.Id _ -> SortValue.of("id" + random.nextInt(500));
       case SortKey.Keyword k -> oneIn(5) ? k.missing() : SortValue.of(Sample.keyword(random));
       case SortKey.Distance _, SortKey.Distances _, SortKey.Nested _ ->

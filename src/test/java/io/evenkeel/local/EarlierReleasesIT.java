@@ -14,6 +14,7 @@ import io.evenkeel.client.Request;
 import io.evenkeel.client.Response;
 import io.evenkeel.coordinator.OlderMaps;
 import io.evenkeel.local.ReleaseFixture.Fate;
+import io.evenkeel.testing.Launcher;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -100,6 +101,46 @@ class EarlierReleasesIT {
       } finally {
         cluster.killAll();
       }
+    }
+  }
+
+  /**
+   * That release took a definition with 51 filters and four listings, and then ended at every start
+   * with a full stack. The folder is without its search index.
+   */
+  @Test
+  void aFolderThatIsPastTheLimitsOfAnalysisStartsAndItsExportRestores() throws IOException {
+    unzip(Path.of("src/test/resources/d0e3946-past-limits.zip"));
+    try (PortBlock ports = PortBlock.claim()) {
+      moveTo(ports.port());
+      LocalCluster cluster = LocalCluster.open(dir, Lifetime.BRIEF);
+      try (var opened = new ClusterClient(cluster.endpoint())) {
+        client = opened;
+        cluster.up();
+        assertListingsPastTheLimitsAreIn("jobs");
+
+        Path export = dir.resolve("jobs.jsonl.gz");
+        String url = "--url=" + cluster.endpoint().urls().getFirst();
+        Launcher.succeed("export", export, url, "--index=jobs");
+        Launcher.succeed("load", export, url, "--index=copy");
+        assertListingsPastTheLimitsAreIn("copy");
+      } finally {
+        cluster.killAll();
+      }
+    }
+  }
+
+  /** A server that is slow to index these is named until it has. */
+  private void assertListingsPastTheLimitsAreIn(String index) {
+    String search = "/" + index + "/_search?allow_partial_search_results=false&_source=false&q=";
+    assertThat(
+            Wait.until(
+                Duration.ofSeconds(90),
+                () -> send("GET", search + "city:Leeds", "").json().findValues("_id").size() == 4))
+        .isTrue();
+    for (String field : List.of("tags", "mail", "long")) {
+      assertThat(send("GET", search + field + ":nurse", "").json().findValuesAsText("_id"))
+          .containsExactly(field);
     }
   }
 

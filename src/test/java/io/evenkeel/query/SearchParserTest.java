@@ -281,6 +281,6 @@ class SearchParserTest {
     assertThat(
             new String(
                 parse("{'_source':{'excludes':['b','c.d.e']}}").source().apply(source), UTF_8))
-        .isEqualTo("{\"a\" : 1.50,\"c.d\": [1e3,{}],\"é\\\"\":\"\\u00e9\"}");
+        .isEqualTo("{\"a\" : 1.50,\"c.d\": [1e3],\"é\\\"\":\"\\u00e9\"}");
   }
 }

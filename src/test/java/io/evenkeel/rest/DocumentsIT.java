@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.Request;
 import io.evenkeel.client.Response;
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -71,14 +70,17 @@ class DocumentsIT {
   }
 
   @ParameterizedTest
-  @KnownBug("document-api-small-differences")
   @CsvSource(
       delimiter = '|',
       textBlock =
           """
           {"type": "keyword"} | 0.0000001 | {"term": {"f": "0.0000001"}}
           {"type": "integer", "null_value": 0} | "" | {"term": {"f": 0}}
-          {"type": "geo_point", "ignore_malformed": true} | {"lat": 40, "lon": 286} | {"exists": {"field": "f"}}
+          {"type": "keyword"} | 12.0e+2 | {"term": {"f": "12.0e+2"}}
+          {"type": "keyword"} | 1e3 | {"term": {"f": "1e3"}}
+          {"type": "geo_point", "ignore_malformed": true} | {"lat": 40, "lon": 286} | {"geo_distance": {"distance": "1m", "f": "40,-74"}}
+          {"type": "geo_point", "ignore_malformed": true} | [-190, -100] | {"geo_distance": {"distance": "1m", "f": "-80,-10"}}
+          {"type": "geo_point", "ignore_malformed": true} | "200,20" | {"geo_distance": {"distance": "1m", "f": "-20,-160"}}
           """)
   void anOddValueIsIndexedAsOpenSearchDoes(String mapping, String value, String query) {
     cluster
@@ -92,19 +94,23 @@ class DocumentsIT {
   }
 
   @Test
-  @KnownBug("document-api-small-differences")
   void anExclusionLeavesNoEmptyObjectInAnArray() {
-    cluster.send("PUT", "/jobs/_doc/1", "{\"l\": [{\"p\": 1}, {\"q\": 2}]}").orThrow();
+    String listing = "{'l':[{'p':1},{'q':2},{},[{'q':3}]],'o':{'q':1},'u':[{}]}";
+    cluster.send("PUT", "/jobs/_doc/1", listing.replace('\'', '"')).orThrow();
 
-    assertThat(get("/jobs/_source/1?_source_excludes=l.q").get("l")).hasSize(1);
+    assertThat(get("/jobs/_source/1?_source_excludes=l.q,o.q").toString().replace('"', '\''))
+        .isEqualTo("{'l':[{'p':1}],'o':{},'u':[{}]}");
+    assertThat(get("/jobs/_source/1?_source_excludes=*.q").get("u")).isEmpty();
   }
 
   @Test
-  @KnownBug("python-init-fails-on-existing-index")
   void theStateOfAnIndexIsOpen() {
     cluster.send("PUT", "/jobs", "").orThrow();
 
-    assertThat(cluster.send("GET", "/_cluster/state/metadata/jobs", "").status()).isEqualTo(200);
+    assertThat(get("/_cluster/state/metadata/jobs").at("/metadata/indices/jobs/state").asText())
+        .isEqualTo("open");
+    assertThat(get("/_cluster/state/metadata/none").at("/metadata/indices").toString())
+        .isEqualTo("{}");
   }
 
   @Test

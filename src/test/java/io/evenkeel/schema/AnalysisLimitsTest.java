@@ -10,7 +10,6 @@ import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.json.StrictJson;
-import io.evenkeel.testing.KnownBug;
 import java.lang.ref.WeakReference;
 import java.util.Base64;
 import java.util.Collections;
@@ -147,26 +146,27 @@ class AnalysisLimitsTest {
 
   /** A restore creates the index from the definition that the export has. */
   @Test
-  @KnownBug("unbounded-analysis")
   void aDefinitionThatAnEarlierReleaseStoredCanBeCreatedAgain() {
     String filters = String.join(",", Collections.nCopies(51, "'lowercase'"));
+    byte[] body =
+        bytes(
+            """
+            {'settings':{'analysis':{'char_filter':{'it':{'type':'pattern_replace','pattern':'\\\\b{g}x'}},
+              'analyzer':{'own':{'tokenizer':'standard','char_filter':'it','filter':[%s]}}}}}"""
+                .formatted(filters));
 
-    assertThatCode(
-            () ->
-                analysing(
-                    "'analyzer':{'own':{'tokenizer':'standard','filter':[%s]}}".formatted(filters)))
-        .doesNotThrowAnyException();
+    assertRefused(() -> Schema.define(body), "cannot use");
+    assertThatCode(() -> Schema.defineRestored(body)).doesNotThrowAnyException();
   }
 
   @Test
-  @KnownBug("print-format-refused")
-  void theMappingThatOpenSearchGuessesForASlashedDateIsTaken() {
-    String mapping =
-        """
-        {'mappings':{'properties':{'posted':{'type':'date',
-          'format':'yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis','print_format':'yyyy/MM/dd HH:mm:ss'}}}}""";
+  void aRestoredListingHasTheWordsThatServersFindInIt() {
+    Schema schema = analysing(replacing("char_filter", "[^ ]+@", " "));
+    byte[] source = listing("nurse " + "x".repeat(12_000));
 
-    assertThatCode(() -> define(mapping)).doesNotThrowAnyException();
+    assertThat(schema.checkLeniently(source).words())
+        .contains(schema.keyOf("nurse"))
+        .isEqualTo(schema.wordHashes(source, 0));
   }
 
   @Test

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.fanout.Answer;
+import io.evenkeel.fanout.Coverage;
 import io.evenkeel.fanout.FanOut;
 import io.evenkeel.fanout.Job;
 import io.evenkeel.fanout.Lane;
@@ -39,6 +41,8 @@ import io.evenkeel.store.Excerpt;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -101,6 +105,48 @@ class SearchTest {
     assertThat(plansRunOnServerOne).as("asked for few hits, and then in full").isEqualTo(2);
   }
 
+  @Test
+  void anEditOnALargePageIsAmendedWithAFewListingsThatAreEachReadOnce() {
+    var read = new ArrayList<String>();
+    Amendments amendments = amendments(id -> !read.add(id), Runnable::run);
+    List<String> page = IntStream.range(0, 1000).mapToObj(Integer::toString).toList();
+
+    amendments.add(List.of("500"), page, Duration.ofSeconds(1)).join();
+    amendments.add(List.of("600"), page, Duration.ofSeconds(1)).join();
+
+    assertThat(read).hasSize(10).contains("500", "600").doesNotHaveDuplicates();
+  }
+
+  @Test
+  void amendedListingsAreIndexedAndSearchedOnlyOnTheirOwnThreads() {
+    var own = new ArrayDeque<Runnable>();
+    Amendments amendments = amendments(_ -> false, own::add);
+
+    var added = amendments.add(List.of("1"), List.of(), Duration.ofSeconds(1));
+    assertThat(amendments.isEmpty()).isTrue();
+    own.remove().run();
+    assertThat(added).isDone();
+
+    var none = new Answer(Partial.EMPTY, false, 12, new Coverage(List.of(), false, 0, 0));
+    var completed = amendments.complete(Plan.of(Node.ALL, 0), none);
+    assertThat(completed).isNotDone();
+    own.remove().run();
+    assertThat(completed.join().partial().total()).isOne();
+  }
+
+  private Amendments amendments(Predicate<String> deleted, Executor indexing) {
+    var maps = new LocalCoordinator(Layout.example(12, 48, 3, 1), world::nowNanos);
+    SimNode router = world.boot(new Address("router", 1));
+    var fanOut = new FanOut(router, router.calls(), maps, Lane.CHEAP, 64);
+    return new Amendments(parts(router, maps, fanOut, deleted), INDEX, indexing);
+  }
+
+  private static SearchService.Parts parts(
+      SimNode router, LocalCoordinator maps, FanOut fanOut, Predicate<String> deleted) {
+    return new SearchService.Parts(
+        router, maps, new SettledMap(router, maps), fanOut, new Records(deleted), null);
+  }
+
   private SearchResult search(Duration frameTime, Predicate<String> deleted) {
     ClusterMap laidOut = Layout.example(12, 48, 3, 1);
     var map =
@@ -129,9 +175,7 @@ class SearchTest {
     var first =
         fanOut.search(Job.inFull(Plan.of(Node.ALL, 0)), INDEX.id(), map, Scope.ALL, deadlineNanos);
     assertThat(world.runUntil(first::isDone, FanOut.LONGEST_WAIT)).isTrue();
-    var parts =
-        new SearchService.Parts(
-            router, maps, new SettledMap(router, maps), fanOut, new Records(deleted), null);
+    var parts = parts(router, maps, fanOut, deleted);
     var request =
         new SearchParser("jobs", Schema.parse(INDEX.definition()), new NoStatistics(), 0)
             .search("{}".getBytes(UTF_8), Map.of());
@@ -177,7 +221,7 @@ class SearchTest {
       return deleted.test(id)
           ? ReadResult.ABSENT
           : new ReadResult.Found(
-              new Listing(1, 0, id, new byte[0], 1, false, 1, 1, 1, Owner.of(0)));
+              new Listing(1, 0, id, "{}".getBytes(UTF_8), 1, false, 1, 1, 1, Owner.of(0)));
     }
 
     @Override

@@ -15,6 +15,7 @@ abstract class Measure {
     return switch (key) {
       case SortKey.Score k -> new ByScore(k.descending(), query);
       case SortKey.Numeric k -> new ByNumber(k, segment.numbers(k.field()), scratch);
+      case SortKey.NumberAsText k -> new ByNumberAsText(segment.numbers(k.field()));
       case SortKey.Distance k -> new ByDistance(k, segment.numbers(k.field()), scratch);
       case SortKey.Distances k -> new ByDistances(k, segment, scratch);
       case SortKey.Nested k -> new ByChildren(k, segment, query, scratch);

@@ -1,6 +1,7 @@
 package io.evenkeel.query.plan;
 
 import io.evenkeel.schema.LuceneLayout;
+import java.util.HexFormat;
 import java.util.List;
 
 /**
@@ -14,6 +15,7 @@ public sealed interface SortKey {
   default boolean hasText() {
     return this instanceof Keyword
         || this instanceof Id
+        || this instanceof NumberAsText
         || (this instanceof Nested nested && nested.key().hasText());
   }
 
@@ -32,6 +34,28 @@ public sealed interface SortKey {
   /** The value is {@code SortValue.of(storedNumber)}, with {@code missing} for no number. */
   record Numeric(String field, boolean descending, boolean useMax, long missing)
       implements SortKey {}
+
+  /**
+   * A listing's least stored number, ascending, for when having none must differ from every number.
+   * The value is {@code SortValue.of(text(number))}, or {@link #MISSING}.
+   */
+  record NumberAsText(String field) implements SortKey {
+    public static final SortValue MISSING = SortValue.of(-1);
+
+    /** Texts sort as their numbers do. */
+    public static String text(long number) {
+      return HexFormat.of().toHexDigits(number ^ Long.MIN_VALUE);
+    }
+
+    public static long number(String text) {
+      return HexFormat.fromHexDigitsToLong(text) ^ Long.MIN_VALUE;
+    }
+
+    @Override
+    public boolean descending() {
+      return false;
+    }
+  }
 
   /** The value is {@code SortValue.of(keyword)}, or {@link #missing()}. */
   record Keyword(String field, boolean descending, boolean useMax, boolean missingFirst)

@@ -119,7 +119,7 @@ public record SourceFilter(boolean enabled, List<Glob> includes, List<Glob> excl
         if (any) {
           out.append((byte) ',');
         }
-        if (object ? field(path, included) : value(path, included, cursor.position())) {
+        if (object ? field(path, included) : element(path, included)) {
           any = true;
         } else {
           out.setLength(mark);
@@ -137,6 +137,15 @@ public record SourceFilter(boolean enabled, List<Glob> includes, List<Glob> excl
         return false;
       }
       return value(path, parentIncluded || anyCovers(includes, path), start);
+    }
+
+    /** As in OpenSearch, an array that an exclusion reaches into keeps nothing that is empty. */
+    private boolean element(String path, boolean included) throws IOException {
+      byte first = cursor.peek();
+      boolean container = first == '{' || first == '[';
+      return (container && excludes.stream().anyMatch(glob -> glob.reachesInto(path)))
+          ? children(path, included)
+          : value(path, included, cursor.position());
     }
 
     /** Copies the next value, with whatever lies between {@code start} and it. */

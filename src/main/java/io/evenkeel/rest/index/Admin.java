@@ -40,7 +40,7 @@ public final class Admin {
     return List.of(
         change("create_index", this::create)
             .on("PUT", "/{index}")
-            .params("wait_for_active_shards")
+            .params("wait_for_active_shards", "restored")
             .body(Limits.JSON_BODY_BYTES),
         change("delete_index", this::delete)
             .on("DELETE", "/{index}")
@@ -69,7 +69,7 @@ public final class Admin {
     String name = params.require("index");
     Duration timeout = params.duration("timeout", DEFAULT_TIMEOUT);
     Health.Status wanted = wantedHealth(params);
-    indexes.create(name, request.body(), request.permit());
+    indexes.create(name, request.body(), params.flag("restored", false), request.permit());
     Predicate<Coordination.Checkup> enough = checkup -> checkup.health().status().atLeast(wanted);
     boolean ready = enough.test(coordination.awaitHealth(enough, timeout));
     return RestResponse.ok(acknowledged().put("shards_acknowledged", ready).put("index", name));

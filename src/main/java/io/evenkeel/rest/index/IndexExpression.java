@@ -32,10 +32,14 @@ public record IndexExpression(
 
   /** From the {@code index} placeholder, if there is one, and {@link #PARAMETERS}. */
   public static IndexExpression of(Params params) {
+    return of(params, false);
+  }
+
+  static IndexExpression of(Params params, boolean ignoresByDefault) {
     List<String> parts = params.names("index");
     return new IndexExpression(
         parts.isEmpty() || parts.equals(List.of("_all")) ? ALL : parts,
-        params.flag("ignore_unavailable", false),
+        params.flag("ignore_unavailable", ignoresByDefault),
         params.flag("allow_no_indices", true),
         !params.has("expand_wildcards") || expandsOpen(params.list("expand_wildcards")),
         true);

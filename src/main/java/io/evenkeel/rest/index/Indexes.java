@@ -169,11 +169,11 @@ public final class Indexes {
   }
 
   /** Creates an index from a body of settings, mappings and aliases. Blocks. */
-  void create(String name, byte[] body, Permit permit) {
+  void create(String name, byte[] body, boolean restored, Permit permit) {
     ObjectNode request = StrictJson.body(body, "parse_exception");
     ObjectNode aliases = AliasChange.ofNewIndex(request.remove("aliases"));
-    Schema schema =
-        Schema.parse(Schema.define(Surrogates.escaped(request.toString()).getBytes(UTF_8)));
+    byte[] rest = Surrogates.escaped(request.toString()).getBytes(UTF_8);
+    Schema schema = Schema.parse(restored ? Schema.defineRestored(rest) : Schema.define(rest));
     change(permit, change -> change.create(name, schema, aliases, clock.millis()));
   }
 

@@ -23,6 +23,8 @@ public final class Inspection {
     return List.of(
         route("get_index", Inspection::whole).on("GET", "/{index}").params("flat_settings"),
         common(Route.blocking("index_exists", Role.READ, this::exists)).on("HEAD", "/{index}"),
+        common(Route.blocking("index_state", Role.READ, this::state))
+            .on("GET", "/_cluster/state/metadata", "/_cluster/state/metadata/{index}"),
         route("get_mapping", (index, _) -> mappings(index))
             .on("GET", "/_mapping", "/_mappings", "/{index}/_mapping", "/{index}/_mappings"),
         route("get_settings", Inspection::settings)
@@ -57,14 +59,32 @@ public final class Inspection {
   }
 
   static List<OpenIndex> select(Indexes indexes, Params params) {
+    return select(indexes, params, IndexExpression.of(params));
+  }
+
+  private static List<OpenIndex> select(Indexes indexes, Params params, IndexExpression which) {
     if (!params.flag("local", false)) {
       indexes.catchUp();
     }
-    return indexes.select(IndexExpression.of(params)).join();
+    return indexes.select(which).join();
   }
 
   private RestResponse exists(RestRequest request) {
     return RestResponse.text(select(indexes, request.params()).isEmpty() ? 404 : 200, "");
+  }
+
+  /** The indexes' part of OpenSearch's cluster state, where clients look for a closed index. */
+  private RestResponse state(RestRequest request) {
+    Params params = request.params();
+    ObjectNode state = Json.object();
+    ObjectNode byName = state.putObject("metadata").putObject("indices");
+    for (OpenIndex index : select(indexes, params, IndexExpression.of(params, true))) {
+      ObjectNode each = byName.putObject(index.name()).put("state", "open");
+      each.setAll(settings(index, params));
+      each.putObject("mappings").set("_doc", index.schema().mappings());
+      index.schema().aliasNames().forEach(each.putArray("aliases")::add);
+    }
+    return RestResponse.ok(state);
   }
 
   private static ObjectNode whole(OpenIndex index, Params params) {

@@ -142,12 +142,12 @@ public record Searcher(
         !request.plan().sort().isEmpty()
             && selected.stream()
                 .anyMatch(index -> SearchService.pagesByWeights(on(index, nowMillis, parse)));
-    return pins
-        ? service
-            .pins()
-            .find(selected.stream().map(OpenIndex::info).toList(), request.plan())
-            .thenCompose(run)
-        : run.apply(null);
+    if (!pins) {
+      return run.apply(null);
+    }
+    var found =
+        service.pins().find(selected.stream().map(OpenIndex::info).toList(), request.plan());
+    return found.isDone() ? found.thenCompose(run) : found.thenComposeAsync(run, caller);
   }
 
   private static Answer answer(

@@ -76,6 +76,14 @@ public final class Analyzers {
         Budget.run(Budget.For.DEFINITION, () -> new Analyzers(settings, MOST_FILTERS).buildAll());
   }
 
+  /** The same for settings from an export, which may be past the limits of new ones. */
+  public static void checkRestored(JsonNode settings) {
+    var _ =
+        Budget.run(
+            Budget.For.RESTORED_DEFINITION,
+            () -> new Analyzers(settings, Integer.MAX_VALUE).buildAll());
+  }
+
   /** Builds one analyzer of new settings, and only the parts that it names. */
   public static Analyzer only(JsonNode settings, String name) {
     return Budget.run(

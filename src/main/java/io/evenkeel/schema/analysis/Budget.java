@@ -23,8 +23,13 @@ public final class Budget {
     LISTING("listing", 100_000_000, 32, 16),
     /** An earlier release, which had no limits, may have stored it. */
     STORED_LISTING("listing", 1_000_000_000, 32, 512),
+    /** It is read as a stored one, but must leave every server stack to spare. */
+    RESTORED_LISTING("listing", 1_000_000_000, 32, 16),
     QUERY("query", 20_000_000, 1, 16),
     DEFINITION("definition", 100_000_000, 32, 16),
+    /** An earlier release may have stored it, so only what would end this process is refused. */
+    RESTORED_DEFINITION(
+        "restored definition", 100_000_000_000L, Runtime.getRuntime().maxMemory() >> 22, 16),
     /** It has been built before, and its index cannot be opened without it. */
     STORED_DEFINITION("definition", Long.MAX_VALUE, Integer.MAX_VALUE, 512);
 
@@ -47,7 +52,7 @@ public final class Budget {
     }
 
     private boolean isStored() {
-      return this == STORED_LISTING || this == STORED_DEFINITION;
+      return this != LISTING && this != QUERY && this != DEFINITION;
     }
   }
 

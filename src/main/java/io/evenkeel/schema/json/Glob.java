@@ -29,6 +29,13 @@ public record Glob(String pattern, boolean isLiteral) {
     return name.length() - tail.length() >= at && name.endsWith(tail);
   }
 
+  /** Whether the pattern could match some path within the object at this one. */
+  public boolean reachesInto(String path) {
+    String within = path + ".";
+    return pattern.startsWith(within)
+        || (!isLiteral && within.regionMatches(0, pattern, 0, pattern.indexOf('*')));
+  }
+
   /** Whether the pattern matches a dotted path, or an object that holds it. */
   public boolean covers(String path) {
     if (isLiteral) {

@@ -62,7 +62,7 @@ public final class StrictJson {
   public static ObjectNode object(byte[] json, String errorType) {
     String problem;
     try (JsonParser parser = parser(json)) {
-      JsonNode parsed = MAPPER.readTree(parser);
+      JsonNode parsed = MAPPER.readTree(new SpelledDecimals(parser));
       if (parsed instanceof ObjectNode object) {
         return object;
       }

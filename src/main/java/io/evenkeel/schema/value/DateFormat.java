@@ -9,28 +9,43 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One or more ways to write a date, joined by {@code ||}. The first is used for printing. */
+/**
+ * One or more ways to write a date, joined by {@code ||}. By default the first is used for
+ * printing.
+ */
 public final class DateFormat {
   private static final int MAX_LENGTH = 256;
   private static final LoadingCache<String, DateFormat> CACHE =
-      Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build(DateFormat::new);
+      Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build(DateFormat::build);
 
   public static final DateFormat DEFAULT = of("strict_date_optional_time||epoch_millis");
 
   private final String name;
   private final List<DateSpelling> spellings;
+  private final DateSpelling printer;
 
-  private DateFormat(String name) {
+  private DateFormat(String name, List<DateSpelling> spellings, DateSpelling printer) {
+    this.name = name;
+    this.spellings = spellings;
+    this.printer = printer;
+  }
+
+  private static DateFormat build(String name) {
     if (name.length() > MAX_LENGTH) {
       throw new IllegalArgumentException(
           "a date format is limited to " + MAX_LENGTH + " characters");
     }
-    this.name = name;
-    this.spellings = Stream.of(name.split("\\|\\|", -1)).map(DateSpelling::named).toList();
+    var spellings = Stream.of(name.split("\\|\\|", -1)).map(DateSpelling::named).toList();
+    return new DateFormat(name, spellings, spellings.getFirst());
   }
 
   public static DateFormat of(String name) {
     return CACHE.get(name);
+  }
+
+  /** One that reads as this does, and prints as the other does. */
+  public DateFormat printingAs(DateFormat other) {
+    return new DateFormat(name, spellings, other.printer);
   }
 
   /** Reads a date as epoch milliseconds, in UTC unless it names a zone. */
@@ -58,7 +73,7 @@ public final class DateFormat {
   }
 
   public String print(long millis, ZoneId zone) {
-    return spellings.getFirst().print(millis, zone);
+    return printer.print(millis, zone);
   }
 
   private @Nullable Long tryParse(String text, ZoneId zone, boolean roundUp) {

@@ -22,34 +22,58 @@ public record GeoPoint(double latitude, double longitude) {
 
   /** Reads {@code {lat, lon}}, GeoJSON, {@code [lon, lat]}, {@code "lat,lon"}, WKT or a geohash. */
   public static GeoPoint parse(JsonNode value) {
+    return parse(value, false);
+  }
+
+  /**
+   * The same. With {@code wraps}, degrees that are out of range go on round the globe, but in WKT.
+   */
+  public static GeoPoint parse(JsonNode value, boolean wraps) {
     if (value.isTextual()) {
-      return parse(value.textValue().trim());
+      return parse(value.textValue().trim(), wraps);
     }
     if (isPair(value) && value.size() >= 2 && value.size() <= 3) {
-      return new GeoPoint(degrees(value.get(1)), degrees(value.get(0)));
+      return of(degrees(value.get(1)), degrees(value.get(0)), wraps);
     }
     if (value.size() == 1 && value.has("geohash")) {
       return geohash(value.get("geohash").asText());
     }
     if (value.size() == 2 && value.has("lat") && value.has("lon")) {
-      return new GeoPoint(degrees(value.get("lat")), degrees(value.get("lon")));
+      return of(degrees(value.get("lat")), degrees(value.get("lon")), wraps);
     }
     if (value.size() == 2
         && value.path("type").asText().equalsIgnoreCase("point")
         && isPair(value.path("coordinates"))) {
-      return parse(value.get("coordinates"));
+      return parse(value.get("coordinates"), wraps);
     }
     throw new IllegalArgumentException("[" + StrictJson.preview(value) + "] is not a geo_point");
   }
 
-  private static GeoPoint parse(String text) {
+  private static GeoPoint of(double latitude, double longitude, boolean wraps) {
+    if (!wraps || (Math.abs(latitude) <= 90 && Math.abs(longitude) <= 180)) {
+      return new GeoPoint(latitude, longitude);
+    }
+    double angle = withinHalfATurn(latitude);
+    boolean overAPole = Math.abs(angle) > 90;
+    return new GeoPoint(
+        overAPole ? Math.copySign(180, angle) - angle : angle,
+        withinHalfATurn(overAPole ? longitude + 180 : longitude));
+  }
+
+  /** The same direction, above -180 and up to 180. */
+  private static double withinHalfATurn(double degrees) {
+    double angle = Math.IEEEremainder(degrees, 360);
+    return angle == -180 ? 180 : angle;
+  }
+
+  private static GeoPoint parse(String text, boolean wraps) {
     Matcher point = WELL_KNOWN_TEXT.matcher(text);
     if (point.matches()) {
       return new GeoPoint(Double.parseDouble(point.group(2)), Double.parseDouble(point.group(1)));
     }
     String[] parts = text.split(",", 4);
     if (parts.length == 2 || parts.length == 3) {
-      return new GeoPoint(Double.parseDouble(parts[0]), Double.parseDouble(parts[1]));
+      return of(Double.parseDouble(parts[0]), Double.parseDouble(parts[1]), wraps);
     }
     return geohash(text);
   }

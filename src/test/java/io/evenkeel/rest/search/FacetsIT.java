@@ -3,7 +3,6 @@ package io.evenkeel.rest.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -158,11 +157,48 @@ class FacetsIT {
   }
 
   @Test
-  @KnownBug("collapse-on-the-least-long")
   void theLeastLongIsAGroupOfItsOwn() {
-    jobs.load("jobs", "", 2, i -> i == 0 ? "{'ref': %d}".formatted(Long.MIN_VALUE) : "{}");
+    long[] refs = {Long.MIN_VALUE, -1, 0, Long.MAX_VALUE};
+    jobs.load("jobs", "", 50, i -> i % 5 < 4 ? "{'ref': %d}".formatted(refs[i % 5]) : "{}");
 
-    assertThat(jobs.search("jobs", "{'collapse': {'field': 'ref'}}").at("/hits/hits")).hasSize(2);
+    JsonNode hits =
+        jobs.search("jobs", "{'collapse': {'field': 'ref', 'inner_hits': {'name': 'all'}}}")
+            .at("/hits/hits");
+
+    assertThat(hits)
+        .extracting(hit -> hit.at("/fields/ref/0").asText("none"))
+        .containsExactlyInAnyOrder(
+            "none", "-9223372036854775808", "-1", "0", "9223372036854775807");
+    assertThat(hits).allMatch(hit -> hit.at("/inner_hits/all/hits/total/value").asInt() == 10);
+  }
+
+  @Test
+  void theMappingThatOpenSearchGuessesForASlashedDateFitsTheOneGuessedHere() {
+    jobs.load("jobs", "", 1, _ -> "{'posted': '2020/01/02'}");
+    String guessed =
+        """
+        {'properties': {'posted': {'type': 'date', 'print_format': 'yyyy/MM/dd HH:mm:ss',
+          'format': 'yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis'}}}""";
+
+    assertThat(jobs.reply("PUT", "/jobs/_mapping", guessed).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aDateIsReadByItsFormatAndShownByItsPrintFormat() {
+    jobs.send(
+        "PUT",
+        "/jobs",
+        "{'mappings': {'properties': {'posted': {'type': 'date', 'format': 'yyyy/MM/dd', 'print_format': 'dd.MM.yyyy'}}}}");
+    jobs.load("jobs", "", 1, _ -> "{'posted': '2020/01/02'}");
+    String facets =
+        """
+        {'query': {'term': {'posted': '2020/01/02'}}, 'aggs': {'last': {'max': {'field': 'posted'}},
+          'days': {'date_histogram': {'field': 'posted', 'calendar_interval': 'day'}}}}""";
+
+    JsonNode shown = jobs.search("jobs", facets).get("aggregations");
+
+    assertThat(shown.at("/last/value_as_string").asText()).isEqualTo("02.01.2020");
+    assertThat(shown.at("/days/buckets/0/key_as_string").asText()).isEqualTo("02.01.2020");
   }
 
   @Test

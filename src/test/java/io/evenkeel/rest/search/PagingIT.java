@@ -21,7 +21,7 @@ class PagingIT {
       {'analysis': {'filter': {'same': {'type': 'synonym_graph', 'synonyms': ['%s']}},
                     'analyzer': {'asking': {'tokenizer': 'standard', 'filter': ['same']}}}}""";
 
-  private final Jobs jobs = new Jobs(TestCluster.shared());
+  private Jobs jobs = new Jobs(TestCluster.shared());
   private int renewals;
 
   @ParameterizedTest
@@ -100,7 +100,6 @@ class PagingIT {
   }
 
   @Test
-  @KnownBug("pages-end-without-cause")
   void aNewFieldWithASearchAnalyzerEndsNoPaging() {
     create("jobs");
     JsonNode scrolled = scroll(NURSES);
@@ -111,6 +110,36 @@ class PagingIT {
         "{'properties': {'perks': {'type': 'text', 'analyzer': 'standard', 'search_analyzer': 'asking'}}}");
 
     assertThat(next(scrolled).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aChangedSearchAnalyzerEndsPagingEvenInAFieldThatWasAddedLater() {
+    create("jobs");
+    String perks = "{'properties': {'perks': {'type': 'text', 'analyzer': 'standard'%s}}}";
+    jobs.send("PUT", "/jobs/_mapping", perks.formatted(", 'search_analyzer': 'asking'"));
+    JsonNode scrolled = scroll(NURSES);
+
+    jobs.send("PUT", "/jobs/_mapping", perks.formatted(""));
+
+    assertEnded(next(scrolled));
+  }
+
+  @Test
+  void aPageOverSeveralIndexesKeepsItsWeightsThroughAnotherRouter() {
+    try (TestCluster own = TestCluster.start(3, 2)) {
+      jobs = new Jobs(own);
+      List.of("east", "west").forEach(this::create);
+      JsonNode first = after("east,west", NURSES, null).orThrow().json();
+      renewWeights("east", 3);
+
+      // The client uses the two routers in turn.
+      JsonNode one = after("east,west", NURSES, first).orThrow().json();
+      JsonNode other = after("east,west", NURSES, first).orThrow().json();
+
+      assertThat(one.get("hits").get("hits")).hasSize(20).isEqualTo(other.at("/hits/hits"));
+      assertThat(one.findValuesAsText("_id"))
+          .doesNotContainAnyElementsOf(first.findValuesAsText("_id"));
+    }
   }
 
   @Test
