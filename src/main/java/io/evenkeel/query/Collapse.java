@@ -93,23 +93,35 @@ public record Collapse(
         : AggPartial.TopHits.NONE;
   }
 
-  /** The plan for the inner hits of some groups. Its one aggregation has a bucket for each. */
-  public Plan expansion(Plan search, List<Hit> firsts) {
-    List<Node> groups = firsts.stream().map(hit -> members(hit.sort().getLast())).toList();
-    List<AggPlan> lists =
+  /** The aggregation in a search's plan that {@link #found} answers. */
+  public AggPlan.TopHits finder(Plan search) {
+    return (AggPlan.TopHits) search.aggs().reversed().get(hidden);
+  }
+
+  /** The same for only the groups of these hits, and any that share a listing with them. */
+  public AggPlan finderAmong(Plan search, List<Hit> firsts) {
+    Plan all = finder(search).plan();
+    Node among = Nodes.anyOf(buckets(search, firsts));
+    return new AggPlan.TopHits(
+        new Plan(all.query(), among, all.sort(), all.after(), all.topN(), all.scored(), List.of()),
+        true);
+  }
+
+  /** An aggregation with a bucket for the group of each of these hits, which has its inner hits. */
+  public AggPlan expansion(Plan search, List<Hit> firsts) {
+    return new AggPlan.Filters(
+        buckets(search, firsts),
         innerHits.values().stream()
             .<AggPlan>map(inner -> new AggPlan.TopHits(inner.plan(), false))
-            .toList();
+            .toList());
+  }
+
+  private List<Node> buckets(Plan search, List<Hit> firsts) {
     Node narrowing = Objects.requireNonNullElse(search.postFilter(), Node.ALL);
-    Node query =
-        Nodes.bool(
-            List.of(),
-            List.of(),
-            List.of(search.query(), narrowing, Nodes.anyOf(groups)),
-            List.of(),
-            0);
-    return new Plan(
-        query, null, List.of(), List.of(), 0, false, List.of(new AggPlan.Filters(groups, lists)));
+    return firsts.stream()
+        .map(hit -> List.of(narrowing, members(hit.sort().getLast())))
+        .map(both -> Nodes.bool(List.of(), List.of(), both, List.of(), 0))
+        .toList();
   }
 
   private Node members(SortValue value) {

@@ -7,15 +7,18 @@ import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.Collapse;
 import io.evenkeel.query.Extras;
 import io.evenkeel.query.SearchRequest;
+import io.evenkeel.query.plan.AggPlan;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.plan.SortValue;
 import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.Hit;
+import io.evenkeel.query.result.Partial;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.search.SearchResult.Shown;
 import io.evenkeel.store.Excerpt;
 import io.evenkeel.store.Listing;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +28,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExtraHits {
   private static final Duration CONFIRM_TIMEOUT = Duration.ofSeconds(4);
+  private static final int TRIES_BEFORE_SETTLING = 2;
+  private static final int MOST_TRIES = 20;
 
   private final SearchService.Parts parts;
   private final IndexInfo index;
@@ -48,21 +54,14 @@ final class ExtraHits {
   private final long startNanos;
 
   /**
-   * One try's findings.
+   * One try's findings, which are all from one search.
    *
+   * @param merged that search's total and aggregations, as the request has them
    * @param firsts the page of a collapsed search
-   * @param expansion the search for its inner hits, if it has any
+   * @param inner by the id of each first hit, a result for each list of inner hits
    */
-  private record Found(SearchResult main, List<Hit> firsts, @Nullable SearchResult expansion) {
-    /**
-     * For each first hit, a result for each list of inner hits, or none if its group is now empty.
-     */
-    List<List<AggPartial>> inner() {
-      return expansion == null || expansion.merged().aggs().isEmpty()
-          ? Collections.nCopies(firsts.size(), List.of())
-          : ((AggPartial.Buckets) expansion.merged().aggs().getFirst()).subs();
-    }
-  }
+  private record Found(
+      SearchResult main, Partial merged, List<Hit> firsts, Map<String, List<AggPartial>> inner) {}
 
   private ExtraHits(
       SearchService.Parts parts,
@@ -97,29 +96,97 @@ final class ExtraHits {
   }
 
   private CompletableFuture<SearchResult> attempt() {
-    return search
-        .apply(collapse == null ? request : request.withoutHits(request.plan()))
-        .thenCompose(this::expand)
-        .thenComposeAsync(this::confirm, worker);
+    return find().thenComposeAsync(this::confirm, worker);
   }
 
-  private CompletableFuture<Found> expand(SearchResult main) {
-    List<Hit> firsts =
-        collapse == null ? List.of() : collapse.found(main.merged()).from(request.from());
-    if (collapse == null || firsts.isEmpty() || collapse.innerHits().isEmpty()) {
-      return completedFuture(new Found(main, firsts, null));
+  private CompletableFuture<Found> find() {
+    if (collapse == null || collapse.innerHits().isEmpty()) {
+      return search
+          .apply(collapse == null ? request : request.withoutHits(request.plan()))
+          .thenApply(main -> new Found(main, main.merged(), pageOf(main.merged()), Map.of()));
     }
-    return search
-        .apply(request.withoutHits(collapse.expansion(request.plan(), firsts)))
-        .thenApply(expansion -> new Found(main, firsts, expansion));
+    return searchWith(List.of(collapse.finder(request.plan())))
+        .thenCompose(
+            scout -> {
+              List<AggPartial> found = scout.merged().aggs();
+              return found.isEmpty()
+                  ? completedFuture(new Found(scout, scout.merged(), List.of(), Map.of()))
+                  : expand(collapse, hitsOf(found.getFirst()).from(request.from()), 1);
+            });
+  }
+
+  private CompletableFuture<SearchResult> searchWith(List<AggPlan> aggs) {
+    Plan plan = request.plan();
+    return search.apply(
+        request.withoutHits(
+            new Plan(
+                plan.query(),
+                plan.postFilter(),
+                plan.sort(),
+                plan.after(),
+                plan.topN(),
+                plan.scored(),
+                aggs)));
+  }
+
+  private List<Hit> pageOf(Partial merged) {
+    return collapse == null ? List.of() : collapse.found(merged).from(request.from());
+  }
+
+  private static AggPartial.TopHits hitsOf(AggPartial result) {
+    return (AggPartial.TopHits) result;
+  }
+
+  /**
+   * Makes the whole search, with the inner hits of the groups that an earlier one had on its page.
+   * Where writes bring other groups onto the page all the time, it settles for the earlier ones.
+   */
+  private CompletableFuture<Found> expand(Collapse collapse, List<Hit> expected, int tries) {
+    Plan plan = request.plan();
+    int own = plan.aggs().size();
+    List<AggPlan> aggs = new ArrayList<>(plan.aggs());
+    if (!expected.isEmpty()) {
+      aggs.add(collapse.expansion(plan, expected));
+      if (tries >= TRIES_BEFORE_SETTLING) {
+        aggs.add(collapse.finderAmong(plan, expected));
+      }
+    }
+    List<SortValue> groups = expected.stream().map(ExtraHits::groupOf).toList();
+    Predicate<Hit> isExpected = hit -> groups.contains(groupOf(hit));
+    return searchWith(aggs)
+        .thenCompose(
+            main -> {
+              Partial all = main.merged();
+              List<AggPartial> results = all.aggs();
+              if (results.isEmpty()) {
+                return completedFuture(new Found(main, all, List.of(), Map.of()));
+              }
+              var merged = new Partial(all.total(), all.hits(), results.subList(0, own));
+              List<Hit> page = pageOf(merged);
+              boolean settles = results.size() > own + 1 && !page.stream().allMatch(isExpected);
+              List<Hit> firsts =
+                  (settles ? hitsOf(results.getLast()).hits() : page)
+                      .stream().filter(isExpected).toList();
+              if (firsts.size() < page.size() && tries < MOST_TRIES) {
+                return expand(collapse, page, tries + 1);
+              }
+              Map<String, List<AggPartial>> inner = new HashMap<>();
+              for (Hit first : firsts) {
+                var buckets = (AggPartial.Buckets) results.get(own);
+                inner.put(first.id(), buckets.subs().get(groups.indexOf(groupOf(first))));
+              }
+              return completedFuture(new Found(main, merged, firsts, inner));
+            });
+  }
+
+  private static SortValue groupOf(Hit first) {
+    return first.sort().getLast();
   }
 
   private CompletableFuture<SearchResult> confirm(Found found) {
     List<Hit> hits = new ArrayList<>(found.firsts());
-    hits.addAll(request.previewAggregations(found.main().merged()));
-    found
-        .inner()
-        .forEach(lists -> lists.forEach(list -> hits.addAll(((AggPartial.TopHits) list).hits())));
+    hits.addAll(request.previewAggregations(found.merged()));
+    found.inner().values().forEach(lists -> lists.forEach(it -> hits.addAll(hitsOf(it).hits())));
     List<String> ids = hits.stream().map(Hit::id).distinct().toList();
     CompletableFuture<List<ReadResult>> reads =
         ids.isEmpty()
@@ -173,30 +240,25 @@ final class ExtraHits {
   /** The owners of hits that are still dropped are named as missing. */
   private SearchResult result(Found found, Map<String, Listing> listings, List<Hit> dropped) {
     SearchResult main = found.main();
-    SearchResult last = Objects.requireNonNullElse(found.expansion(), main);
     var missing = new TreeSet<>(Comparator.comparingInt(ServerInfo::id));
     missing.addAll(main.missing());
-    missing.addAll(last.missing());
     dropped.forEach(hit -> missing.add(parts.maps().current().server(hit.server())));
     List<Shown> page = new ArrayList<>(main.page());
-    Map<String, List<AggPartial>> ofGroups = new HashMap<>();
-    for (int i = 0; i < found.firsts().size(); i++) {
-      Hit first = found.firsts().get(i);
+    for (Hit first : found.firsts()) {
       Listing listing = listings.get(first.id());
       if (listing != null) {
         page.add(new Shown(first, listing, true));
-        ofGroups.put(first.id(), found.inner().get(i));
       }
     }
     return new SearchResult(
         request,
-        main.merged(),
+        found.merged(),
         page,
-        collapse == null ? main.maxScore() : collapse.found(main.merged()).maxScore(),
+        collapse == null ? main.maxScore() : collapse.found(found.merged()).maxScore(),
         Math.max(main.servers(), missing.size()),
         List.copyOf(missing),
-        main.timedOut() || last.timedOut(),
+        main.timedOut(),
         main.slowest(),
-        new SearchResult.Inner(listings, ofGroups));
+        new SearchResult.Inner(listings, found.inner()));
   }
 }

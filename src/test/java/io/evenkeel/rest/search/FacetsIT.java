@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,42 @@ class FacetsIT {
         });
   }
 
+  /** The first hits are never edited, so nothing but the inner hits shows an edit. */
+  @Test
+  void innerHitsAgreeWithTheFacetsThoughSingleListingsAreEdited() {
+    jobs.send("PUT", "/jobs", MAPPINGS);
+    String listing = "{'city': 'c%d', 'rank': %d, 'revision': %d}";
+    jobs.load("jobs", "", 40, i -> listing.formatted(i % 4, i, 0));
+    whileWriting(
+        1,
+        n -> jobs.send("PUT", "/jobs/_doc/" + (4 + n % 36), listing.formatted(n % 4, 9, n)),
+        """
+        {'sort': 'rank', 'collapse': {'field': 'city', 'inner_hits': {'name': 'all', 'size': 50}},
+         'aggs': {'sum': {'sum': {'field': 'revision'}}}}""",
+        answer ->
+            assertThat(
+                    answer.findValues("inner_hits").stream()
+                        .mapToLong(hits -> sum(hits, "revision"))
+                        .sum())
+                .isEqualTo(answer.at("/aggregations/sum/value").asLong()));
+  }
+
+  @Test
+  void aCollapsedPageIsFullThoughNewGroupsComeFirstAllTheTime() {
+    jobs.send("PUT", "/jobs", MAPPINGS);
+    jobs.load("jobs", "", 5, i -> "{'city': 'old%d', 'revision': 0}".formatted(i));
+    whileWriting(
+        4,
+        n -> jobs.send("POST", "/jobs/_doc", "{'city': 'c%d', 'revision': %d}".formatted(n, n)),
+        "{'size': 5, 'sort': {'revision': 'desc'}, 'collapse': {'field': 'city', 'inner_hits': {'name': 'all'}}}",
+        answer ->
+            assertThat(answer.at("/hits/hits"))
+                .hasSize(5)
+                .allMatch(
+                    hit ->
+                        hit.at("/inner_hits/all/hits/hits/0/_source").equals(hit.get("_source"))));
+  }
+
   /** Each server holds under a hundred of the tags, and a page of hits holds more. */
   @Test
   void aFacetThatIsExactOnEveryServerStaysExact() {
@@ -71,16 +108,21 @@ class FacetsIT {
   private void whileAllAreEdited(String search, Consumer<JsonNode> check) {
     jobs.send("PUT", "/jobs", MAPPINGS);
     edit(0);
+    whileWriting(4, this::edit, search, check);
+  }
+
+  private void whileWriting(
+      int writers, IntConsumer write, String search, Consumer<JsonNode> check) {
     var done = new AtomicBoolean();
     Runnable editing =
         () -> {
           for (int revision = 1; !done.get(); revision++) {
-            edit(revision);
+            write.accept(revision);
           }
         };
     List<CompletableFuture<Void>> editors =
         Stream.generate(() -> CompletableFuture.runAsync(editing, Thread::startVirtualThread))
-            .limit(4)
+            .limit(writers)
             .toList();
     try {
       for (int round = 0; round < 150; round++) {
