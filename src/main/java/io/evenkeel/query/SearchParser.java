@@ -47,13 +47,15 @@ import org.jspecify.annotations.Nullable;
  * @param nowMillis the time that {@code now} stands for
  * @param beforeAutomaton runs before each pattern or fuzzy term is built, and when analysis is
  *     slow. Nothing else can take long for a short body. What it throws ends the parsing
+ * @param beside those of all the indexes that are searched together, if there are several
  */
 public record SearchParser(
     String index,
     Schema schema,
     TermStatistics statistics,
     long nowMillis,
-    Runnable beforeAutomaton) {
+    Runnable beforeAutomaton,
+    List<Schema> beside) {
   /** The most that {@code from + size} may be. */
   public static final int MAX_WINDOW = 10_000;
 
@@ -90,11 +92,16 @@ public record SearchParser(
 
   /** A parser that builds automata without a pause. */
   public SearchParser(String index, Schema schema, TermStatistics statistics, long nowMillis) {
-    this(index, schema, statistics, nowMillis, () -> {});
+    this(index, schema, statistics, nowMillis, () -> {}, List.of());
+  }
+
+  /** This parser, for a search of several indexes. */
+  public SearchParser among(List<Schema> all) {
+    return new SearchParser(index, schema, statistics, nowMillis, beforeAutomaton, all);
   }
 
   public SearchParser beforeEachAutomaton(Runnable action) {
-    return new SearchParser(index, schema, statistics, nowMillis, action);
+    return new SearchParser(index, schema, statistics, nowMillis, action, beside);
   }
 
   /** Reads the body of {@code _search}, which may be empty. URL parameters override it. */
@@ -133,7 +140,7 @@ public record SearchParser(
   }
 
   private ParseContext newContext() {
-    return new ParseContext(index, schema, statistics, nowMillis, beforeAutomaton);
+    return new ParseContext(index, schema, statistics, nowMillis, beforeAutomaton, beside);
   }
 
   private SearchRequest search(

@@ -35,7 +35,7 @@ final class Shapes {
       throw ApiException.badRequest(
           "[collapse] and [top_hits] are not supported in a search of several indexes");
     }
-    // A sort's field has another name where it is unmapped.
+    // A field has another name where it is unmapped.
     long shapes = requests.stream().map(each -> shape(each.plan(), _ -> "")).distinct().count();
     List<String> named = requests.stream().map(each -> shape(each.plan(), name -> name)).toList();
     if (shapes > 1
@@ -47,10 +47,10 @@ final class Shapes {
   }
 
   /** The bytes of the sort and the aggregations, as text in which to look for fields' names. */
-  private static String shape(Plan plan, UnaryOperator<String> sortField) {
-    List<SortKey> sort = plan.sort().stream().map(key -> bare(key, sortField)).toList();
+  private static String shape(Plan plan, UnaryOperator<String> field) {
+    List<SortKey> sort = plan.sort().stream().map(key -> bare(key, field)).toList();
     return new String(
-        PLANS.encode(new Plan(Node.ALL, null, sort, List.of(), 0, false, bare(plan.aggs()))),
+        PLANS.encode(new Plan(Node.ALL, null, sort, List.of(), 0, false, bare(plan.aggs(), field))),
         ISO_8859_1);
   }
 
@@ -69,22 +69,24 @@ final class Shapes {
     };
   }
 
-  private static List<AggPlan> bare(List<AggPlan> aggs) {
-    return aggs.stream().map(Shapes::bare).toList();
+  private static List<AggPlan> bare(List<AggPlan> aggs, UnaryOperator<String> field) {
+    return aggs.stream().map(agg -> bare(agg, field)).toList();
   }
 
-  private static AggPlan bare(AggPlan agg) {
-    List<AggPlan> subs = bare(agg.subs());
+  private static AggPlan bare(AggPlan agg, UnaryOperator<String> field) {
+    List<AggPlan> subs = bare(agg.subs(), field);
     return switch (agg) {
-      case AggPlan.Stats _, AggPlan.Distinct _ -> agg;
+      case AggPlan.Stats a -> new AggPlan.Stats(field.apply(a.field()), a.floating());
+      case AggPlan.Distinct a ->
+          new AggPlan.Distinct(field.apply(a.field()), a.numeric(), a.mostHashes(), a.missing());
       case AggPlan.TopHits _ -> new AggPlan.TopHits(Plan.of(Node.ALL, 0), false);
       case AggPlan.Filters a ->
           new AggPlan.Filters(Collections.nCopies(a.filters().size(), Node.ALL), subs);
-      case AggPlan.Terms a -> new AggPlan.Terms(a.field(), a.numeric(), a.limit(), a.order(), subs);
-      case AggPlan.ChosenTerms a -> bare(a.terms());
+      case AggPlan.Terms a -> new AggPlan.Terms(field.apply(a.field()), a.numeric(), a.limit(), a.order(), subs);
+      case AggPlan.ChosenTerms a -> bare(a.terms(), field);
       case AggPlan.Histogram a ->
-          new AggPlan.Histogram(a.field(), a.rounding(), a.keys(), a.missing(), subs);
-      case AggPlan.Ranges a -> new AggPlan.Ranges(a.field(), a.ranges(), subs);
+          new AggPlan.Histogram(field.apply(a.field()), a.rounding(), a.keys(), a.missing(), subs);
+      case AggPlan.Ranges a -> new AggPlan.Ranges(field.apply(a.field()), a.ranges(), subs);
       case AggPlan.Global _ -> new AggPlan.Global(subs);
       case AggPlan.Nested a -> new AggPlan.Nested(a.paths(), subs);
       case AggPlan.Holders a -> new AggPlan.Holders(a.levels(), subs);

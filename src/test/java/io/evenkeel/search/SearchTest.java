@@ -111,8 +111,8 @@ class SearchTest {
     Amendments amendments = amendments(id -> !read.add(id), Runnable::run);
     List<String> page = IntStream.range(0, 1000).mapToObj(Integer::toString).toList();
 
-    amendments.add(List.of("500"), page, Duration.ofSeconds(1)).join();
-    amendments.add(List.of("600"), page, Duration.ofSeconds(1)).join();
+    assertThat(amendments.add(List.of("500"), page, Duration.ofSeconds(1))).isDone();
+    assertThat(amendments.add(List.of("600"), page, Duration.ofSeconds(1))).isDone();
 
     assertThat(read).hasSize(10).contains("500", "600").doesNotHaveDuplicates();
   }

@@ -31,7 +31,7 @@ record FacetField(String name, FieldType type, @Nullable DateMath dates, @Nullab
     if (constant != null && isAnyType(aggregation)) {
       return new FacetField(LuceneLayout.ABSENT, new FieldType.Keyword(null, 0), null, constant);
     }
-    FieldType type = context.sortable(path);
+    FieldType type = context.aggregated(path);
     type = type == null ? unmapped(aggregation) : type;
     if (type instanceof FieldType.Geo
         || (type instanceof FieldType.Exact && !isAnyType(aggregation))) {

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one search is parsed against, and how much of its limits it has used. */
@@ -36,6 +37,7 @@ public final class ParseContext {
 
   private final String index;
   private final Schema schema;
+  private final List<Schema> beside;
   private final AutomatonBudget automata;
   private final Weights weights;
   private final Nesting nesting;
@@ -49,7 +51,9 @@ public final class ParseContext {
       Schema schema,
       TermStatistics statistics,
       long nowMillis,
-      Runnable beforeAutomaton) {
+      Runnable beforeAutomaton,
+      List<Schema> beside) {
+    this.beside = beside;
     this.automata = new AutomatonBudget(beforeAutomaton);
     this.index = index;
     this.schema = schema;
@@ -138,6 +142,22 @@ public final class ParseContext {
               .formatted(path, field.type().name()));
     }
     return field == null ? null : field.type();
+  }
+
+  /**
+   * As {@link #sortable}. An unmapped field takes its type from another index of the search, so that
+   * their results can be merged.
+   */
+  public @Nullable FieldType aggregated(String path) {
+    FieldType own = sortable(path);
+    return own != null
+        ? own
+        : beside.stream()
+            .flatMap(other -> Stream.ofNullable(other.field(path)))
+            .map(Mapped.Leaf::type)
+            .filter(type -> !(type instanceof FieldType.Text))
+            .findFirst()
+            .orElse(null);
   }
 
   /** The name to give servers for a field. An unmapped one may hold another type by then. */

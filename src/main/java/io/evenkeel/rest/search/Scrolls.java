@@ -21,7 +21,9 @@ import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.index.IndexExpression;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.search.Pins;
 import io.evenkeel.search.SearchResult;
@@ -30,6 +32,7 @@ import io.evenkeel.statistics.Extract;
 import io.evenkeel.statistics.Statistics;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -87,6 +90,7 @@ public record Scrolls(Searcher searcher) {
     if (sort.stream().noneMatch(field -> field.key() instanceof SortKey.Id)) {
       breakTiesById(body, parameters, sort.isEmpty());
     }
+    keepUnmappedSorts(body, index.schema());
     String later =
         Surrogates.escaped(body.deepCopy().remove(List.of("aggs", "aggregations")).toString());
     var id =
@@ -137,6 +141,24 @@ public record Scrolls(Searcher searcher) {
       JsonNode sort = body.get("sort");
       body.set(
           "sort", (sort instanceof ArrayNode keys ? keys : body.arrayNode().add(sort)).add("_id"));
+    }
+  }
+
+  /**
+   * A sort by an unmapped field goes by a name that is never mapped. A write could give the field
+   * another type than {@code unmapped_type}, and the cursor would then stand for another place.
+   */
+  private static void keepUnmappedSorts(ObjectNode body, Schema schema) {
+    for (JsonNode entry : StrictJson.oneOrMany(body.path("sort"))) {
+      if (entry instanceof ObjectNode keys) {
+        Map<String, JsonNode> renamed = new LinkedHashMap<>();
+        keys.forEachEntry(
+            (name, options) -> {
+              boolean unmapped = options.has("unmapped_type") && schema.field(name) == null;
+              renamed.put(unmapped ? LuceneLayout.ABSENT + "." + name : name, options);
+            });
+        keys.removeAll().setAll(renamed);
+      }
     }
   }
 

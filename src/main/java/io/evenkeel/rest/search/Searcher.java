@@ -17,6 +17,7 @@ import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.MemoryBudget;
+import io.evenkeel.schema.Schema;
 import io.evenkeel.search.Pins;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.search.SearchService;
@@ -111,8 +112,10 @@ public record Searcher(
       Executor caller,
       boolean partialAllowed) {
     long nowMillis = clock.millis();
-    SearchRequest request = on(selected.getFirst(), nowMillis, parse).apply(new NoStatistics());
-    Function<SearchParser, SearchRequest> deeper = parse.andThen(SearchRequest::fromTheTop);
+    List<Schema> schemas = selected.stream().map(OpenIndex::schema).toList();
+    Function<SearchParser, SearchRequest> each = parser -> parse.apply(parser.among(schemas));
+    SearchRequest request = on(selected.getFirst(), nowMillis, each).apply(new NoStatistics());
+    Function<SearchParser, SearchRequest> deeper = each.andThen(SearchRequest::fromTheTop);
     Function<Pins.@Nullable Pinned, CompletableFuture<Answer>> run =
         pinned ->
             Futures.all(
@@ -132,7 +135,7 @@ public record Searcher(
                       Union union =
                           Union.of(
                               results,
-                              selected.stream().map(OpenIndex::schema).toList(),
+schemas,
                               request.from(),
                               request.size(),
                               pinned == null ? 0 : pinned.mark());
@@ -141,7 +144,7 @@ public record Searcher(
     boolean pins =
         !request.plan().sort().isEmpty()
             && selected.stream()
-                .anyMatch(index -> SearchService.pagesByWeights(on(index, nowMillis, parse)));
+                .anyMatch(index -> SearchService.pagesByWeights(on(index, nowMillis, each)));
     if (!pins) {
       return run.apply(null);
     }

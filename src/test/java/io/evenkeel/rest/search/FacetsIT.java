@@ -12,6 +12,8 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FacetsIT {
   private static final int LISTINGS = 24;
@@ -241,6 +243,25 @@ class FacetsIT {
 
     assertThat(shown.at("/last/value_as_string").asText()).isEqualTo("02.01.2020");
     assertThat(shown.at("/days/buckets/0/key_as_string").asText()).isEqualTo("02.01.2020");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"early", "late"})
+  void anIndexThatLacksAFieldAddsNothingToItsFacets(String lacking) {
+    String listing = "{'city': 'Leeds', 'pay': 3, 'rate': 1.5, 'remote': true, 'posted': '2020/01/02'}";
+    jobs.load("jobs", "", 2, _ -> listing);
+    jobs.load(lacking, "", 1, _ -> "{'title': 'nurse'}");
+    String facets =
+        """
+        {'size': 0, 'aggs': {'a': {'terms': {'field': 'city.keyword'}}, 'b': {'terms': {'field': 'pay'}},
+          'c': {'terms': {'field': 'remote'}}, 'd': {'stats': {'field': 'pay'}},
+          'e': {'range': {'field': 'rate', 'ranges': [{'to': 2}]}}, 'f': {'cardinality': {'field': 'pay'}},
+          'g': {'date_histogram': {'field': 'posted', 'calendar_interval': 'day'}},
+          'h': {'histogram': {'field': 'pay', 'interval': 2}}, 'i': {'max': {'field': 'posted'}},
+          'j': {'avg': {'field': 'rate'}}}}""";
+
+    assertThat(jobs.search("jobs," + lacking, facets).get("aggregations"))
+        .isEqualTo(jobs.search("jobs", facets).get("aggregations"));
   }
 
   @Test

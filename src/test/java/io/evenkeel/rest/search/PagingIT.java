@@ -142,6 +142,24 @@ class PagingIT {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"_first", "_last"})
+  void aScrollShowsEachListingOnceThoughItsSortFieldIsMappedMeanwhile(String missing) {
+    jobs.load("jobs", "", 30, _ -> "{'title': 'nurse'}");
+    String sort = "{'pay': {'order': 'desc', 'missing': '%s', 'unmapped_type': 'long'}}";
+    JsonNode page =
+        jobs.send(
+            "POST", "/jobs/_search?scroll=1m", "{'size': 10, 'sort': " + sort.formatted(missing) + "}");
+    jobs.load("jobs", "new", 1, _ -> "{'pay': 21.5}");
+
+    var ids = new ArrayList<String>();
+    for (; !page.at("/hits/hits").isEmpty(); page = next(page).orThrow().json()) {
+      ids.addAll(page.findValuesAsText("_id"));
+    }
+    ids.remove("new0");
+    assertThat(ids).hasSize(30).doesNotHaveDuplicates();
+  }
+
   @Test
   void aNewFieldEndsNoPaging() {
     create("jobs");
