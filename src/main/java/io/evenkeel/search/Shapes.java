@@ -82,7 +82,8 @@ final class Shapes {
       case AggPlan.TopHits _ -> new AggPlan.TopHits(Plan.of(Node.ALL, 0), false);
       case AggPlan.Filters a ->
           new AggPlan.Filters(Collections.nCopies(a.filters().size(), Node.ALL), subs);
-      case AggPlan.Terms a -> new AggPlan.Terms(field.apply(a.field()), a.numeric(), a.limit(), a.order(), subs);
+      case AggPlan.Terms a ->
+          new AggPlan.Terms(field.apply(a.field()), a.numeric(), a.limit(), a.order(), subs);
       case AggPlan.ChosenTerms a -> bare(a.terms(), field);
       case AggPlan.Histogram a ->
           new AggPlan.Histogram(field.apply(a.field()), a.rounding(), a.keys(), a.missing(), subs);

@@ -145,8 +145,8 @@ public final class ParseContext {
   }
 
   /**
-   * As {@link #sortable}. An unmapped field takes its type from another index of the search, so that
-   * their results can be merged.
+   * As {@link #sortable}. An unmapped field takes its type from another index of the search, so
+   * that their results can be merged.
    */
   public @Nullable FieldType aggregated(String path) {
     FieldType own = sortable(path);

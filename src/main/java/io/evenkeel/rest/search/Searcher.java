@@ -135,7 +135,7 @@ public record Searcher(
                       Union union =
                           Union.of(
                               results,
-schemas,
+                              schemas,
                               request.from(),
                               request.size(),
                               pinned == null ? 0 : pinned.mark());

@@ -248,7 +248,8 @@ class FacetsIT {
   @ParameterizedTest
   @ValueSource(strings = {"early", "late"})
   void anIndexThatLacksAFieldAddsNothingToItsFacets(String lacking) {
-    String listing = "{'city': 'Leeds', 'pay': 3, 'rate': 1.5, 'remote': true, 'posted': '2020/01/02'}";
+    String listing =
+        "{'city': 'Leeds', 'pay': 3, 'rate': 1.5, 'remote': true, 'posted': '2020/01/02'}";
     jobs.load("jobs", "", 2, _ -> listing);
     jobs.load(lacking, "", 1, _ -> "{'title': 'nurse'}");
     String facets =

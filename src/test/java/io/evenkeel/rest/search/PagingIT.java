@@ -146,10 +146,10 @@ class PagingIT {
   @ValueSource(strings = {"_first", "_last"})
   void aScrollShowsEachListingOnceThoughItsSortFieldIsMappedMeanwhile(String missing) {
     jobs.load("jobs", "", 30, _ -> "{'title': 'nurse'}");
-    String sort = "{'pay': {'order': 'desc', 'missing': '%s', 'unmapped_type': 'long'}}";
+    String sort =
+        "{'pay': {'order': 'desc', 'missing': '%s', 'unmapped_type': 'long'}}".formatted(missing);
     JsonNode page =
-        jobs.send(
-            "POST", "/jobs/_search?scroll=1m", "{'size': 10, 'sort': " + sort.formatted(missing) + "}");
+        jobs.send("POST", "/jobs/_search?scroll=1m", "{'size': 10, 'sort': " + sort + "}");
     jobs.load("jobs", "new", 1, _ -> "{'pay': 21.5}");
 
     var ids = new ArrayList<String>();
