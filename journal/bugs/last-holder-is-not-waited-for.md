@@ -12,6 +12,6 @@ Kind: lost data
 **Fix.** While the group is down, a member that is empty or behind a flawed copy becomes doubted at that copy's point, and pools its listings. So every holder has everything before the first is declared lost.
 Waiting for the last holder's name to return was rejected: it may never, and no timeout is safe.
 
-**Test.** `MendingTest.theOnlyCurrentCopyCountsThoughItsHolderIsDeclaredLostLast`.
+**Test.** `MendingTest.theOnlyCurrentCopyCountsThoughItsHolderIsDeclaredLostLast`. The tester's script and its control hold.
 
 **Cost.** Such a member takes a whole copy afterwards, even if a sound disk comes back.

@@ -45,6 +45,11 @@ public record Lineage(long founding, List<Deleted> deleted) {
     return with(List.of(new Deleted(version, Deleted.UNRECORDED)));
   }
 
+  /** Whether an index of that id, which the map lacks, is known to have been deleted. */
+  public boolean explainsAbsence(long indexId) {
+    return indexId <= upgradedAt() || deleted.stream().anyMatch(each -> each.id == indexId);
+  }
+
   boolean deletes(IndexInfo index) {
     return deleted.contains(Deleted.of(index));
   }

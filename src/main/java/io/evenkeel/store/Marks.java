@@ -1,15 +1,17 @@
 package io.evenkeel.store;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.IndexInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A group's running totals as of one entry. Each entry carries them whole.
  *
  * @param mapVersion the leader's map, which a member must have before it applies the entry
- * @param counters one for each index of that map, in order of id. An entry that lacks an index
- *     discards its listings
+ * @param counters one for each index that is not deleted, in order of id. An entry that lacks an
+ *     index discards its listings
  * @param generation the placement generation of the last batch of moves
  * @param oldestMapVersion the listings no longer tell who owned them before this version
  */
@@ -20,19 +22,29 @@ public record Marks(
   /** Sequence numbers count from 0 in each index. */
   public record Counter(long indexId, long nextSeqNo) {}
 
-  /** These marks under that map. */
+  /** These marks under that map. A map that merely lacks an index may be old, so that one stays. */
   public Marks under(ClusterMap map) {
     List<Counter> kept =
-        hasIndexesOf(map)
+        listsTheSameAs(map)
             ? counters
-            : map.indexes().stream()
-                .map(index -> new Counter(index.id(), nextSeqNo(index.id())))
+            : Stream.concat(
+                    map.indexes().stream().map(IndexInfo::id),
+                    counters.stream()
+                        .map(Counter::indexId)
+                        .filter(id -> !map.lineage().explainsAbsence(id)))
+                .distinct()
+                .sorted()
+                .map(id -> new Counter(id, nextSeqNo(id)))
                 .toList();
     return new Marks(map.version(), kept, generation, oldestMapVersion);
   }
 
-  /** Whether there is a counter for each of the map's indexes, and for no other. */
+  /** Whether there is a counter for each of the map's indexes, and for none that it has deleted. */
   public boolean hasIndexesOf(ClusterMap map) {
+    return listsTheSameAs(map) || under(map).counters.equals(counters);
+  }
+
+  private boolean listsTheSameAs(ClusterMap map) {
     boolean same = counters.size() == map.indexes().size();
     for (int i = 0; same && i < counters.size(); i++) {
       same = counters.get(i).indexId == map.indexes().get(i).id();
