@@ -39,7 +39,7 @@ final class PinCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     var all = new ArrayList<>(words);
     if (list != null) {
-      for (String line : Files.readAllLines(list)) {
+      for (String line : Files.readString(list).replaceFirst("^\\uFEFF", "").lines().toList()) {
         if (!line.isBlank()) {
           all.add(read(line.strip()));
         }

@@ -40,6 +40,15 @@ class PinIT {
   }
 
   @Test
+  void aListThatWasSavedOnWindowsPinsTheSameWords(@TempDir Path folder) throws IOException {
+    Path list = Files.writeString(folder.resolve("pinned.txt"), "\uFEFFnurse\r\ncook\r\n");
+
+    Launcher.succeed("pin", "--from", list, url);
+
+    assertThat(pinned()).containsExactlyInAnyOrder("nurse", "cook");
+  }
+
+  @Test
   void aWordThatNoListingCouldHaveIsRefused() {
     cluster.send("PUT", "/jobs/_doc/1", "{\"title\": \"Nurse\", \"city\": \"Austin\"}").orThrow();
 
