@@ -12,7 +12,7 @@ Kind: lost data
 **Fix.** `Contact` ends the permit of every request during which the router heard from no node for 2 s. That includes a pause or a suspension of its own.
 Waiting for as long as TCP might take was considered, but a reset is never sent again. Having leaders remember ids for 20 s would not have covered the later slices of a bulk.
 
-**Test.** `ContactTest`. The tester's script gave 0 of 128.
+**Test.** `CutOffRouterIT` and `ContactTest`. The tester's script gave 0 of 128.
 
 **Cost.** After 2 s without any message, the writes that a router had in hand fail with a 500 or 503, where they used to wait for up to 20 s. A write by query that is waited for stops.
 

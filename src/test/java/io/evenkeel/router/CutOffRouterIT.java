@@ -1,0 +1,29 @@
+package io.evenkeel.router;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.client.Response;
+import io.evenkeel.local.NodeFolder;
+import io.evenkeel.testing.TestCluster;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CutOffRouterIT {
+  @Test
+  void aRouterThatHearsFromNoNodeGivesUpItsWrites() {
+    try (var cluster = TestCluster.start(3, 1)) {
+      cluster.send("PUT", "/jobs", "").orThrow();
+      List<NodeFolder> others =
+          cluster.local().nodes().stream()
+              .filter(node -> !node.name().startsWith("router"))
+              .toList();
+      others.forEach(NodeFolder::pause);
+
+      Response reply = cluster.send("PUT", "/jobs/_doc/1", "{}");
+      others.forEach(NodeFolder::resume);
+
+      assertThat(reply.status()).isEqualTo(503);
+      assertThat(reply.reason()).contains("this router was cut off");
+    }
+  }
+}
