@@ -56,7 +56,7 @@ final class StuckWords {
     /** The highest cap that keeps the promise, for the word in that slot. */
     int limit(int slot) {
       long word = counted.hashes()[slot];
-      double floor = means.pinned().contains(word) ? 0 : means.floors().trackedFrom(word);
+      float floor = means.pinned().contains(word) ? 0 : means.floors().trackedFrom(word);
       return Deal.capAt(
           Math.max(tally.mean(slot), Math.max(Means.FLOOR, Dealer.FLOOR_PART * floor)));
     }

@@ -104,13 +104,15 @@ public final class Dealer {
   }
 
   private int cap(int slot, double wordFloor) {
-    int highest = Deal.capAt(Math.max(leastMean(slot), wordFloor));
+    // As exact as the census's limit, or a word could be at its cap here and have room there.
+    double mean = (double) stake.leastSums()[slot] / stake.servers();
+    int highest = Deal.capAt(Math.max(mean, wordFloor));
     int lowest = Math.clamp(stake.most()[slot], Deal.capAt(wordFloor), highest);
     int cap = lowest + (int) Math.round(gainPart * (highest - lowest));
     // A small room cannot serve both sides. Deletes need credit on every server, and a cap stops
     // only the busiest, so deletes come first. A cap that is in the way has every other turn.
     if (stake.losers() > 0) {
-      cap = Math.clamp(Deal.capAt(leastMean(slot) - 1), lowest, cap);
+      cap = Math.clamp(Deal.capAt(mean - 1), lowest, cap);
     }
     boolean itsTurn = round % 2 == 0 && capped.contains(words[slot]);
     return itsTurn ? Math.max(cap, Math.ceilDiv(lowest + highest, 2)) : cap;

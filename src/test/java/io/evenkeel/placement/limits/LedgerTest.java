@@ -15,6 +15,19 @@ class LedgerTest {
   private static final Claim LOSS = new Claim(new long[0], new long[] {1});
 
   /** A server that is just back has none of the word, and the others' mean is a third too high. */
+  /** The census finds no fault with a word under that limit, so nothing else would free a write. */
+  @Test
+  void aServerMayGainUpToTheLimitOfTheExactMean() {
+    Servers servers = withCounts(42, 41, 41, 40, 36, 0);
+    int granted = 0;
+    for (int round = 0; round < 10; round++) {
+      servers.census(0);
+      granted += servers.claimAll(0, GAIN);
+    }
+
+    assertThat(42 + granted).isEqualTo(Deal.capAt(200 / 6.0)).isEqualTo(43);
+  }
+
   @Test
   void aServerWhoseStakeCameTooLateTakesNoRoomFromThatDeal() {
     var servers =
