@@ -14,7 +14,6 @@ class LedgerTest {
   private static final Claim GAIN = Claim.gaining(new long[] {1});
   private static final Claim LOSS = new Claim(new long[0], new long[] {1});
 
-  /** A server that is just back has none of the word, and the others' mean is a third too high. */
   /** The census finds no fault with a word under that limit, so nothing else would free a write. */
   @Test
   void aServerMayGainUpToTheLimitOfTheExactMean() {
@@ -28,6 +27,7 @@ class LedgerTest {
     assertThat(42 + granted).isEqualTo(Deal.capAt(200 / 6.0)).isEqualTo(43);
   }
 
+  /** A server that is just back has none of the word, and the others' mean is a third too high. */
   @Test
   void aServerWhoseStakeCameTooLateTakesNoRoomFromThatDeal() {
     var servers =
