@@ -1,16 +1,25 @@
 package io.evenkeel.index;
 
+import io.evenkeel.schema.AnalysedListing;
+import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.store.Listing;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
 
 /**
- * Analyses listings and adds them to indexes. A listing can take fifty times its size on the way,
- * and each index has its own thread, so large ones take turns. Thread-safe.
+ * Analyses listings and adds them to indexes. Each index has its own thread, so listings take turns
+ * by what their analysis makes. A turn lasts until the deltas are within their room again.
+ * Thread-safe.
  */
 final class Intake {
-  /** Every index can take a listing of this size at once. */
+  /** Every index can take an ordinary listing of this size at once. */
   private static final int SMALL_BYTES = 16 << 10;
+
+  /**
+   * An ordinary listing's analysis counts less than this many times its size, and takes three times
+   * as much of the heap on the way. One that makes more, as with n-grams, is begun again alone.
+   */
+  private static final long GROWTH = 16;
 
   /** A larger listing goes alone. */
   private static final int MOST_BYTES =
@@ -24,13 +33,22 @@ final class Intake {
   static void add(LocalIndex index, Analysis analysis, int group, Listing listing, byte[] shipped)
       throws IOException, Analysis.Unreadable {
     int bytes = listing.bytes() <= SMALL_BYTES ? 0 : (int) Math.min(listing.bytes(), MOST_BYTES);
-    if (bytes > 0) {
-      BYTES.acquireUninterruptibly(bytes);
-    }
-    try {
-      index.add(group, listing, analysis.of(group, listing, shipped));
-    } finally {
-      BYTES.release(bytes);
+    while (true) {
+      if (bytes > 0) {
+        BYTES.acquireUninterruptibly(bytes);
+      }
+      try {
+        long allowed = bytes == MOST_BYTES ? Long.MAX_VALUE : GROWTH * Math.max(bytes, SMALL_BYTES);
+        AnalysedListing values =
+            Budget.ifWithin(allowed, () -> analysis.of(group, listing, shipped));
+        if (values != null) {
+          index.add(group, listing, values);
+          return;
+        }
+      } finally {
+        BYTES.release(bytes);
+      }
+      bytes = MOST_BYTES;
     }
   }
 }

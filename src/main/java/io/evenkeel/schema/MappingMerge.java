@@ -22,6 +22,12 @@ final class MappingMerge {
   static final int MAX_FIELDS = 1000;
   static final int MAX_DEPTH = 20;
 
+  /** Each field has a copy of its whole path, and so has each nested object that it is in. */
+  private static final int MAX_PATH_CHARS = 1000;
+
+  /** An earlier release may have stored longer paths, so only their sum is bounded. */
+  private static final int MAX_RESTORED_CHARS = 16 << 20;
+
   static final Set<String> CHANGEABLE =
       Set.of("dynamic", "_meta", "date_detection", "search_analyzer");
 
@@ -51,6 +57,15 @@ final class MappingMerge {
           "_ignored");
 
   private final List<String> addedPaths = new ArrayList<>();
+  private boolean restored;
+  private long addedChars;
+
+  /** One for the mappings in an export. */
+  static MappingMerge ofRestored() {
+    var merge = new MappingMerge();
+    merge.restored = true;
+    return merge;
+  }
 
   /** The fields and objects that were new. */
   List<String> addedPaths() {
@@ -109,10 +124,25 @@ final class MappingMerge {
     ObjectNode children = parent.withObjectProperty(key);
     boolean existed = children.has(first);
     if (!existed) {
+      checkLength(path);
       addedPaths.add(path);
       checkCount(addedPaths.size());
     }
     merge(children.withObjectProperty(first), own, path, existed);
+  }
+
+  private void checkLength(String path) {
+    addedChars += path.length();
+    if (!restored && path.length() > MAX_PATH_CHARS) {
+      throw ApiException.badRequest(
+          "a field's full name is limited to %d characters, but [%s...] has %d"
+              .formatted(MAX_PATH_CHARS, Surrogates.mended(path.substring(0, 100)), path.length()));
+    } else if (addedChars > MAX_RESTORED_CHARS) {
+      throw ApiException.badRequest(
+          "the full names of restored fields are limited to "
+              + MAX_RESTORED_CHARS
+              + " characters in all");
+    }
   }
 
   static void checkCount(int fields) {

@@ -30,6 +30,9 @@ public final class Schema {
   /** The version of the definition's layout. */
   private static final int FORMAT = 1;
 
+  /** A listing of short values takes this many times its size once it is parsed. */
+  private static final long TREE_GROWTH = 16;
+
   /**
    * Keeps a schema for as long as something else, such as a recent map, holds the very string that
    * it was asked for by. No schema may hold such a string itself.
@@ -106,15 +109,15 @@ public final class Schema {
 
   /** Checks the body of a request to create an index, which may be empty, and defines it. */
   public static String define(byte[] body) {
-    return define(body, Analyzers::check);
+    return define(body, new MappingMerge(), Analyzers::check);
   }
 
   /** The same for the definition in an export, which an earlier release may have stored. */
   public static String defineRestored(byte[] body) {
-    return define(body, Analyzers::checkRestored);
+    return define(body, MappingMerge.ofRestored(), Analyzers::checkRestored);
   }
 
-  private static String define(byte[] body, Consumer<JsonNode> checkAnalysis) {
+  private static String define(byte[] body, MappingMerge merge, Consumer<JsonNode> checkAnalysis) {
     var request =
         new Options(StrictJson.body(body, "parse_exception"), "create index", "parse_exception");
     ObjectNode definition = StrictJson.newObject().put("format", FORMAT);
@@ -122,9 +125,8 @@ public final class Schema {
     definition.set(
         "settings", settings == null ? StrictJson.newObject() : IndexSettings.normalize(settings));
     ObjectNode mappings = definition.putObject("mappings");
-    new MappingMerge()
-        .merge(
-            mappings, Objects.requireNonNullElse(request.get("mappings"), StrictJson.newObject()));
+    merge.merge(
+        mappings, Objects.requireNonNullElse(request.get("mappings"), StrictJson.newObject()));
     request.object("aliases").finish();
     request.finish();
     checkAnalysis.accept(analysisOf(definition));
@@ -300,28 +302,31 @@ public final class Schema {
 
   /** Checks a listing, and throws a 400 that names the cause if it cannot be indexed. */
   public Checked check(byte[] source) {
-    record Read(AnalysedListing values, @Nullable JsonNode newFields) {}
-    JsonNode json = parseSource(source);
-    boolean detectDates = definition.path("mappings").path("date_detection").asBoolean(true);
-    Read first =
-        Budget.run(
-            Budget.For.LISTING,
-            () -> {
-              var values = new ValueCollector();
-              var unknown = new DynamicFields(detectDates);
-              new ListingReader(this, Integer.MAX_VALUE, true, values, unknown).read(root, json);
-              return new Read(values.finish(), unknown.inferred());
-            });
-    JsonNode newFields = first.newFields;
+    Checked checked = Budget.run(Budget.For.LISTING, () -> checkKnownFields(source));
+    JsonNode newFields = checked.newFields;
     if (newFields == null) {
-      checkFitsNext(json);
-      return new Checked(source, first.values, wordSpace(), null);
+      checkFitsNext(source);
+      return checked;
     }
     // Checked under its new fields too, so that a bad listing never changes the mapping.
     Schema grown = new Schema(merged(newFields, 0));
-    AnalysedListing analysed = grown.analyseStrictly(source, Integer.MAX_VALUE);
-    grown.checkFitsNext(json);
-    return new Checked(source, analysed, wordSpace(), newFields);
+    checked =
+        new Checked(
+            source, grown.analyseStrictly(source, Integer.MAX_VALUE), wordSpace(), newFields);
+    grown.checkFitsNext(source);
+    return checked;
+  }
+
+  /** If it finds new fields, it gives nothing else. */
+  private Checked checkKnownFields(byte[] source) {
+    var values = new ValueCollector();
+    var unknown =
+        new DynamicFields(definition.path("mappings").path("date_detection").asBoolean(true));
+    new ListingReader(this, Integer.MAX_VALUE, true, values, unknown)
+        .read(root, parseSource(source));
+    return unknown.inferred() == null
+        ? new Checked(source, values.finish(), wordSpace(), null)
+        : new Checked(new long[0], new byte[0], unknown.inferred());
   }
 
   /**
@@ -330,21 +335,16 @@ public final class Schema {
    */
   public Checked checkLeniently(byte[] source) {
     ValueCollector values =
-        read(
-            parseSource(source),
-            Integer.MAX_VALUE,
-            false,
-            Budget.For.RESTORED_LISTING,
-            ValueCollector::new);
+        read(source, Integer.MAX_VALUE, false, Budget.For.RESTORED_LISTING, ValueCollector::new);
     return new Checked(values.finish().words(wordSpace()).hashes(), new byte[0], null);
   }
 
-  private void checkFitsNext(JsonNode listing) {
+  private void checkFitsNext(byte[] source) {
     if (next == null) {
       return;
     }
     try {
-      next.read(listing, Integer.MAX_VALUE, true, ValueCollector::new);
+      next.read(source, Integer.MAX_VALUE, true, ValueCollector::new);
     } catch (ApiException e) {
       throw new ApiException(
           e.status(),
@@ -358,12 +358,12 @@ public final class Schema {
    * out a value that only an earlier release took, or what of it is past the {@link Budget}.
    */
   public AnalysedListing analyse(byte[] source, int mappingVersion) {
-    return read(parseSource(source), mappingVersion, false, ValueCollector::new).finish();
+    return read(source, mappingVersion, false, ValueCollector::new).finish();
   }
 
   /** The same, but it throws a 400 that names any value which does not fit. */
   public AnalysedListing analyseStrictly(byte[] source, int mappingVersion) {
-    return read(parseSource(source), mappingVersion, true, ValueCollector::new).finish();
+    return read(source, mappingVersion, true, ValueCollector::new).finish();
   }
 
   /**
@@ -386,9 +386,7 @@ public final class Schema {
         return listing.child(path, object);
       }
     }
-    return read(parseSource(source), mappingVersion, false, Children::new)
-        .listing
-        .finishWithSources();
+    return read(source, mappingVersion, false, Children::new).listing.finishWithSources();
   }
 
   /** The hashes of the distinct placement words of a checked listing. */
@@ -421,27 +419,30 @@ public final class Schema {
         }
       }
     }
-    return read(parseSource(source), Integer.MAX_VALUE, false, Strings::new).byField;
+    return read(source, Integer.MAX_VALUE, false, Strings::new).byField;
   }
 
   /** Reads a listing into a new sink, within a budget of its own. */
-  <S extends ValueSink> S read(JsonNode listing, int version, boolean strict, Supplier<S> sinks) {
+  <S extends ValueSink> S read(byte[] source, int version, boolean strict, Supplier<S> sinks) {
     return read(
-        listing, version, strict, strict ? Budget.For.LISTING : Budget.For.STORED_LISTING, sinks);
+        source, version, strict, strict ? Budget.For.LISTING : Budget.For.STORED_LISTING, sinks);
   }
 
   private <S extends ValueSink> S read(
-      JsonNode listing, int version, boolean strict, Budget.For purpose, Supplier<S> sinks) {
+      byte[] source, int version, boolean strict, Budget.For purpose, Supplier<S> sinks) {
     return Budget.run(
         purpose,
         () -> {
           S sink = sinks.get();
-          new ListingReader(this, version, strict, sink, ListingReader.IGNORE).read(root, listing);
+          new ListingReader(this, version, strict, sink, ListingReader.IGNORE)
+              .read(root, parseSource(source));
           return sink;
         });
   }
 
+  /** It is called within the budget's work, so that whoever waits for a turn holds no tree. */
   private static JsonNode parseSource(byte[] source) {
+    Budget.current().hold(TREE_GROWTH * source.length);
     return StrictJson.object(source, MappingParser.ERROR);
   }
 }

@@ -8,6 +8,7 @@ import io.evenkeel.index.segment.LiveSegment;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.index.shelf.FoldPolicy;
 import io.evenkeel.index.shelf.Shelf;
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
@@ -55,33 +56,57 @@ class SmallHeapTest {
     SmallHeap.assertRuns(96, LargeListings.class, folder);
   }
 
-  static final class LargeListings {
-    private static final int INDEXES = 40;
-    private static final String MAPPINGS = "{\"properties\": {\"text\": {\"type\": \"text\"}}}";
+  @Test
+  void manyIndexesOfSmallListingsWithManyGramsAreRebuiltAtOnce() throws IOException {
+    SmallHeap.assertRuns(96, ManyGrams.class, folder);
+  }
 
+  static final class LargeListings {
     private LargeListings() {}
 
     public static void main(String[] args) {
-      byte[] source =
-          "{\"text\": \"%s\"}".formatted(list(40_000, " w%x "::formatted)).getBytes(UTF_8);
-      try (var server = new IndexedServer(Path.of(args[0]), MAPPINGS)) {
-        for (int id = 2; id <= INDEXES + 1; id++) {
-          server.addIndex(IndexedServer.indexInfo(id, MAPPINGS));
-          server.write("id" + id, source, 0);
-        }
-        var together = new Phaser(INDEXES + 1);
-        Set<Long> begun = ConcurrentHashMap.newKeySet();
-        server.beforeScan =
-            id -> {
-              if (begun.add(id)) {
-                together.arriveAndAwaitAdvance();
-              }
-            };
-        ServerIndexes indexes = server.start().indexes();
-        for (int id = 2; id <= INDEXES + 1; id++) {
-          var edition = new Edition(id, 0);
-          IndexedServer.await(() -> indexes.readServed(edition, ServedListings::count) == 1);
-        }
+      rebuildAtOnce(Path.of(args[0]), "{\"type\": \"standard\"}", list(40_000, " w%x "::formatted));
+    }
+  }
+
+  static final class ManyGrams {
+    private ManyGrams() {}
+
+    public static void main(String[] args) {
+      String text = list(800, n -> "%04x".formatted(Hashes.of("" + n) & 0xffff));
+      rebuildAtOnce(Path.of(args[0]), "{\"tokenizer\": \"grams\"}", text);
+    }
+  }
+
+  /** Gives each of many indexes one listing, and has them all begin on it at the same moment. */
+  private static void rebuildAtOnce(Path folder, String analyzer, String text) {
+    int count = 40;
+    String mappings = "{\"properties\": {\"text\": {\"type\": \"text\"}}}";
+    String body =
+        """
+        {"mappings": %s, "settings": {"analysis": {"analyzer": {"default": %s},
+          "tokenizer": {"grams": {"type": "ngram", "min_gram": 3, "max_gram": 20}}}}}
+        """
+            .formatted(mappings, analyzer);
+    String definition = Schema.define(body.getBytes(UTF_8));
+    byte[] source = "{\"text\": \"%s\"}".formatted(text).getBytes(UTF_8);
+    try (var server = new IndexedServer(folder, mappings)) {
+      for (int id = 2; id <= count + 1; id++) {
+        server.addIndex(new IndexInfo(id, "jobs", definition, 1, 0));
+        server.write("id" + id, source, 0);
+      }
+      var together = new Phaser(count + 1);
+      Set<Long> begun = ConcurrentHashMap.newKeySet();
+      server.beforeScan =
+          id -> {
+            if (begun.add(id)) {
+              together.arriveAndAwaitAdvance();
+            }
+          };
+      ServerIndexes indexes = server.start().indexes();
+      for (int id = 2; id <= count + 1; id++) {
+        var edition = new Edition(id, 0);
+        IndexedServer.await(() -> indexes.readServed(edition, ServedListings::count) == 1);
       }
     }
   }

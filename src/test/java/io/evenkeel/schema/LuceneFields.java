@@ -1,6 +1,5 @@
 package io.evenkeel.schema;
 
-import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.schema.value.GeoPoint;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,8 +36,7 @@ public final class LuceneFields implements ValueSink {
 
   public static List<IndexableField> of(Schema schema, String id, byte[] source) {
     List<IndexableField> fields =
-        schema.read(StrictJson.object(source, "test"), Integer.MAX_VALUE, false, LuceneFields::new)
-            .fields;
+        schema.read(source, Integer.MAX_VALUE, false, LuceneFields::new).fields;
     fields.add(new KeywordField(LuceneLayout.ID, id, Field.Store.NO));
     return fields;
   }

@@ -44,7 +44,7 @@ final class DistinctValues {
     var hashes = new DistinctValues(plan.mostHashes());
     scratch.budget.spend(matches.size() / 8);
     if (plan.numeric()) {
-      Facets.forEachNumber(plan.field(), matches, (number, _) -> hashes.add(hash(number)));
+      Facets.forEachNumber(plan.field(), matches, scratch, (number, _) -> hashes.add(hash(number)));
     } else {
       matches.parts().forEach(part -> addKeywords(plan.field(), part, hashes, scratch));
     }
@@ -69,11 +69,13 @@ final class DistinctValues {
       IntsRef keywords =
           field.keywords(
               part.slots(), from, Math.min(part.size(), from + Slots.RUN), scratch.tokens);
+      scratch.budget.spend(keywords.length / 8);
       for (int i = 0; i < keywords.length; i++) {
         seen.set(keywords.ints[keywords.offset + i]);
       }
     }
     for (int next = seen.nextSetBit(1); next > 0; next = seen.nextSetBit(next + 1)) {
+      scratch.budget.spend(1);
       BytesRef keyword = field.term(next - 1, scratch.bytes);
       hashes.add(Hashes.of(keyword.bytes, keyword.offset, keyword.length));
     }

@@ -232,6 +232,7 @@ public final class Facets {
     forEachNumber(
         name,
         matches,
+        scratch,
         (number, repeated) -> {
           if (!repeated && byNumber.addTo(number, 1) == 1) {
             scratch.hold(BYTES_PER_NUMBER);
@@ -253,6 +254,7 @@ public final class Facets {
     forEachNumber(
         plan.field(),
         matches,
+        scratch,
         (number, _) -> summary.accept(LuceneLayout.toDouble(number, plan.floating())));
     out.write(
         new AggPartial.Stats(
@@ -264,7 +266,7 @@ public final class Facets {
     void accept(long number, boolean repeated);
   }
 
-  static void forEachNumber(String name, Matches matches, NumberSink sink) {
+  static void forEachNumber(String name, Matches matches, Scratch scratch, NumberSink sink) {
     for (Matches.Part part : matches.parts()) {
       NumberField field = part.segment().numbers(name);
       int[] slots = part.slots();
@@ -272,6 +274,7 @@ public final class Facets {
         for (int start = field.start(slots[i]), end = field.end(slots[i]), at = start;
             at < end;
             at++) {
+          scratch.budget.spend(1);
           sink.accept(field.value(at), at > start && field.value(at - 1) == field.value(at));
         }
       }

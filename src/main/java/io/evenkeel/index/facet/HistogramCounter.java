@@ -53,7 +53,7 @@ final class HistogramCounter {
       NumberField field = part.segment().numbers(plan.field());
       scratch.budget.spend(part.size());
       for (int i = 0; field != null && i < part.size(); i++) {
-        counter.add(field, part.slots()[i]);
+        counter.add(field, part.slots()[i], scratch);
       }
     }
     Bar ofMissing = plan.missing() == null || lacking == 0 ? null : counter.barOf(plan.missing());
@@ -63,9 +63,10 @@ final class HistogramCounter {
     return List.of(counter.byKey.values().toArray(Bar.class));
   }
 
-  private void add(NumberField field, int slot) {
+  private void add(NumberField field, int slot, Scratch scratch) {
     Bar previous = null;
     for (int index = field.start(slot), end = field.end(slot); index < end; index++) {
+      scratch.budget.spend(1);
       // Values ascend, so a listing's values in one bucket come together.
       Bar bar = barOf(field.value(index));
       if (bar != null && bar != previous) {

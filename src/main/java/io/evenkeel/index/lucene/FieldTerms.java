@@ -169,7 +169,7 @@ final class FieldTerms extends Terms {
       spend.accept(1 + docFreq() / Long.SIZE);
       return reuse instanceof TermPostings known
           ? known.over(field, number, buffer)
-          : new TermPostings(field, number, buffer);
+          : new TermPostings(field, number, buffer, spend);
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.schema.PositionsOnly;
+import java.util.function.IntConsumer;
 
 /** One term's postings, for Lucene. */
 final class TermPostings extends PositionsOnly {
@@ -12,6 +13,7 @@ final class TermPostings extends PositionsOnly {
   private final IntArrayList found = new IntArrayList();
   private final int[] asked = new int[1];
   private final int[] answer = new int[1];
+  private final IntConsumer spend;
   private TermField field;
   private Postings.Buffer buffer;
   private Postings postings;
@@ -20,7 +22,8 @@ final class TermPostings extends PositionsOnly {
   private int slot;
   private int nextPosition;
 
-  TermPostings(TermField field, int number, Postings.Buffer buffer) {
+  TermPostings(TermField field, int number, Postings.Buffer buffer, IntConsumer spend) {
+    this.spend = spend;
     this.field = field;
     this.buffer = buffer;
     postings = field.postings(number, buffer);
@@ -90,6 +93,7 @@ final class TermPostings extends PositionsOnly {
 
   @Override
   public int nextPosition() {
+    spend.accept(1);
     if (nextPosition == 0) {
       found.elementsCount = 0;
       field.positions(slot, postings.number(), freq(), found);

@@ -174,7 +174,14 @@ public final class Indexes {
     ObjectNode aliases = AliasChange.ofNewIndex(request.remove("aliases"));
     byte[] rest = Surrogates.escaped(request.toString()).getBytes(UTF_8);
     Schema schema = Schema.parse(restored ? Schema.defineRestored(rest) : Schema.define(rest));
-    change(permit, change -> change.create(name, schema, aliases, clock.millis()));
+    change(
+        permit,
+        change -> {
+          change.create(name, schema, aliases, clock.millis());
+          if (!restored) {
+            AnalysisLimit.check(change.before(), null, schema);
+          }
+        });
   }
 
   /** Plans a change and makes it, planning again for as long as another comes between. Blocks. */

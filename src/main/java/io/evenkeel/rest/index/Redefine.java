@@ -74,9 +74,9 @@ public record Redefine(
     }
     String definition =
         Editions.begin(index.schema(), body, index.info().mappingVersion() + 1, clock.millis());
-    begun.set(
-        new RedefinitionTask(
-            index.info(), requireNonNull(Schema.parse(definition).redefinition())));
+    Schema wanted = Schema.parse(definition);
+    AnalysisLimit.check(indexes.catalog(), index, wanted);
+    begun.set(new RedefinitionTask(index.info(), requireNonNull(wanted.redefinition())));
     return definition;
   }
 

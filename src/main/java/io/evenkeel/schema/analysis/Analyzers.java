@@ -46,6 +46,12 @@ public final class Analyzers {
   /** Each token passes through every filter, by a call within a call. */
   private static final int MOST_FILTERS = 50;
 
+  /** What a word takes in a set, beside its characters. */
+  private static final long WORD_BYTES = 32;
+
+  private static final List<String> WORD_LISTS =
+      List.of("stopwords", "keywords", "articles", "stem_exclusion");
+
   /** By the settings' text. Every version of a definition has the same, and they can be large. */
   private static final Cache<String, Analyzers> IN_USE =
       Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
@@ -54,6 +60,7 @@ public final class Analyzers {
   private final int mostFilters;
   private final Map<String, Analyzer> analyzers = new ConcurrentHashMap<>(BUILT_IN);
   private final Map<String, Analyzer> normalizers = new HashMap<>(Map.of("lowercase", LOWERCASE));
+  private long bytes;
 
   private Analyzers(JsonNode settings, int mostFilters) {
     this.settings = settings;
@@ -64,10 +71,40 @@ public final class Analyzers {
   public static Analyzers of(JsonNode settings) {
     return IN_USE.get(
         settings.toString(),
-        _ ->
-            Budget.run(
-                Budget.For.STORED_DEFINITION,
-                () -> new Analyzers(settings, Integer.MAX_VALUE).buildAll()));
+        _ -> {
+          Analyzers built = stored(settings);
+          return SpareAnalyzers.takeRoom(built) ? built : built.standIns();
+        });
+  }
+
+  private static Analyzers stored(JsonNode settings) {
+    return Budget.run(
+        Budget.For.STORED_DEFINITION, () -> new Analyzers(settings, Integer.MAX_VALUE).buildAll());
+  }
+
+  /** The same analyzers, in a form that does not keep them on the heap. */
+  private Analyzers standIns() {
+    var light = new Analyzers(settings, mostFilters);
+    var spare = new SpareAnalyzers(this, light::builtAgain);
+    light.bytes = bytes;
+    analyzers.forEach(
+        (name, own) ->
+            light.analyzers.put(
+                name,
+                BUILT_IN.containsValue(own) ? own : spare.standIn(all -> all.analyzer(name))));
+    for (String name : normalizers.keySet()) {
+      light.normalizers.put(name, spare.standIn(all -> all.normalizer(name)));
+    }
+    return light;
+  }
+
+  private Analyzers builtAgain() {
+    return stored(settings);
+  }
+
+  /** About how much of the heap they take once built. Every node counts the same. */
+  public long bytes() {
+    return bytes;
   }
 
   /** Throws a 400 if new settings have a mistake, or are past a limit. */
@@ -107,6 +144,7 @@ public final class Analyzers {
       normalizers.put(name, build("normalizer", name, this::defineNormalizer));
     }
     all.finish();
+    bytes = Budget.current().heldBytes();
     return this;
   }
 
@@ -146,6 +184,9 @@ public final class Analyzers {
             kind + " " + name,
             ERROR);
     Budget.current().make(json == null ? 0 : Character.BYTES * (long) json.toString().length());
+    for (String list : WORD_LISTS) {
+      Budget.current().hold(json == null ? 0 : WORD_BYTES * json.path(list).size());
+    }
     try {
       T part = factory.apply(options);
       options.finish();

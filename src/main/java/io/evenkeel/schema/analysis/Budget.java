@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What analysis may take for one listing, query or definition: <em>steps</em> of work, bytes of
@@ -86,9 +87,22 @@ public final class Budget {
     }
   }
 
+  /** Ends work that has made more than {@link #ifWithin} allows. */
+  private static final class Disallowed extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Disallowed() {
+      super(null, null, false, false);
+    }
+  }
+
+  private static final ScopedValue<Long> ALLOWED_BYTES = ScopedValue.newInstance();
+
   private final For purpose;
   private final Runnable whenSlow;
   private long bytesWithoutTurn = Long.MAX_VALUE;
+  private long heldBytes;
+  private long bytesAllowed;
   private long stepsLeft;
   private long bytesLeft;
   private long heededBelowSteps;
@@ -99,6 +113,8 @@ public final class Budget {
     this.whenSlow = whenSlow;
     stepsLeft = purpose.steps;
     bytesLeft = purpose.bytes;
+    bytesAllowed =
+        purpose == For.STORED_DEFINITION ? Long.MAX_VALUE : ALLOWED_BYTES.orElse(Long.MAX_VALUE);
     heededBelowSteps = purpose.steps - SLOW_STEPS;
   }
 
@@ -128,6 +144,19 @@ public final class Budget {
       return runDeep(new Budget(purpose, whenSlow), work);
     } finally {
       LARGE_TURNS.release();
+    }
+  }
+
+  /**
+   * Does work that must change nothing, and gives null as soon as an analysis in it would make more
+   * than that many bytes.
+   */
+  public static <T, X extends Exception> @Nullable T ifWithin(
+      long bytes, ScopedValue.CallableOp<T, X> work) throws X {
+    try {
+      return ScopedValue.where(ALLOWED_BYTES, bytes).call(work);
+    } catch (Disallowed _) {
+      return null;
     }
   }
 
@@ -179,12 +208,29 @@ public final class Budget {
   public void make(long bytes) {
     needRoomFor(bytes);
     bytesLeft -= bytes;
+    bytesAllowed -= bytes;
+    hold(bytes);
+  }
+
+  /** Counts memory that no limit applies to, but that the work may need a turn for. */
+  public void hold(long bytes) {
+    if (bytes > bytesWithoutTurn) {
+      throw new Outgrown();
+    }
     bytesWithoutTurn -= bytes;
+    heldBytes += bytes;
+  }
+
+  /** All the memory that has been counted. */
+  long heldBytes() {
+    return heldBytes;
   }
 
   void needRoomFor(long bytes) {
     if (bytes > bytesLeft) {
       throw new Exceeded(purpose.pastBytes);
+    } else if (bytes > bytesAllowed) {
+      throw new Disallowed();
     } else if (bytes > bytesWithoutTurn) {
       throw new Outgrown();
     }

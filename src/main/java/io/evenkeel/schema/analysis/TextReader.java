@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.io.IOException;
 import java.io.Reader;
 import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.AnalyzerWrapper;
 import org.apache.lucene.analysis.CharFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.core.KeywordAnalyzer;
@@ -46,7 +47,7 @@ public final class TextReader {
   private static @Nullable Analyzer wordByWord(Analyzer analyzer) {
     return switch (analyzer) {
       case Chain chain -> chain.wordByWord();
-      case KeywordAnalyzer _ -> null;
+      case KeywordAnalyzer _, AnalyzerWrapper _ -> null;
       default -> analyzer; // Lucene's analyzers for languages, and those that only split.
     };
   }

@@ -1,0 +1,71 @@
+package io.evenkeel.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.evenkeel.query.SearchParser;
+import io.evenkeel.query.plan.NoStatistics;
+import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.Partial;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.Owner;
+import io.evenkeel.testing.SmallHeap;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A search looks at its CPU time by how much it has read, however few listings that is in. */
+class CostlySearchTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'query':{'match_phrase':{'text':{'query':'a b a b','slop':9}}}}",
+        "{'aggs':{'x':{'cardinality':{'field':'n'}}}}",
+        "{'aggs':{'x':{'cardinality':{'field':'tag'}}}}",
+        "{'aggs':{'x':{'stats':{'field':'n'}}}}",
+        "{'aggs':{'x':{'histogram':{'field':'n','interval':1000000}}}}"
+      })
+  void oneLargeListingUsesUpTheTime(String search) throws IOException {
+    SmallHeap.assertRuns(256, NoTime.class, search);
+  }
+
+  /** Allows no CPU time at all, so a search fails as soon as it has looked at the clock twice. */
+  static final class NoTime {
+    private static final Schema SCHEMA =
+        Schema.parse(
+            Schema.define(
+                bytes(
+                    """
+                    {'mappings':{'properties':{
+                      'text':{'type':'text'},'n':{'type':'long'},'tag':{'type':'keyword'}}}}
+                    """)));
+
+    private NoTime() {}
+
+    public static void main(String[] args) {
+      System.setProperty("evenkeel.searchCpuMillis", "0");
+      var parser = new SearchParser("jobs", SCHEMA, new NoStatistics(), 0);
+      Plan plan = parser.search(bytes(args[0]), Map.of()).plan();
+      assertThat(search(plan, 10).total()).isOne();
+      assertThatThrownBy(() -> search(plan, 100_000)).hasMessageContaining("ms of CPU time");
+    }
+
+    private static Partial search(Plan plan, int values) {
+      String numbers = IntStream.range(0, values).mapToObj(String::valueOf).collect(joining(","));
+      byte[] source =
+          bytes("{'text':'%s','n':[%s],'tag':[%2$s]}".formatted("a b ".repeat(values), numbers));
+      var listing = new Listing(1, 0, "id", source, 1, false, 0, 1, 0, Owner.of(0));
+      return SmallIndex.search(SmallIndex.deltas(SCHEMA, List.of(listing)), plan);
+    }
+
+    private static byte[] bytes(String json) {
+      return json.replace('\'', '"').getBytes(UTF_8);
+    }
+  }
+}
