@@ -1,0 +1,16 @@
+# A search of a few large listings ran past its limit of CPU time
+
+Status: fixed
+Kind: crash or hang
+
+**Found by** a tester of limits and access.
+
+**How it showed.** A sloppy phrase with repeated words, over 30 listings of 400 KB, had taken 89 s of CPU time on each server and was still running. Costly searches of other indexes failed meanwhile.
+
+**Cause.** A search looks at its clock after every 20,000 steps. A listing was one step, however many positions or values it had.
+
+**Fix.** Each position that Lucene reads is a step. So is each value that a `histogram`, `stats`, numeric `terms` or `cardinality` reads, since those had the same mistake.
+
+**Test.** `CostlySearchTest`, which allows no time at all. All five of its searches ran to their end without the fix.
+
+**Cost.** An addition and a comparison for each such position or value. It was not measured.
