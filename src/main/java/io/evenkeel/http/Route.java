@@ -2,6 +2,7 @@ package io.evenkeel.http;
 
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -9,7 +10,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** One endpoint. Built by chained calls before the server starts, and only read afterwards. */
 public final class Route {
@@ -85,13 +85,14 @@ public final class Route {
     return this;
   }
 
-  /**
-   * If it changes anything, gives each request a new one of these permits, besides its client's.
-   */
-  public Route within(Supplier<Permit> permits) {
+  /** If it changes anything, gives each request a second permit, by how long ago it was read. */
+  public Route within(Function<Duration, Permit> permits) {
     if (role != Role.READ) {
       Handler plain = handler;
-      handler = request -> plain.handle(request.within(permits.get()));
+      handler =
+          request ->
+              plain.handle(
+                  request.within(permits.apply(Duration.ofMillis(request.elapsedMillis()))));
     }
     return this;
   }

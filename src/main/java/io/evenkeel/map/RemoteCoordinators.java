@@ -96,6 +96,14 @@ public final class RemoteCoordinators implements CoordinatorClient {
     return askAll(new CoordinatorCalls.Inquire());
   }
 
+  /** For each coordinator, whether it answers at all. */
+  public List<CompletableFuture<Boolean>> answers() {
+    return coordinators.stream()
+        .map(each -> calls.call(each, new CoordinatorCalls.Inquire(), CALL_TIMEOUT.multipliedBy(2)))
+        .map(reply -> reply.handle((standing, _) -> standing != null))
+        .toList();
+  }
+
   /**
    * Tells every coordinator to stop waiting for that one, whose disk is gone for good. It needs no
    * leader. It reaches only those that are running now, so the operator reads their standings.

@@ -21,7 +21,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +39,6 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
   private final EventLoopGroup threads = Sockets.threads("network", 1);
   private final Map<Lane, Connection> connections = new ConcurrentHashMap<>();
   private final Map<Address, Long> failedAtNanos = new ConcurrentHashMap<>();
-  private final AtomicBoolean heard = new AtomicBoolean();
 
   private NettyNetwork(String clusterId, NodeConfig node, Duration idlePeriod) throws IOException {
     this.idlePeriod = idlePeriod;
@@ -183,15 +181,7 @@ public final class NettyNetwork extends Receivers implements AutoCloseable {
     return connections.size();
   }
 
-  /** Whether any node's message has come since the last call. */
-  public boolean heardAnything() {
-    return heard.getAndSet(false);
-  }
-
   void received(Address from, Message message) {
-    if (!heard.get()) {
-      heard.set(true);
-    }
     deliver(from, message);
   }
 

@@ -3,58 +3,77 @@ package io.evenkeel.router;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Permit;
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 
 /**
- * Whether a router has stayed in touch with the other nodes. One that has not may have been cut off
- * from its clients too. The close of a client that gave up meanwhile comes late or never, so no
- * request from before the silence may change anything after it. One thread ticks, and any may ask.
+ * Whether a router has stayed in touch with most of the coordinators, or most of some group. No one
+ * machine or zone has either. A router that has not may have been cut off from its clients too. The
+ * close of a client that gave up meanwhile comes late or never, so no request from before the
+ * silence may change anything after it. One thread ticks, and any may ask.
  */
 final class Contact {
   static final Duration TICK = Duration.ofMillis(100);
   static final Duration SILENCE = Duration.ofSeconds(2);
 
-  /** Just over the time between two checks of the coordinators, whose answers usually do. */
-  private static final Duration QUIET = Duration.ofMillis(1200);
+  /** After so long without word it asks the coordinators, and after twice as long groups too. */
+  private static final Duration QUIET = Duration.ofMillis(400);
+
+  /** Asks some nodes, and gives for each whether it answers. */
+  interface Poll extends Supplier<List<CompletableFuture<Boolean>>> {}
 
   private final Clock clock;
-  private final BooleanSupplier heard;
-  private final Runnable ping;
+  private final Poll coordinators;
+  private final Poll someGroup;
+  private final AtomicBoolean heard = new AtomicBoolean();
   private volatile long heardNanos;
 
   /** The last time that was seen to end a whole silence. */
   private volatile long silentNanos;
 
-  /**
-   * Starts in touch.
-   *
-   * @param heard whether any node's message has come since it was last asked
-   * @param ping asks some server for a message
-   */
-  Contact(Clock clock, BooleanSupplier heard, Runnable ping) {
+  Contact(Clock clock, Poll coordinators, Poll someGroup) {
     this.clock = clock;
-    this.heard = heard;
-    this.ping = ping;
+    this.coordinators = coordinators;
+    this.someGroup = someGroup;
     heardNanos = clock.nowNanos();
     silentNanos = heardNanos;
   }
 
   void tick() {
-    boolean news = heard.getAsBoolean();
+    boolean news = heard.getAndSet(false);
     long now = clock.nowNanos();
     if (now - heardNanos >= SILENCE.toNanos()) {
       silentNanos = now;
     }
     if (news) {
       heardNanos = now;
-    } else if (now - heardNanos >= QUIET.toNanos()) {
-      ping.run();
+    }
+    if (now - heardNanos >= QUIET.toNanos()) {
+      listenForMost(coordinators.get());
+    }
+    if (now - heardNanos >= 2 * QUIET.toNanos()) {
+      listenForMost(someGroup.get());
     }
   }
 
-  /** The permit of a request that starts now. It ends once a whole silence has passed within it. */
-  Permit permit() {
-    long startNanos = clock.nowNanos();
+  private void listenForMost(List<CompletableFuture<Boolean>> answers) {
+    var count = new AtomicInteger();
+    for (CompletableFuture<Boolean> answer : answers) {
+      answer.thenAccept(
+          came -> {
+            if (came && 2 * count.incrementAndGet() > answers.size()) {
+              heard.set(true);
+            }
+          });
+    }
+  }
+
+  /** The permit of a request of that age. It ends once a whole silence has passed within it. */
+  Permit permit(Duration age) {
+    long startNanos = clock.nowNanos() - age.toNanos();
     return () -> {
       long lastHeard = heardNanos;
       long silent = silentNanos;

@@ -7,6 +7,7 @@ import io.evenkeel.http.HttpServer;
 import io.evenkeel.http.HttpSettings;
 import io.evenkeel.http.Rehearsal;
 import io.evenkeel.http.Route;
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapFollower;
 import io.evenkeel.map.RemoteCoordinators;
 import io.evenkeel.net.NettyNetwork;
@@ -56,6 +57,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
@@ -193,7 +195,7 @@ public final class RouterNode implements AutoCloseable {
     rehearse(settings, searcher, searches);
     var contact =
         new Contact(
-            loop, direct::heardAnything, () -> RollCall.ping(tree, maps.current(), loop.random()));
+            loop, coordinators::answers, () -> someGroupsAnswers(tree, maps.current(), loop));
     loop.every(Contact.TICK, contact::tick);
     return Stream.of(
             Identity.routes(cluster, node.name()),
@@ -218,6 +220,16 @@ public final class RouterNode implements AutoCloseable {
             Monitoring.routes(new ClusterMetrics(coordination, vitals)))
         .flatMap(List::stream)
         .map(route -> route.within(contact::permit))
+        .toList();
+  }
+
+  private static List<CompletableFuture<Boolean>> someGroupsAnswers(
+      Tree tree, ClusterMap map, ThreadLoop loop) {
+    if (!map.laidOut()) {
+      return List.of();
+    }
+    return map.group(loop.random().nextInt(map.groups().size())).members().stream()
+        .map(member -> RollCall.answers(tree, map.server(member)))
         .toList();
   }
 

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.random.RandomGenerator;
 
 /**
  * Which servers have just answered a node, and the newest map that any of them has. A server
@@ -65,12 +64,9 @@ public record RollCall(Set<Integer> present, long mapVersion) {
             });
   }
 
-  /** Asks one running server at random, only to hear from it. */
-  public static void ping(Tree tree, ClusterMap map, RandomGenerator random) {
-    List<ServerInfo> live = map.servers().stream().filter(ServerInfo::live).toList();
-    if (!live.isEmpty()) {
-      var _ = tree.askOne(live.get(random.nextInt(live.size())), new Ask(), TIMEOUT);
-    }
+  /** Whether that server answers. */
+  public static CompletableFuture<Boolean> answers(Tree tree, ServerInfo server) {
+    return tree.askOne(server, new Ask(), TIMEOUT).thenApply(reply -> reply.answer() != null);
   }
 
   /** The servers that the map takes to be running, and that did not answer. */

@@ -4,43 +4,52 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.runtime.Permit;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ContactTest {
   private long nowNanos;
-  private boolean connected = true;
-  private boolean answered;
-  private final Contact contact = new Contact(() -> nowNanos, this::takeAnswer, this::ping);
+  private int coordinators = 3;
+  private int members = 3;
+  private final Contact contact =
+      new Contact(() -> nowNanos, () -> ofThree(coordinators), () -> ofThree(members));
 
-  @Test
-  void anIdleRouterKeepsItselfInTouch() {
-    Permit permit = contact.permit();
+  @ParameterizedTest
+  @CsvSource({"2, 0, HOLDS", "0, 2, HOLDS", "1, 1, ENDED"})
+  void mostCoordinatorsOrMostOfAGroupKeepItInTouch(int some, int others, Permit.State state) {
+    Permit permit = contact.permit(Duration.ZERO);
+    coordinators = some;
+    members = others;
     run(Duration.ofMinutes(1));
 
-    assertThat(permit.state()).isEqualTo(Permit.State.HOLDS);
+    assertThat(permit.state()).isEqualTo(state);
   }
 
   @Test
-  void aRequestFromBeforeACutChangesNothingAfterIt() {
-    Permit before = contact.permit();
-    connected = false;
+  void aRequestThatWasReadBeforeACutChangesNothingAfterIt() {
+    coordinators = 0;
+    members = 0;
     run(Contact.SILENCE);
-    connected = true;
-    Permit after = contact.permit();
+    coordinators = 3;
+    Permit pipelined = contact.permit(Contact.SILENCE);
+    Permit after = contact.permit(Duration.ZERO);
     run(Duration.ofSeconds(10));
 
-    assertThat(before.state()).isEqualTo(Permit.State.ENDED);
+    assertThat(pipelined.state()).isEqualTo(Permit.State.ENDED);
     assertThat(after.state()).isEqualTo(Permit.State.HOLDS);
   }
 
   @Test
-  void aSuspendedMachineCountsAsCutOffWhateverItReadsFirst() {
-    Permit permit = contact.permit();
+  void aSuspendedMachineCountsAsCutOff() {
+    Permit permit = contact.permit(Duration.ZERO);
     nowNanos += Contact.SILENCE.toNanos();
-    answered = true;
     assertThat(permit.state()).isEqualTo(Permit.State.IN_DOUBT);
 
-    contact.tick();
+    run(Duration.ofSeconds(1));
     assertThat(permit.state()).isEqualTo(Permit.State.ENDED);
   }
 
@@ -51,13 +60,9 @@ class ContactTest {
     }
   }
 
-  private void ping() {
-    answered = connected;
-  }
-
-  private boolean takeAnswer() {
-    boolean was = answered;
-    answered = false;
-    return was;
+  private static List<CompletableFuture<Boolean>> ofThree(int answering) {
+    return IntStream.range(0, 3)
+        .mapToObj(node -> CompletableFuture.completedFuture(node < answering))
+        .toList();
   }
 }
