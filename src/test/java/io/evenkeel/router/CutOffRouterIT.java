@@ -14,7 +14,9 @@ class CutOffRouterIT {
     try (var cluster = TestCluster.start(3, 1)) {
       cluster.send("PUT", "/jobs", "").orThrow();
       List<NodeFolder> others =
-          cluster.local().nodes().stream().filter(node -> !node.name().matches("(router|coordinator)-0")).toList();
+          cluster.local().nodes().stream()
+              .filter(node -> !node.name().matches("(router|coordinator)-0"))
+              .toList();
       others.forEach(NodeFolder::pause);
 
       Response reply = cluster.send("PUT", "/jobs/_doc/1", "{}");

@@ -159,7 +159,6 @@ final class TermsWriter {
     var sums = vocabulary.sums();
     int[] starts = new int[Sightings.KEYS_IN_PILE + 1];
     var term = new BytesRef();
-    var noTerm = new BytesRef();
     Trunk trunk = vocabulary.trunk();
     try (var entries =
         new EntriesWriter(out, norms, BaseTerms.averageLength(sums.listings(), sums.tokens()))) {
@@ -171,8 +170,11 @@ final class TermsWriter {
           int length = starts[place + 1] - starts[place];
           if (length > 0 || (trunk != null && key < keys.size())) {
             int count = entries.gather(trunk, keys, key, sorted + 4L * starts[place], length);
-            BytesRef spelling = key < keys.terms() ? vocabulary.term(key, term) : noTerm;
-            places[key] = count == 0 ? 0 : entries.write(key, spelling, count);
+            term.length = 0;
+            if (key < keys.terms()) {
+              vocabulary.term(key, term);
+            }
+            places[key] = count == 0 ? 0 : entries.write(key, term, count);
             cancellation.check();
           }
         }
