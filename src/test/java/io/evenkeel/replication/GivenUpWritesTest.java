@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Permit;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -128,6 +129,18 @@ class GivenUpWritesTest {
     assertThat(edit).isDone();
     written(edit.join());
     written(rig.await(busy).getFirst());
+  }
+
+  @Test
+  @KnownBug("short-cut-revives-deleted")
+  void aWriteIsNotSentAgainBeforeACloseThatACutHeldUpCanArrive() {
+    var edit = delayedEdit();
+    deleteThroughTheOtherRouter();
+    rig.run(0.7); // The close was lost with the attempt, and is sent again a little after it.
+    client = Permit.State.ENDED;
+
+    rig.await(edit);
+    assertThat(rig.get("a")).isEqualTo("absent");
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.evenkeel.client.Request;
 import io.evenkeel.client.Response;
 import io.evenkeel.local.NodeFolder;
 import io.evenkeel.local.Wait;
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import java.io.IOException;
 import java.net.Socket;
@@ -16,6 +17,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -140,6 +143,20 @@ class LongOperationsIT {
     assertThat(send("GET", "/live" + rest, "")).isEqualTo(send("GET", "/jobs" + rest, ""));
     assertThat(cluster.send("GET", "/next" + rest, "").status()).isEqualTo(400);
     send("DELETE", "/next", "");
+  }
+
+  @Test
+  @KnownBug("long-scroll-id-in-a-url")
+  void theIdOfALargeSearchsScrollFitsInAUrl() {
+    var random = new Random(1);
+    String ids =
+        Stream.generate(() -> new UUID(random.nextLong(), random.nextLong()).toString())
+            .limit(1000)
+            .collect(Collectors.joining("','", "['", "']"));
+    String search = "{'query': {'bool': {'must_not': {'ids': {'values': " + ids + "}}}}}";
+    String id = send("POST", "/jobs/_search?scroll=1m", search).get("_scroll_id").asText();
+
+    assertThat(id.length()).as("the longest request line").isLessThan(16 << 10);
   }
 
   private static double bestScore(String search) {
