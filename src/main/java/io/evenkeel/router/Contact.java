@@ -20,7 +20,13 @@ final class Contact {
   static final Duration SILENCE = Duration.ofSeconds(2);
 
   /** After so long without word it asks the coordinators, and after twice as long groups too. */
-  private static final Duration QUIET = Duration.ofMillis(400);
+  private static final Duration QUIET = Duration.ofMillis(200);
+
+  /** A gap of this length may be a cut too, and holds requests up. */
+  private static final Duration GAP = Duration.ofMillis(700);
+
+  /** TCP doubles its pauses, so it resends within a cut's length of its end, and this much. */
+  private static final Duration FIRST_RESEND = Duration.ofMillis(300);
 
   /** Asks some nodes, and gives for each whether it answers. */
   interface Poll extends Supplier<List<CompletableFuture<Boolean>>> {}
@@ -34,12 +40,19 @@ final class Contact {
   /** The last time that was seen to end a whole silence. */
   private volatile long silentNanos;
 
+  /** The same for a gap, and when any close that was lost in it has come. */
+  private volatile long gapNanos;
+
+  private volatile long clearNanos;
+
   Contact(Clock clock, Poll coordinators, Poll someGroup) {
     this.clock = clock;
     this.coordinators = coordinators;
     this.someGroup = someGroup;
     heardNanos = clock.nowNanos();
     silentNanos = heardNanos;
+    gapNanos = heardNanos;
+    clearNanos = heardNanos;
   }
 
   void tick() {
@@ -47,6 +60,11 @@ final class Contact {
     long now = clock.nowNanos();
     if (now - heardNanos >= SILENCE.toNanos()) {
       silentNanos = now;
+    }
+    if (now - heardNanos >= GAP.toNanos()) {
+      long gap = Math.min(now - heardNanos, SILENCE.toNanos());
+      clearNanos = now + gap + FIRST_RESEND.toNanos();
+      gapNanos = now;
     }
     if (news) {
       heardNanos = now;
@@ -80,10 +98,10 @@ final class Contact {
       if (silent - startNanos >= SILENCE.toNanos()) {
         return Permit.State.ENDED;
       }
-      // After a stall, the tick that will end it may have yet to run.
-      return clock.nowNanos() - Math.max(lastHeard, startNanos) >= SILENCE.toNanos()
-          ? Permit.State.IN_DOUBT
-          : Permit.State.HOLDS;
+      long now = clock.nowNanos();
+      boolean inGap = now - Math.max(lastHeard, startNanos) >= GAP.toNanos();
+      boolean afterGap = gapNanos - startNanos >= GAP.toNanos() && now - clearNanos < 0;
+      return inGap || afterGap ? Permit.State.IN_DOUBT : Permit.State.HOLDS;
     };
   }
 }

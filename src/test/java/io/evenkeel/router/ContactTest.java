@@ -44,6 +44,33 @@ class ContactTest {
   }
 
   @Test
+  void afterAShorterCutARequestWaitsAsLongAgainForItsClientsClose() {
+    Permit permit = contact.permit(Duration.ZERO);
+    coordinators = 0;
+    members = 0;
+    run(Duration.ofSeconds(1));
+    assertThat(permit.state()).as("when a write would be resent").isEqualTo(Permit.State.IN_DOUBT);
+
+    coordinators = 3;
+    run(Duration.ofMillis(1200));
+    assertThat(permit.state()).isEqualTo(Permit.State.IN_DOUBT);
+    assertThat(contact.permit(Duration.ZERO).state()).isEqualTo(Permit.State.HOLDS);
+
+    run(Duration.ofSeconds(1));
+    assertThat(permit.state()).isEqualTo(Permit.State.HOLDS);
+  }
+
+  @Test
+  void noRequestWaitsWhileTheCoordinatorsAreDown() {
+    Permit permit = contact.permit(Duration.ZERO);
+    coordinators = 0;
+    for (int tick = 0; tick < 100; tick++) {
+      run(Contact.TICK);
+      assertThat(permit.state()).isEqualTo(Permit.State.HOLDS);
+    }
+  }
+
+  @Test
   void aSuspendedMachineCountsAsCutOff() {
     Permit permit = contact.permit(Duration.ZERO);
     nowNanos += Contact.SILENCE.toNanos();
