@@ -5,7 +5,6 @@ import static io.evenkeel.placement.rule.Leaders.counts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.management.ThreadMXBean;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Layout;
@@ -21,7 +20,6 @@ import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.Owner;
 import io.evenkeel.store.RecordReader;
 import io.evenkeel.testing.KnownBug;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -78,12 +76,10 @@ class MoveDriverTest {
   @KnownBug("slow-listings-hold-other-writes")
   void aListingThatMayMoveIsNotAnalysedOnTheThreadThatPlans() {
     var group = new LedGroup(0, tools, 1 << 20);
-    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    long before = threads.getCurrentThreadAllocatedBytes();
 
     var _ = group.plan(maps.current(), SERVERS, 0, 1);
 
-    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(SOURCE.length);
+    assertThat(group.known.wordsOf(stored)).as("before any other thread has run").isNull();
   }
 
   private final class OneListing implements RecordReader {
