@@ -28,6 +28,36 @@ class RejoinTest {
   }
 
   @Test
+  void afterEveryServerRestartsAnIndexThatIsNotReadyHoldsUpNoOther() {
+    rig.put("a", "one");
+    ALL.forEach(rig::kill);
+    for (int server : ALL) {
+      rig.start(server);
+      rig.server(server).index().addUnreadyIndex();
+    }
+    rig.until(() -> ALL.stream().filter(server -> rig.canAnswer(server, 0)).count() >= 2);
+    rig.put("b", "two");
+    assertThat(rig.get("a")).isEqualTo("one");
+
+    ALL.forEach(server -> rig.server(server).index().resume());
+    rig.settle();
+  }
+
+  @Test
+  void aGroupThatTakesWritesWaitsForEveryIndexOfAJoiner() {
+    int absent = rig.follower(0);
+    rig.kill(absent);
+    rig.put("a", "one");
+    rig.start(absent);
+    rig.server(absent).index().addUnreadyIndex();
+    rig.run(20);
+    assertThat(rig.group().inSyncServers()).doesNotContain(absent);
+
+    rig.server(absent).index().resume();
+    rig.settle();
+  }
+
+  @Test
   void aReplicaThatMissedADeleteCatchesUpFromTheLogAndNeverShowsTheListing() {
     int absent = rig.follower(0);
     rig.put("a", "one");

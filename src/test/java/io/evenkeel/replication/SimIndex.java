@@ -43,6 +43,7 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   private boolean admitsStall;
   private boolean crawling;
   private boolean failing;
+  private boolean anotherIsUnready;
 
   public SimIndex(Loop loop, RecordReader store, MapSource maps) {
     this.loop = loop;
@@ -88,6 +89,11 @@ public final class SimIndex implements ChangeListener, IndexProgress {
     failing = true;
   }
 
+  /** Behaves as if the server had one more index, which is ready for no group until resumed. */
+  public void addUnreadyIndex() {
+    anotherIsUnready = true;
+  }
+
   @Override
   public boolean isFailing() {
     return failing;
@@ -95,6 +101,7 @@ public final class SimIndex implements ChangeListener, IndexProgress {
 
   public void resume() {
     failing = false;
+    anotherIsUnready = false;
     crawling = false;
     stalled = false;
     stepSoon();
@@ -153,6 +160,16 @@ public final class SimIndex implements ChangeListener, IndexProgress {
 
   @Override
   public long searchablePosition(int group) {
+    return anotherIsUnready ? NOT_READY : readyPosition(group);
+  }
+
+  @Override
+  public long searchablePosition(int group, long indexId, long mapVersion) {
+    return readyPosition(group);
+  }
+
+  @Override
+  public long readyPosition(int group) {
     Held held = groups.get(group);
     return held == null || failing ? NOT_READY : held.searchable;
   }

@@ -183,7 +183,7 @@ public final class Recovery {
         && mayEnter(group, host.self.server())
         && own.equals(best(group))
         && own.epoch() <= group.epoch()
-        && member.searchable() >= member.log().applied();
+        && member.searchableIfNeeded() >= member.log().applied();
   }
 
   /**

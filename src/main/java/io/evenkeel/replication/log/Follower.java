@@ -113,6 +113,10 @@ public final class Follower {
         new Mismatch(member.id, append.epoch(), host.self, append.round(), retryAfter));
   }
 
+  private long searchable() {
+    return member.inSync() || member.writable() ? member.searchable() : member.searchableIfNeeded();
+  }
+
   /** Tells the leader how far this member has got, if that has changed or it has asked again. */
   public void report(boolean evenIfUnchanged) {
     if (matched < 0) {
@@ -126,7 +130,7 @@ public final class Follower {
             Math.min(matched, member.log().durable()),
             member.log().applied(),
             member.releases().released(),
-            wantsSearchable ? member.searchable() : IndexProgress.NOT_READY,
+            wantsSearchable ? searchable() : IndexProgress.NOT_READY,
             member.fence.holds(),
             member.pledge() != null);
     if (evenIfUnchanged || !progress.equals(reported)) {

@@ -142,6 +142,14 @@ public final class Member implements GroupLog.Observer {
     return host.index.searchablePosition(id);
   }
 
+  /**
+   * How far its indexes have got, for a group that cannot take writes without it. An index that is
+   * still being opened does not count: it answers no search, and must not hold up the others.
+   */
+  public long searchableIfNeeded() {
+    return host.index.isFailing() ? searchable() : host.index.readyPosition(id);
+  }
+
   /** The other replicas that commits and leases need: those in sync, and a pledged joiner. */
   public List<Replica> peers() {
     return peers;
