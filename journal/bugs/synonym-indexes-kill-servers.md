@@ -16,4 +16,7 @@ and builds them again, one at a time, when they are next used. Such a cluster st
 
 **Tests.** `SchemaHeapTest.storedDefinitionsWhoseAnalyzersOutweighTheHeapOpenAndAnalyse`, which ran out of heap without the fix, and `AnalysisLimitTest` for the refusal.
 
+The folder of 24 such indexes that had ended the servers was green 44 s after its start, answered, and had them all deleted. The tester's script gets the 400 at its fifth index,
+and with rules of two words at its 28th.
+
 **Cost.** The limit is the same whatever the heaps are. Past a fifth of its heap, a node can spend a second or more building analyzers in the midst of a write or a search. No format changed.
