@@ -78,7 +78,8 @@ public final class MapMerger {
     }
     ClusterMap later = found.version() > map.version() ? found : map;
     ClusterMap earlier = found.version() > map.version() ? map : found;
-    Lineage lineage = map.lineage().with(found.lineage().deleted());
+    Lineage lineage =
+        map.lineage().with(found.lineage().deleted()).with(unrecordedDeletions(map, found));
     return new ClusterMap(
         later.version(),
         IntStream.range(0, Math.max(later.servers().size(), earlier.servers().size()))
@@ -88,6 +89,16 @@ public final class MapMerger {
         indexes(map, found, lineage),
         later.pinnedWords(),
         lineage);
+  }
+
+  /** If a release that recorded no deletions made an index before both maps, both once had it. */
+  private static List<Lineage.Deleted> unrecordedDeletions(ClusterMap map, ClusterMap found) {
+    long sharedUpTo = Math.min(map.lineage().upgradedAt(), found.lineage().upgradedAt());
+    return Stream.concat(map.indexes().stream(), found.indexes().stream())
+        .filter(index -> index.id() <= sharedUpTo)
+        .filter(index -> map.index(index.id()) == null || found.index(index.id()) == null)
+        .map(Lineage.Deleted::of)
+        .toList();
   }
 
   private static ServerInfo server(int id, ClusterMap later, ClusterMap earlier) {
