@@ -29,6 +29,9 @@ final class Keys {
 
   static final byte[] KEPT_MAP = {(byte) 0xFF, 1};
 
+  /** Present once the files have no row that a release which forgot tombstones had deleted. */
+  static final byte[] PURGED = {(byte) 0xFF, 2};
+
   private Keys() {}
 
   static byte[] slot(int slot) {

@@ -63,8 +63,17 @@ public final class RecordStore implements RecordReader, AutoCloseable {
   public static RecordStore open(Path folder, String clusterId) {
     RocksDisk disk = RocksDisk.open(folder);
     try {
+      boolean isNew = disk.get(Disk.Table.RECORDS, Keys.STAMP) == null;
       Rescue.into(disk, folder, clusterId);
-      return new RecordStore(disk, clusterId);
+      var store = new RecordStore(disk, clusterId);
+      if (disk.get(Disk.Table.RECORDS, Keys.PURGED) == null) {
+        if (!isNew) {
+          // A rescue would take an old row for a listing, if its tombstone has been forgotten.
+          disk.purge();
+        }
+        writeNow(disk, List.of(put(Keys.PURGED, new byte[0])));
+      }
+      return store;
     } catch (StoreException e) {
       disk.close();
       throw e;

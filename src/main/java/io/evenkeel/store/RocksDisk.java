@@ -149,6 +149,15 @@ public final class RocksDisk implements Disk {
     throw readFailed(cause);
   }
 
+  /** Blocks until no file has a row that was replaced or deleted. */
+  void purge() {
+    try {
+      janitor.purge();
+    } catch (RocksDBException e) {
+      throw readFailed(e);
+    }
+  }
+
   /** Does now what is otherwise done every few seconds. */
   void tidy() throws RocksDBException {
     janitor.tidy();

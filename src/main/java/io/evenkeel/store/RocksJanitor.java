@@ -3,6 +3,8 @@ package io.evenkeel.store;
 import io.evenkeel.runtime.Background;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -139,6 +141,21 @@ final class RocksJanitor implements AutoCloseable {
     }
   }
 
+  /** Rewrites every file, so that none has a row that was replaced or deleted. */
+  synchronized void purge() throws RocksDBException {
+    for (ColumnFamilyHandle table : tables.handles()) {
+      compactWhole(table);
+    }
+    List<String> old = blobFiles();
+    for (int left = old.size(); left > 0 && !Collections.disjoint(old, blobFiles()); left--) {
+      rewriteOldestBlobs();
+    }
+  }
+
+  private List<String> blobFiles() throws RocksDBException {
+    return db.getLiveFiles(false).files.stream().filter(name -> name.endsWith(".blob")).toList();
+  }
+
   private long blobBytes() throws RocksDBException {
     return db.getLongProperty(records, "rocksdb.live-blob-file-size");
   }
@@ -147,12 +164,16 @@ final class RocksJanitor implements AutoCloseable {
   private void rewriteOldestBlobs() throws RocksDBException {
     long files = db.getLongProperty(records, "rocksdb.num-blob-files");
     collect(Math.min(1, 0.25 + 1.0 / files));
+    compactWhole(records);
+    collect(0);
+  }
+
+  private void compactWhole(ColumnFamilyHandle table) throws RocksDBException {
     try (var everything =
         new CompactRangeOptions()
             .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized)) {
-      db.compactRange(records, null, null, everything);
+      db.compactRange(table, null, null, everything);
     }
-    collect(0);
   }
 
   private void collect(double partOfFiles) throws RocksDBException {

@@ -9,6 +9,7 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Layout;
 import io.evenkeel.map.Lineage;
 import io.evenkeel.map.MapMerger;
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.wire.Hashes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -295,6 +296,44 @@ class RescueTest {
           .extracting(Listing::id)
           .containsExactly(edited);
     }
+  }
+
+  /** Leaves the store as an earlier release does that has forgotten the first id's tombstone. */
+  private void forgetADeletion() {
+    String id = IDS.getFirst();
+    try (RecordStore store = open()) {
+      RecordStore.writeNow(
+          store.disk(),
+          List.of(
+              RecordStore.delete(Keys.listing(0, INDEX, Hashes.of(id), id)),
+              RecordStore.delete(Keys.PURGED),
+              RecordStore.stamp(Migration.COMPATIBLE, "ours", new byte[0])));
+    }
+  }
+
+  private void assertOnlyTheOthersAreRescued() throws IOException {
+    Files.delete(folder.resolve("CURRENT"));
+    try (RecordStore store = open()) {
+      assertThat(spares(store, 0))
+          .extracting(Listing::id)
+          .hasSameElementsAs(IDS.subList(1, LISTINGS));
+    }
+  }
+
+  @Test
+  void aListingThatAnEarlierReleaseDeletedIsNotRescued() throws IOException {
+    forgetADeletion();
+    open().close();
+
+    assertOnlyTheOthersAreRescued();
+  }
+
+  @Test
+  @KnownBug("upgraded-store-revives-deleted")
+  void norIsItFromAStoreThatWasDamagedBeforeTheUpgrade() throws IOException {
+    forgetADeletion();
+
+    assertOnlyTheOthersAreRescued();
   }
 
   @Test
