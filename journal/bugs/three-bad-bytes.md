@@ -25,6 +25,7 @@ Piecing the three logs together entry by entry was considered and dropped: a wri
 The first reader of table files skipped whatever looked like a block, and so an index could swallow the one block that confirmed the checksums' salt.
 
 **What it cannot do.** A checksum covers a log record of up to 32 KiB, or a block of 4 KiB, so a bad bit costs its neighbours on that member, and the rest of its batch of writes. Each member has a recent write twice.
+That loses nothing that another member has: a copy with a bad log record is doubted, and so is replaced by a sound one, or pools with the others.
 Whether anything is lost cannot be known, so the group waits for the operator.
 
 **Test.** `RescueTest` on real files, `MendingTest` in the simulator, and `DamagedStoresIT.damageToEveryStoreCostsNoListingThatAnyFileHas` on real processes. About 90 bad bits on each of three servers lost none of 3,000 listings.

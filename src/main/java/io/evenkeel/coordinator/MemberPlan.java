@@ -125,11 +125,12 @@ final class MemberPlan {
     }
   }
 
-  /** It waits for no other change: a group of one cannot commit the moves that would end those. */
+  /**
+   * It waits for no other change: a group of one cannot commit the moves that would end those. Nor
+   * does it wait for a copy, since the new members of a group that is down pool a damaged one.
+   */
   private void grow(Group group) {
-    if (group.members().size() < groupSize
-        && !planned.containsKey(group.id())
-        && copies(group) > 0) {
+    if (group.members().size() < groupSize && !planned.containsKey(group.id())) {
       replace(group, NOBODY, REPAIR_LIMIT, _ -> true);
     }
   }

@@ -25,6 +25,9 @@ public final class GroupRepair {
   /** Where the first page starts. */
   public static final byte[] FIRST_PAGE = Keys.of(0, Keys.LISTING);
 
+  /** More entries than another copy's log could have beyond this one's, in the same epoch. */
+  private static final long GAP = 1L << 40;
+
   private final RecordStore store;
   private final int group;
   private final int slot;
@@ -152,8 +155,8 @@ public final class GroupRepair {
   }
 
   /**
-   * Ends the flaw by giving up what is still missing. The log is then empty, and starts at its old
-   * end, so no copy that is behind can follow it without being replaced.
+   * Ends the flaw by giving up what is still missing. The log is then empty, and starts far past
+   * its old end, so every other copy is behind it and must be replaced.
    */
   public List<Disk.Step> giveUpTheRest(long mapVersion) {
     var nextSeqNos = new TreeMap<Long, Long>();
@@ -173,9 +176,10 @@ public final class GroupRepair {
                 .toList(),
             generation.get(),
             lastMarks.oldestMapVersion());
+    var start = new LogPoint(last.epoch(), last.position() + GAP);
     var steps =
         new ArrayList<>(
-            RecordStore.begin(slot, new GroupState(last, marks, state.moved(), shares)));
+            RecordStore.begin(slot, new GroupState(start, marks, state.moved(), shares)));
     steps.addAll(
         List.of(RecordStore.dropLog(slot), spares.dropAll(), RecordStore.mark(slot, Flaw.NONE)));
     return steps;

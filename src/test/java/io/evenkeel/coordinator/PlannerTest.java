@@ -129,6 +129,19 @@ class PlannerTest {
   }
 
   @Test
+  void aGroupThatIsDownGetsNewMembersToPoolWhatItsLastHolderCanRead() {
+    start(3);
+    loseForGood(_ -> true);
+    apply(List.of(new Command.DeclareLost(0), new Command.DeclareLost(1)));
+    settle();
+
+    apply(List.of(Layout.exampleServer(3), Layout.exampleServer(4)));
+    settle();
+
+    assertThat(map().groups()).allMatch(group -> group.members().containsAll(List.of(2, 3, 4)));
+  }
+
+  @Test
   void aLostZoneIsCopiedToTheOthersAndFilledAgainWhenItReturns() {
     start(12);
     loseForGood(server -> server % 3 == 0);

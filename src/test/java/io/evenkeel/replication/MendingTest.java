@@ -128,6 +128,63 @@ class MendingTest {
     assertThat(ids).filteredOn(id -> !rig.get(id).startsWith(id)).containsExactly("id0");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aHolderThatIsDeclaredLostBeforeItsCopyIsTakenIsWaitedFor(boolean returns) {
+    var rig = new Rig();
+    List<String> ids = rig.load("id", 100);
+    rig.run(1);
+    ALL.forEach(rig::kill);
+    List.of(0, 1)
+        .forEach(
+            server ->
+                rig.coordinator.apply(new Command.MarkServer(rig.server(server).self(), false)));
+    damage(rig, 2, "id0");
+    List.of(2, 3).forEach(rig::start);
+    rig.coordinator.apply(new Command.DeclareLost(0));
+    rig.coordinator.apply(new Command.SetMembers(0, rig.group().members(), List.of(1, 2, 3)));
+    rig.run(5); // Nothing is pooled while server 1 is awaited.
+    rig.kill(2);
+    List.of(2, 1).forEach(server -> rig.coordinator.apply(new Command.DeclareLost(server)));
+    rig.run(30);
+    assertThat(rig.get("id1")).isEqualTo("unconfirmed");
+
+    if (returns) {
+      rig.disks.put(4, rig.disk(2));
+      rig.startAs(4, "server-2");
+    } else {
+      rig.kill(3);
+      List.of(3, 4).forEach(rig::start);
+    }
+    rig.coordinator.apply(new Command.SetMembers(0, rig.group().members(), List.of(3, 4)));
+    rig.settle();
+
+    assertThat(ids).filteredOn(id -> rig.get(id).startsWith(id)).hasSize(returns ? 99 : 0);
+  }
+
+  @Test
+  void aSoundCopyThatReturnsAfterTheGroupGaveUpAListingIsReplaced() {
+    var rig = new Rig();
+    rig.load("id", 100);
+    rig.run(1);
+    ALL.forEach(rig::kill);
+    List.of(0, 1).forEach(server -> damage(rig, server, "id0"));
+    for (int server : ALL) {
+      rig.coordinator.apply(new Command.MarkServer(rig.server(server).self(), false));
+      rig.coordinator.apply(new Command.DeclareLost(server));
+      rig.disks.put(server + 3, rig.disk(server));
+    }
+    List.of(3, 4).forEach(rig::start);
+    rig.coordinator.apply(new Command.SetMembers(0, rig.group().members(), List.of(3, 4)));
+    rig.settle();
+
+    rig.start(5);
+    rig.coordinator.apply(new Command.SetMembers(0, rig.group().members(), List.of(3, 4, 5)));
+    rig.until(() -> rig.group().inSyncServers().contains(5));
+
+    assertThat(rig.contents(5, 0)).hasSameSizeAs(rig.contents(3, 0));
+  }
+
   @Test
   void aListingThatNoMemberCanReadIsGivenUpOnlyOnTheOperatorsWord() {
     var rig = new Rig();

@@ -88,10 +88,13 @@ final class Rig {
 
   /** Starts a new run of a server, on whatever disk {@link #disks} has for it; or a new server. */
   void start(int server) {
+    startAs(server, Layout.exampleServer(server).name());
+  }
+
+  void startAs(int server, String name) {
     Command.RegisterServer first = Layout.exampleServer(server);
     coordinator.apply(
-        new Command.RegisterServer(
-            first.name(), first.address(), first.machine(), first.zone(), ++boots));
+        new Command.RegisterServer(name, first.address(), first.machine(), first.zone(), ++boots));
     boot(server);
   }
 

@@ -38,6 +38,7 @@ public final class Recovery {
   private final Host host;
   private final Map<Integer, Heard> heard = new TreeMap<>();
   private final Mending mending;
+  private final Unpooled unpooled;
   private final long startedNanos;
   private long reportedNanos;
   private long ineligibleNanos;
@@ -52,6 +53,7 @@ public final class Recovery {
     this.member = member;
     host = member.host;
     mending = new Mending(member);
+    unpooled = new Unpooled(member);
     startedNanos = host.now();
     ineligibleNanos = host.now();
     reportedNanos = host.now() - Timing.HEARTBEAT;
@@ -70,6 +72,7 @@ public final class Recovery {
   public void receive(LogReport report) {
     if (report.from().server() < host.map.servers().size() && !host.ended(report.from())) {
       heard.put(report.from().server(), new Heard(report, host.now()));
+      unpooled.heard(report);
     }
   }
 
@@ -78,9 +81,18 @@ public final class Recovery {
     if (host.ended(host.self)
         || !group.inSync().stream().allMatch(host::ended)
         || !(group.involves(host.self.server()) || holdersAreLost(group))) {
+      if (!host.map.serving(group).isEmpty()) {
+        unpooled.clear();
+      } else if (member.log().flaw() != Flaw.NONE && !host.ended(host.self)) {
+        report(group); // It could be declared lost before the holder that is still awaited.
+      }
       heard.clear();
       ineligibleNanos = host.now();
       return;
+    }
+    if (holdersAreLost(group) && unpooled.anyIsAway()) {
+      ineligibleNanos = host.now();
+      return; // Every other server awaits this one's report, and so waits too.
     }
     if (endedEpoch != group.epoch()) {
       endedEpoch = group.epoch();
@@ -243,9 +255,10 @@ public final class Recovery {
         || !mending.takeFrom(Stream.concat(fillers(others), pooled(others)).toList())) {
       return;
     }
+    unpooled.pooled(others);
     if (mayGiveUp(group) && isBestFlawed(group)) {
       mending.giveUpTheRest();
-    } else if (pooledEpoch != group.epoch()) {
+    } else if (pooledEpoch != group.epoch() && !others.isEmpty()) {
       pooledEpoch = group.epoch();
       LOG.warn("Group {} has taken all that the other copies can give", group.id());
     }
