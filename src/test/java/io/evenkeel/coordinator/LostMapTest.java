@@ -9,6 +9,7 @@ import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.MapMerger;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -132,6 +133,25 @@ class LostMapTest {
     servers.getLast().node().crash(false);
     rig.coordinators.kill(rig.coordinators.leader());
     create("next");
+  }
+
+  @Test
+  @KnownBug("maps-fork-behind-stale-servers")
+  void aDefinitionOutlastsAnOlderMapThatMostOfAGroupHasConfirmed() {
+    ClusterMap stale = servers.getFirst().maps().current();
+    long id = stale.indexes().getFirst().id();
+    List<byte[]> backup = stores();
+    apply(new Command.UpdateIndex(id, 1, "{true}"));
+    ClusterMap kept = restore(backup);
+    List.of(0, 1).forEach(server -> rig.restart(server, stale));
+    rig.world.runFor(LONG);
+    rig.await(client.coordinators().submit(new Command.UpdateIndex(id, 1, "{once}")));
+    rig.await(client.coordinators().submit(new Command.UpdateIndex(id, 2, "{twice}")));
+
+    rig.restart(2, kept);
+    rig.world.runFor(LONG);
+
+    assertThat(rig.leadersMap().indexes().getFirst().definition()).contains("true");
   }
 
   @Test
