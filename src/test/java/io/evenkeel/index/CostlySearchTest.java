@@ -29,7 +29,19 @@ class CostlySearchTest {
         "{'aggs':{'x':{'cardinality':{'field':'n'}}}}",
         "{'aggs':{'x':{'cardinality':{'field':'tag'}}}}",
         "{'aggs':{'x':{'stats':{'field':'n'}}}}",
-        "{'aggs':{'x':{'histogram':{'field':'n','interval':1000000}}}}"
+        "{'aggs':{'x':{'histogram':{'field':'n','interval':1000000}}}}",
+        "{'query':{'bool':{'should':[{'match_phrase':{'text':'a b'}},"
+            + "{'match_phrase':{'text':'b a'}}]}}}",
+        "{'query':{'bool':{'should':[{'match_phrase':{'text':{'query':'y z','slop':40}}},"
+            + "{'match_phrase':{'text':{'query':'z y','slop':40}}}]}}}",
+        "{'query':{'bool':{'should':["
+            + "{'geo_bounding_box':{'at':{'top':8,'bottom':0,'left':0,'right':9}}},"
+            + "{'geo_bounding_box':{'at':{'top':9,'bottom':0,'left':0,'right':9}}}]}}}",
+        "{'query':{'function_score':{'gauss':{'n':{'origin':0,'scale':9}}}}}",
+        "{'sort':{'_geo_distance':{'at':[0,0]}}}",
+        "{'sort':'tag'}",
+        "{'aggs':{'x':{'range':{'field':'n','ranges':[{'to':9}]}}}}",
+        "{'aggs':{'x':{'terms':{'field':'tag'}},'y':{'terms':{'field':'tag','size':3}}}}"
       })
   void oneLargeListingUsesUpTheTime(String search) throws IOException {
     SmallHeap.assertRuns(256, NoTime.class, search);
@@ -43,7 +55,8 @@ class CostlySearchTest {
                 bytes(
                     """
                     {'mappings':{'properties':{
-                      'text':{'type':'text'},'n':{'type':'long'},'tag':{'type':'keyword'}}}}
+                      'text':{'type':'text'},'n':{'type':'long'},'tag':{'type':'keyword'},
+                      'at':{'type':'geo_point'}}}}
                     """)));
 
     private NoTime() {}
@@ -59,7 +72,9 @@ class CostlySearchTest {
     private static Partial search(Plan plan, int values) {
       String numbers = IntStream.range(0, values).mapToObj(String::valueOf).collect(joining(","));
       byte[] source =
-          bytes("{'text':'%s','n':[%s],'tag':[%2$s]}".formatted("a b ".repeat(values), numbers));
+          bytes(
+              "{'text':'%s y z','n':[%s],'tag':[%2$s],'at':[%3$s'1,1']}"
+                  .formatted("a b ".repeat(values), numbers, "'1,1',".repeat(values)));
       var listing = new Listing(1, 0, "id", source, 1, false, 0, 1, 0, Owner.of(0));
       return SmallIndex.search(SmallIndex.deltas(SCHEMA, List.of(listing)), plan);
     }

@@ -1,5 +1,6 @@
 package io.evenkeel.index.facet;
 
+import io.evenkeel.index.match.Budget;
 import io.evenkeel.index.segment.KeywordNotes;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
@@ -32,17 +33,17 @@ public final class KeywordCounter {
   private final TokenBuffer buffer = new TokenBuffer();
 
   /** The buckets are valid until the next call. */
-  TermBuckets count(String name, Matches matches) {
+  TermBuckets count(String name, Matches matches, Budget budget) {
     TermField lead = lead(name, matches);
     inLead.start(lead == null ? 0 : lead.size());
     List<Stray> strays = new ArrayList<>(0);
     for (Matches.Part part : matches.parts()) {
       TermField field = part.segment().terms(name);
       if (field != null && field == lead) {
-        count(field, part, inLead);
+        count(field, part, inLead, budget);
       } else if (field != null) {
         inOther.start(field.size());
-        count(field, part, inOther);
+        count(field, part, inOther, budget);
         translate(field, lead, strays);
       }
     }
@@ -66,12 +67,13 @@ public final class KeywordCounter {
     return lead;
   }
 
-  private void count(TermField field, Matches.Part part, Tally tally) {
+  private void count(TermField field, Matches.Part part, Tally tally, Budget budget) {
     boolean inverted = part.isMostOfSegment() && field.isNumberedInOrder();
     int[] slots = inverted ? part.others() : part.slots();
     int count = inverted ? part.segment().size() - part.size() : part.size();
     for (int from = 0; from < count; from += Slots.RUN) {
       IntsRef keywords = field.keywords(slots, from, Math.min(count, from + Slots.RUN), buffer);
+      budget.spend(keywords.length / 4);
       tally.addAll(
           keywords.ints, keywords.length, inverted ? -1 : 1, inverted || count > field.size());
     }

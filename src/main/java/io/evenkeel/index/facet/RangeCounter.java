@@ -62,12 +62,12 @@ final class RangeCounter {
     for (int i = 0; i < count; i++) {
       int start = field.start(slots[i]);
       for (int index = start, end = field.end(slots[i]); index < end; index++) {
+        scratch.budget.spend(1 + counts.length / Long.SIZE);
         add(field.value(index), 1);
         if (index > start) {
           takeBackShared(field.value(index - 1), field.value(index));
         }
       }
-      scratch.budget.spend(counts.length / Long.SIZE);
     }
   }
 

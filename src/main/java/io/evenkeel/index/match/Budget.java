@@ -1,9 +1,11 @@
 package io.evenkeel.index.match;
 
+import io.evenkeel.index.segment.TermField;
 import io.evenkeel.runtime.ApiException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
+import org.apache.lucene.util.SmallFloat;
 
 /**
  * Ends a search that has had too much of its thread's CPU time. Reading that clock is a system
@@ -14,6 +16,7 @@ public final class Budget {
       Duration.ofMillis(Long.getLong("evenkeel.searchCpuMillis", 10_000));
 
   private static final int STEPS_BETWEEN_LOOKS = 20_000;
+  private static final int TOKENS_PER_STEP = 8;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private int steps;
@@ -30,6 +33,11 @@ public final class Budget {
     if (steps >= STEPS_BETWEEN_LOOKS) {
       look();
     }
+  }
+
+  /** Notes that a text was read through, given its {@linkplain TermField#norm length}. */
+  void spendOnText(int norm) {
+    spend(SmallFloat.byte4ToInt((byte) norm) / TOKENS_PER_STEP);
   }
 
   private void look() {

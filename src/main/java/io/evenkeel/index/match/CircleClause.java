@@ -85,6 +85,7 @@ public final class CircleClause extends Filter {
 
   private boolean hasPointWithin(int slot) {
     for (int index = field.start(slot); index < field.end(slot); index++) {
+      scratch.budget.spend(1);
       if (circle.contains(field.value(index))) {
         return true;
       }

@@ -32,7 +32,7 @@ final class FunctionClause extends Scoring {
     this.scratch = scratch;
     functions =
         rescoring.parts().stream()
-            .map(part -> function(part.formula(), segment))
+            .map(part -> function(part.formula(), segment, scratch.budget))
             .toArray(IntToDoubleFunction[]::new);
   }
 
@@ -108,7 +108,7 @@ final class FunctionClause extends Scoring {
     };
   }
 
-  private static IntToDoubleFunction function(Formula formula, Segment segment) {
+  private static IntToDoubleFunction function(Formula formula, Segment segment, Budget budget) {
     return switch (formula) {
       case Formula.One _ -> _ -> 1;
       case Formula.FieldValue f -> {
@@ -123,17 +123,22 @@ final class FunctionClause extends Scoring {
           decay(
               segment.numbers(f.field()),
               stored -> Math.abs(LuceneLayout.toDouble(stored, f.floating()) - f.origin()),
-              f.curve());
+              f.curve(),
+              budget);
       case Formula.DistanceDecay f ->
           decay(
               segment.numbers(f.field()),
               point -> LuceneLayout.meters(f.latitude(), f.longitude(), point),
-              f.curve());
+              f.curve(),
+              budget);
     };
   }
 
   private static IntToDoubleFunction decay(
-      @Nullable NumberField field, LongToDoubleFunction distance, Rescoring.Curve curve) {
+      @Nullable NumberField field,
+      LongToDoubleFunction distance,
+      Rescoring.Curve curve,
+      Budget budget) {
     DoubleUnaryOperator height = curve.height();
     return slot -> {
       if (field == null || field.start(slot) == field.end(slot)) {
@@ -141,6 +146,7 @@ final class FunctionClause extends Scoring {
       }
       double nearest = Double.POSITIVE_INFINITY;
       for (int index = field.start(slot); index < field.end(slot); index++) {
+        budget.spend(1);
         nearest = Math.min(nearest, distance.applyAsDouble(field.value(index)));
       }
       return height.applyAsDouble(nearest);

@@ -28,6 +28,7 @@ final class PhraseCheck extends Filter implements Occurrences {
     int kept = 0;
     for (int i = 0; i < count; i++) {
       int presence = presences[i];
+      scratch.budget.spendOnText(Postings.norm(presence));
       slots[kept] = slots[i];
       presences[kept] = presence;
       kept += -Postings.frequency(presence) >>> 31;

@@ -123,6 +123,7 @@ final class SlopCheck extends Filter {
         frequencies[i] = frequency(slot);
         norms[i] = field.norm(slot);
       }
+      scratch.budget.spendOnText(norms[i]);
       float score = Bm25.score(phrase.weight(), frequencies[i], byNorm[norms[i] & 0xFF]);
       scoreBits[kept] = Float.floatToRawIntBits(score);
       slots[kept] = slot;

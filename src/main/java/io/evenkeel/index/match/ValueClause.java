@@ -47,6 +47,7 @@ final class ValueClause extends Filter {
       for (int index = field.start(slot), end = field.end(slot); index < end; index++) {
         passed |= test.test(field.value(index)) ? 1 : 0;
       }
+      scratch.budget.spend(field.end(slot) - field.start(slot));
       slots[kept] = slot;
       kept += passed;
     }

@@ -30,6 +30,7 @@ final class ByDistance extends Measure {
     double meters = Double.POSITIVE_INFINITY;
     if (field != null) {
       for (int start = field.start(slot), index = start; index < field.end(slot); index++) {
+        scratch.budget.spend(1);
         double next = key.meters(field.value(index));
         meters = index == start || next > meters == key.useMax() ? next : meters;
       }

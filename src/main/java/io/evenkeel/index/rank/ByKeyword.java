@@ -48,6 +48,7 @@ final class ByKeyword extends Measure {
     IntsRef keywords = terms.tokens(slot, scratch.tokens);
     int picked = keywords.length == 0 ? TermField.NO_TERM : keywords.ints[keywords.offset];
     for (int i = 1; i < keywords.length; i++) {
+      scratch.budget.spend(1);
       int next = keywords.ints[keywords.offset + i];
       boolean above =
           terms.isNumberedInOrder()
