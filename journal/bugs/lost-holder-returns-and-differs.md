@@ -3,7 +3,7 @@
 Status: fixed
 Kind: wrong answer
 
-**Found by** a developer, in the logs of a script by a tester of the fixes to storage.
+**Found by** a tester of the fixes to storage, as a lead.
 
 **How it showed.** A group went on from a damaged copy. A holder that had been declared lost then came back on its sound disk, and was in sync with more listings than the others until the scrub replaced it.
 No request in that run showed the difference.
