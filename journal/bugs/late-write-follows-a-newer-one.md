@@ -18,6 +18,8 @@ A queue for each id was considered, but two bulks could then wait for each other
 
 **A bug in that fix.** A tester of the core found that a busy id took no write again after one pause: each write was given up in the queue, and left a place that the next waited behind.
 A router's next part now takes over its place. `aRoutersNextWriteDoesNotWaitBehindOneThatItGaveUp` failed before.
+A tester of the fix then starved a router 35 ms away with 75 deletes by query a second, each of which overtook everything and never queued. They now take a place too:
+`aSlowRouterGetsItsTurnWhileAnotherSettlesEverythingAllTheTime`.
 
 **Test.** `GivenUpWritesTest`: the four tests of an attempt or a delete on its way, and `aSlowRouterGetsItsTurnAtAnIdThatAnotherWritesAllTheTime`, which fails without the queue.
 

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -141,6 +142,33 @@ class GivenUpWritesTest {
 
     rig.await(edit);
     assertThat(rig.get("a")).isEqualTo("absent");
+  }
+
+  @Test
+  void aSlowRouterGetsItsTurnWhileAnotherSettlesEverythingAllTheTime() {
+    holdWrites(Duration.ofMillis(200));
+    var edit = edit();
+    for (int step = 0; step < 1000 && !edit.isDone(); step++) {
+      if (step % 20 == 0) {
+        holdWrites(Duration.ofMillis(200));
+      }
+      var _ = rig.otherRouter.settle(rig.indexId(), Map.of(0, List.of()), Permit.ALWAYS);
+      rig.run(0.01);
+    }
+
+    assertThat(edit).isDone();
+    written(edit.join());
+    assertThat(settle()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("hot-id-collapses")
+  void aRoutersWritesToOneIdShareTheirSyncs() {
+    List.of(0, 1, 2).forEach(server -> rig.disk(server).syncTime(Duration.ofMillis(20)));
+    var edits = Stream.generate(this::edit).limit(400).toList();
+    rig.run(1);
+
+    assertThat(edits).allMatch(CompletableFuture::isDone);
   }
 
   @Test

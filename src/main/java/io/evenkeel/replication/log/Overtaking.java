@@ -24,9 +24,10 @@ import java.util.stream.Stream;
 final class Overtaking {
   private record Key(long indexId, String id) {}
 
+  /** With no keys, it wants them all. */
   private record Place(long router, Set<Key> keys, long askedNanos) {
     boolean wantsAny(List<Key> others) {
-      return others.stream().anyMatch(keys::contains);
+      return keys.isEmpty() || others.isEmpty() || others.stream().anyMatch(keys::contains);
     }
   }
 
@@ -48,7 +49,11 @@ final class Overtaking {
     List<Key> keys = keys(part, part.ops().size());
     boolean overtaken = !part.ops().isEmpty() && touchedSince(keys, sentNanos);
     long router = part.request().router();
-    Predicate<Place> own = place -> place.router == router && place.wantsAny(keys);
+    Predicate<Place> own =
+        place ->
+            place.router == router
+                && place.keys.isEmpty() == keys.isEmpty()
+                && place.wantsAny(keys);
     int ahead = (int) queue.stream().takeWhile(own.negate()).count();
     queue.removeIf(own);
     boolean waits = overtaken || queue.stream().limit(ahead).anyMatch(each -> each.wantsAny(keys));
