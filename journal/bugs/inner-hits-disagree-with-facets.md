@@ -12,6 +12,8 @@ Kind: wrong answer
 **Fix.** The first search only finds the page's groups. The second gives the whole answer, and is made again if its page has another group. The second time, it also ranks the expected groups
 alone, and shows those if the page has changed once more. Repeating until the page stands still would never end for the newest listings of a busy feed.
 
-**Tests.** In `FacetsIT`, `innerHitsAgreeWithTheFacetsThoughSingleListingsAreEdited` and `aCollapsedPageIsFullThoughNewGroupsComeFirstAllTheTime`.
+**A bug in that fix.** A tester of it got a page that skipped 28 untouched groups: an expected group had lost its best listing, and was shown with its next. Such a page is now sought again.
+
+**Tests.** In `FacetsIT`, `aCollapsedPageSkipsNoGroupThoughOthersLoseTheirBestAllTheTime`, `innerHitsAgreeWithTheFacetsThoughSingleListingsAreEdited` and `aCollapsedPageIsFullThoughNewGroupsComeFirstAllTheTime`.
 
 **Cost.** The groups are found twice, and a page whose groups keep changing takes three searches.

@@ -153,6 +153,7 @@ final class ExtraHits {
     }
     List<SortValue> groups = expected.stream().map(ExtraHits::groupOf).toList();
     Predicate<Hit> isExpected = hit -> groups.contains(groupOf(hit));
+    Comparator<Hit> order = Hit.order(collapse.finder(plan).plan());
     return searchWith(aggs)
         .thenCompose(
             main -> {
@@ -164,9 +165,14 @@ final class ExtraHits {
               var merged = new Partial(all.total(), all.hits(), results.subList(0, own));
               List<Hit> page = pageOf(merged);
               boolean settles = results.size() > own + 1 && !page.stream().allMatch(isExpected);
+              // A group that has fallen behind the earlier page would skip those in between.
               List<Hit> firsts =
-                  (settles ? hitsOf(results.getLast()).hits() : page)
-                      .stream().filter(isExpected).toList();
+                  settles
+                      ? hitsOf(results.getLast()).hits().stream()
+                          .filter(isExpected)
+                          .filter(hit -> order.compare(hit, expected.getLast()) <= 0)
+                          .toList()
+                      : page.stream().filter(isExpected).toList();
               if (firsts.size() < page.size() && tries < MOST_TRIES) {
                 return expand(collapse, page, tries + 1);
               }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.testing.TestCluster;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -95,6 +96,24 @@ class FacetsIT {
                 .allMatch(
                     hit ->
                         hit.at("/inner_hits/all/hits/hits/0/_source").equals(hit.get("_source"))));
+  }
+
+  @Test
+  void aCollapsedPageSkipsNoGroupThoughOthersLoseTheirBestAllTheTime() {
+    jobs.send("PUT", "/jobs", MAPPINGS);
+    jobs.load("jobs", "", 40, i -> "{'city': 'c%d', 'rank': %d}".formatted(i, i < 20 ? 1000 : 100));
+    var random = new Random(1);
+    whileWriting(
+        8,
+        _ -> {
+          int city = random.nextInt(20);
+          int rank = random.nextInt(4) == 0 ? 1 : 1000;
+          jobs.send(
+              "PUT", "/jobs/_doc/" + city, "{'city': 'c%d', 'rank': %d}".formatted(city, rank));
+        },
+        "{'size': 8, 'sort': 'rank', 'collapse': {'field': 'city', 'inner_hits': {'name': 'all'}}}",
+        answer ->
+            assertThat(answer.at("/hits/hits")).allMatch(hit -> hit.at("/sort/0").asInt() <= 100));
   }
 
   /** Each server holds under a hundred of the tags, and a page of hits holds more. */
