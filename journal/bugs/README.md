@@ -9,26 +9,38 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 |---|---|
 | [Later writes are lost when every copy comes back from an older disk](all-copies-from-old-disks.md) | No fix is possible |
 | [`declare-lost` takes a healthy server without a word](declare-lost-of-a-healthy-server.md) | Not shown |
-| [A write that is delayed on its way can follow a newer one](late-write-follows-a-newer-one.md) | Partly fixed |
-| [A reindex that was reported lost went on writing](lost-task-runs-on.md) | Partly fixed |
-| [An older map made the servers erase every index that it lacked](old-map-erases-index.md) | Partly fixed |
-| [One bad bit on each of three servers took every listing away](three-bad-bytes.md) | Partly fixed |
+| [A restored map can fork if most of a group is as old as the backup](maps-fork-behind-stale-servers.md) | Open |
+| [A network drop of under 2 s can bring deleted listings back](short-cut-revives-deleted.md) | Partly fixed |
 | [A cluster could not be recovered after every coordinator's disk was lost](all-coordinators-disks-lost.md) | Fixed |
 | [An export could not be restored once its mapping had been tightened](backup-drops-listings.md) | Fixed |
 | [A blank name deleted an index, and a null query every listing](blank-name-deletes-indexes.md) | Fixed |
 | [`certify` overwrote another authority's certificate and key](certify-replaces-bought-certificate.md) | Fixed |
 | [A server deleted its copy of a group before the new one was whole](copy-wipes-last-disk.md) | Fixed |
+| [A router that dropped off the network brought deleted listings back](cut-off-router-revives-deleted.md) | Fixed |
+| [A delete by query with `min_score` deleted listings that had not matched](delete-by-query-widens-as-it-goes.md) | Fixed |
 | [A delete through an alias went to the index that the alias had left](delete-through-switched-alias.md) | Fixed |
 | [After `groups` was edited in `cluster.json`, exports lacked listings](export-trusts-settings-file.md) | Fixed |
 | [One bad bit in an index file made a delete by query remove a good listing](flipped-index-bit-deletes-listing.md) | Fixed |
 | [An old external version brought back a deleted listing, late or after a restore](forgotten-tombstones.md) | Fixed |
+| [A frozen router applied a pipelined write after its client had closed](frozen-router-pipeline-revives-deleted.md) | Fixed |
+| [An index's deletion was carried out after its client had hung up](given-up-index-change-lands-late.md) | Fixed |
+| [A task started after its client had hung up](given-up-task-deletes-later-write.md) | Fixed |
 | [Health was green while groups lacked a zone](green-before-zones-are-whole.md) | Fixed |
 | [Health was green without asking the servers](green-without-asking-servers.md) | Fixed |
+| [The steps for a damaged group threw away its only copy](last-holder-is-not-waited-for.md) | Fixed |
+| [A damaged last copy was thrown away if nobody had pooled it](last-holder-still-thrown-away.md) | Fixed |
+| [A write that was delayed on its way could follow a newer one](late-write-follows-a-newer-one.md) | Fixed |
 | [`load` stored salaries as dates, or divided them by 1,000](load-misreads-numbers.md) | Fixed |
 | [`load` merged or doubled rows through their ids](load-picks-wrong-ids.md) | Fixed |
 | [`load` took a damaged gzip member for the end of the file](load-stops-at-damaged-gzip.md) | Fixed |
+| [A reindex that was reported lost went on writing](lost-task-runs-on.md) | Fixed |
+| [The backup of an index with a `$oid` field did not restore](mongo-fields-backup-does-not-restore.md) | Fixed |
+| [A move from OpenSearch left out a shard that was away](move-drops-a-shard.md) | Fixed |
+| [A move from OpenSearch missed the last writes](move-misses-last-writes.md) | Fixed |
 | [Moving from OpenSearch, or an export, changed listings](moving-changes-listings.md) | Fixed |
 | [A large export from 0.1.0, or from a smaller cluster, could not be restored](old-export-does-not-restore.md) | Fixed |
+| [An older map made the servers erase every index that it lacked](old-map-erases-index.md) | Fixed |
+| [A refused write under a restored map erased a mapping, or shadowed an alias](old-map-takes-definitions.md) | Fixed |
 | [A server deleted the last copy of its groups](only-copies-deleted.md) | Fixed |
 | [A write that got a 500 was applied after a later noop, 404 or write by query](outcomes-before-unknown-writes.md) | Fixed |
 | [Two exports to one file destroyed it](overlapping-exports.md) | Fixed |
@@ -38,11 +50,13 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Parts of a request were dropped or garbled without a word](requests-read-in-part.md) | Fixed |
 | [A restore left a shared alias on one index, opened it too early, and could not be run again](restore-mishandles-aliases.md) | Fixed |
 | [A restore after a wrong delete brought nothing back, with exit 0](restore-skips-deleted.md) | Fixed |
+| [Running servers followed the steps of a restored map, which was never merged](running-servers-follow-a-forked-map.md) | Fixed |
 | [`load` replaced another feed's listings](second-feed-overwrites.md) | Fixed |
 | [Two clusters made from the same settings took each other's disks](second-new-cluster.md) | Fixed |
 | [A second run of a server's name brought deleted listings back](second-run-of-a-name.md) | Fixed |
 | [A router that was frozen for under half a second brought deleted listings back](short-freeze-revives-deleted.md) | Fixed |
 | [A suspended machine could answer on an ended lease](suspended-machine.md) | Fixed |
+| [One bad bit on each of three servers took every listing away](three-bad-bytes.md) | Fixed |
 | [A router that could not confirm its map denied indexes, and used the one that an alias had left](unconfirmed-map.md) | Fixed |
 | [A write was applied after its client had hung up and deleted the listing](write-outlives-its-client.md) | Fixed |
 | [A write followed an index, and not the name that its client gave](writer-forgets-the-alias.md) | Fixed |
@@ -51,23 +65,33 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
-| [Collapsing joins the value -2^63 with the listings that have none](collapse-on-the-least-long.md) | Open |
 | [Damage to a mapped index file can give wrong hits until the next checksum round](damaged-mapped-page.md) | No fix is possible |
-| [Small differences from OpenSearch in the document API](document-api-small-differences.md) | Partly fixed |
-| [A facet can count an older version after a get has shown the newer](facets-trail-an-unacknowledged-edit.md) | Open |
+| [A facet can count an older version after a get has shown the newer](facets-trail-an-unacknowledged-edit.md) | Partly fixed |
+| [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not shown |
+| [`load` misreads a few odd numbers](load-misreads-odd-numbers.md) | Open |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | No fix is possible |
+| [Listings that an earlier release had deleted came back from a damaged store](upgraded-store-revives-deleted.md) | Partly fixed |
+| [Collapsing joined the value -2^63 with the listings that have none](collapse-on-the-least-long.md) | Fixed |
 | [Paging by a very large long skipped listings or never ended](cursor-near-the-largest-long.md) | Fixed |
 | [Six small wrong answers about aliases and definitions](definition-wrong-answers.md) | Fixed |
+| [Small differences from OpenSearch in the document API](document-api-small-differences.md) | Fixed |
 | [`drain --wait` said that a full server held nothing, and never ended for a dead one](drain-wait.md) | Fixed |
 | [Facets showed an older version than the hits, and than the client's own edit](facets-show-older-versions.md) | Fixed |
+| [Health was green while a whole zone was down](green-with-a-zone-down.md) | Fixed |
 | [Health was green when every group had lost its third copy](green-with-two-copies.md) | Fixed |
 | [A text cut inside an emoji could not be found](half-emoji-hides-listing.md) | Fixed |
+| [A collapsed search showed one version of a listing and counted another](inner-hits-disagree-with-facets.md) | Fixed |
 | [`load` reported success although servers had not confirmed its refresh](load-ignores-its-refresh.md) | Fixed |
+| [Five ways in which `load` exited 0 with other data](load-small-cases.md) | Fixed |
+| [A sound copy rejoined a group that had given up listings, and differed from it](lost-holder-returns-and-differs.md) | Fixed |
+| [Listings that were mended or copied back stayed out of searches after a kill](mended-listings-stay-unsearchable.md) | Fixed |
+| [A backup from before the upgrade brought back a deleted index](old-backup-revives-deleted-index.md) | Fixed |
 | [After a group went on from an older disk, a third of its listings were in no search](orphans-after-rollback.md) | Fixed |
 | [One index's outage made another's searches partial](outage-of-another-index.md) | Fixed |
 | [Scrolls and search_after skipped or repeated unchanged listings](pages-lose-their-weights.md) | Fixed |
 | [A range facet from 1e19 counted the largest long](range-facet-beyond-the-longs.md) | Fixed |
 | [A dead server changed scores, pages and min_score totals](scores-change-when-a-server-dies.md) | Fixed |
+| [A scroll skipped or repeated listings when its sort field was mapped meanwhile](scroll-by-a-field-mapped-meanwhile.md) | Fixed |
 | [A search that met an index's deletion stalled, and failed if it then met a second](search-fails-at-alias-switch.md) | Fixed |
 | [Searches of several indexes were refused as mapped differently when they were not](several-indexes-falsely-refused.md) | Fixed |
 | [A terms facet gave low counts with an error bound of 0](terms-error-bound-zero.md) | Fixed |
@@ -85,28 +109,41 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
-| [A server does not start when the temporary folder is mounted noexec](noexec-temporary-folder.md) | Open |
+| [One restored definition stops every server for over 20 s](restored-definition-stops-all-writes.md) | Open |
 | [Deleting many listings that are slow to analyse held up other indexes' writes](slow-listings-hold-other-writes.md) | Partly fixed |
-| [One listing, definition or query could end a process through analysis](unbounded-analysis.md) | Partly fixed |
 | [Small bulks of updates ran a router out of heap](bulk-updates-kill-router.md) | Fixed |
+| [Edits were refused for good when a word's mean was 33 and a third](cap-rounded-below-its-limit.md) | Fixed |
+| [A search of a few large listings ran past its limit of CPU time](costly-search-never-ends.md) | Fixed |
 | [A store with an unreadable sector, or on its own mount point, was never repaired](damage-never-repaired.md) | Fixed |
 | [Optional fields ran servers out of heap](deltas-weighed-too-light.md) | Fixed |
+| [A fold met a null that the code cannot make](fold-meets-a-null.md) | Fixed |
 | [A server that started on a full disk exited](full-disk.md) | Fixed |
+| [One highlighted search ended a router](highlight-kills-router.md) | Fixed |
 | [A rebuild of many indexes with large listings ran a server out of heap](indexes-analyse-large-listings-at-once.md) | Fixed |
+| [A leading coordinator that was cut off from the servers kept the lead](leader-cut-off-from-the-servers.md) | Fixed |
+| [One listing with long object names ended a router](long-field-names-kill-router.md) | Fixed |
 | [The keys of refused searches filled a router's heap](long-keys-fill-heap.md) | Fixed |
 | [A search waited 30 s for replies that were lost with a connection](lost-replies-hang-search.md) | Fixed |
 | [One bad bit in the header of map.log kept a coordinator from starting](map-log-header-damage.md) | Fixed |
 | [A bulk waited for silent coordinators once for each listing with a new field](new-field-bulk-hangs.md) | Fixed |
+| [One small listing in each of many n-gram indexes ended the servers at every start](ngram-indexes-kill-servers.md) | Fixed |
+| [A server does not start when the temporary folder is mounted noexec](noexec-temporary-folder.md) | Fixed |
 | [Old definitions filled the heap](old-definitions-fill-heap.md) | Fixed |
 | [One cut link made a green cluster refuse writes](one-cut-link-refuses-writes.md) | Fixed |
 | [One search could run every server out of heap](one-search-kills-servers.md) | Fixed |
+| [After the loss of every coordinator, the new ones never took the map from running servers](refounding-ignores-running-servers.md) | Fixed |
 | [A router that could not reach the first server ranked nothing](router-cut-off-from-the-root.md) | Fixed |
 | [Listings that shared many values stopped every index's writes](shared-values-stop-writes.md) | Fixed |
+| [After a restart of every server, one slow index kept all the others from answering](slow-index-stops-others-at-restart.md) | Fixed |
 | [A slow redefinition stopped new indexes from answering, while green](slow-redefine-blocks-new-indexes.md) | Fixed |
 | [Deletes and moves of large listings ran servers out of heap](small-entries-read-large-listings.md) | Fixed |
 | [A million equally common words ran servers out of heap](steered-list-fills-the-heap.md) | Fixed |
 | [A word at its limit held up writes for ever, or stayed above it unnamed](stuck-words.md) | Fixed |
+| [Two dozen indexes with large synonym lists ended every server, at every start](synonym-indexes-kill-servers.md) | Fixed |
+| [Tasks' descriptions ended one server after another](task-descriptions-kill-servers.md) | Fixed |
+| [One listing, definition or query could end a process through analysis](unbounded-analysis.md) | Fixed |
 | [Listings with unique links ran servers out of heap](unique-keywords-fill-the-heap.md) | Fixed |
+| [A hundred large listings ended a router while they waited for a turn at analysis](waiting-listings-kill-router.md) | Fixed |
 | [Many distinct words ran servers out of heap, at every start too](word-counts-fill-the-heap.md) | Fixed |
 
 ## Balance
@@ -131,10 +168,18 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | Bug | Status |
 |---|---|
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
-| [Paging by score gets a 404 although its weights are still kept](pages-end-without-cause.md) | Open |
-| [A date mapping with print_format is refused](print-format-refused.md) | Open |
-| [The Python client's `Document.init()` fails when its index exists](python-init-fails-on-existing-index.md) | Open |
+| [One id that is written hundreds of times a second times out](hot-id-collapses.md) | Open |
+| [The id of a large search's scroll does not fit in a URL](long-scroll-id-in-a-url.md) | Open |
+| [A nested facet is refused if one of several indexes lacks the path](nested-facet-over-an-index-without-it.md) | Open |
+| [A task could never write to an index with n-grams](background-copies-always-fail.md) | Fixed |
+| [An export through an alias failed when the alias moved](export-leaves-its-index.md) | Fixed |
+| [A facet of several indexes was refused if one lacked its field](facet-on-a-field-that-one-index-lacks.md) | Fixed |
+| [One accepted listing made every export of its index fail](one-listing-stops-exports.md) | Fixed |
+| [Paging by score got a 404 although its weights were still kept](pages-end-without-cause.md) | Fixed |
+| [`pin --from` took a byte order mark for part of the first word](pin-list-with-a-byte-order-mark.md) | Fixed |
 | [The list of pins could not be pinned again, and `pin Nurse` pinned nothing](pins-not-restored.md) | Fixed |
+| [A date mapping with print_format was refused](print-format-refused.md) | Fixed |
+| [The Python client's `Document.init()` failed when its index existed](python-init-fails-on-existing-index.md) | Fixed |
 | [The release archive had broken links, and unpacked where the systemd unit does not look](release-archive.md) | Fixed |
 | [A router started with a key that is not its certificate's](router-starts-with-a-wrong-key.md) | Fixed |
 | [An `up` that failed with a mistyped size left a cluster that could not start](up-saves-failed-size.md) | Fixed |

@@ -18,3 +18,5 @@ The excess at the switch itself remains. To prevent it, servers would have to co
 Marking the servers as filling was rejected: in a large cluster it turns off the claims of all indexes.
 
 `RedefinedWordIT.itIsLevelFromTheSwitch` is expected to fail.
+
+A tester of that fix saw green at about 3x for under a second, for a word whose best is 1.34x: the census names it as unlevelable before its moves, and a named word is excused.

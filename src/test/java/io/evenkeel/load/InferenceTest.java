@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.entry;
 
+import io.evenkeel.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -232,6 +233,18 @@ class InferenceTest {
   void aNameWithAnUnderscoreIsTypedAtTheFirstLoadAsAtLaterOnes() throws IOException {
     assertThat(Sample.read(folder, "{\"_updated\": \"2024-01-31\", \"_routing\": \"a\"}").types())
         .containsExactly(entry("_updated", "date"));
+  }
+
+  @Test
+  @KnownBug("load-misreads-odd-numbers")
+  void twelveDigitsInADateFieldAreNotPassedOnAsMilliseconds() throws IOException {
+    assertThat(asDates("Cook,202401311830\n").getFirst()).doesNotContain("'202401311830'");
+  }
+
+  @Test
+  @KnownBug("load-misreads-odd-numbers")
+  void aDecimalKeepsItsSpelling() throws IOException {
+    assertThat(Sample.read(folder, "{\"k\": 0.0000001}").rows().getFirst()).contains("0.0000001");
   }
 
   private List<String> asDates(String cells) throws IOException {

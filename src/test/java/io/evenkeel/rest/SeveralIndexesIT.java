@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.Request;
 import io.evenkeel.local.Wait;
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import java.io.IOException;
 import java.time.Duration;
@@ -253,6 +254,15 @@ class SeveralIndexesIT {
         .containsExactlyInAnyOrder("old", "new");
     assertThat(cluster.send("GET", "/old,new/_search?sort=n", "").reason())
         .contains("mapped differently");
+  }
+
+  @Test
+  @KnownBug("nested-facet-over-an-index-without-it")
+  void aNestedFacetMayNameAPathThatOneIndexLacks() {
+    send("PUT", "/new", "{'mappings': {'properties': {'shifts': {'type': 'nested'}}}}");
+    String search = "{\"aggs\": {\"a\": {\"nested\": {\"path\": \"shifts\"}}}}";
+
+    assertThat(cluster.send("POST", "/old,new/_search", search).status()).isEqualTo(200);
   }
 
   /** The servers' counts of a word, which follow the log a moment behind. */
