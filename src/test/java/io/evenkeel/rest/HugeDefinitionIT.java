@@ -1,7 +1,7 @@
 package io.evenkeel.rest;
 
 import static java.util.stream.Collectors.joining;
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.evenkeel.client.Request;
 import io.evenkeel.testing.KnownBug;
@@ -33,7 +33,8 @@ class HugeDefinitionIT {
           cluster.client().sendAsync(Request.of("PUT", "/jobs?restored=true", definition));
 
       for (int after = 0; after < 20; after += restore.isDone() ? 1 : 0) {
-        assertThat(cluster.send("PUT", "/other/_doc/1", "{}").status()).isEqualTo(200);
+        assertThatCode(() -> cluster.send("PUT", "/other/_doc/1", "{}").orThrow())
+            .doesNotThrowAnyException();
       }
     }
   }
