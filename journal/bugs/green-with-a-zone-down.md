@@ -14,3 +14,5 @@ Kind: wrong answer
 **Test.** `HealthTest.aZoneThatIsDownStillCountsUntilItIsDeclaredLost`.
 
 **Cost.** A cluster that loses a zone for good is yellow until `declare-lost`.
+
+A tester's script for the deletion of a sole disk waits for green with a zone down, and so no longer runs. With that wait changed, it loses none of its 1,200 listings.

@@ -172,6 +172,14 @@ class GivenUpWritesTest {
   }
 
   @Test
+  @KnownBug("router-cut-from-a-leader")
+  void aWriteGetsRoundACutLinkToItsLeader() {
+    rig.world.cut(new Address("router-0", 1), rig.address(rig.leader()));
+
+    assertThat(rig.await(edit())).isInstanceOf(WriteResult.Written.class);
+  }
+
+  @Test
   void aRoutersNextWriteDoesNotWaitBehindOneThatItGaveUp() {
     var givenUp = delayedEdit();
     client = Permit.State.ENDED;
