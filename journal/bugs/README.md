@@ -70,6 +70,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not shown |
 | [`load` misreads a few odd numbers](load-misreads-odd-numbers.md) | Open |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | No fix is possible |
+| [A running task is denied after a cut of the first server](running-task-denied.md) | Open |
 | [Listings that an earlier release had deleted came back from a damaged store](upgraded-store-revives-deleted.md) | Partly fixed |
 | [Collapsing joined the value -2^63 with the listings that have none](collapse-on-the-least-long.md) | Fixed |
 | [Paging by a very large long skipped listings or never ended](cursor-near-the-largest-long.md) | Fixed |

@@ -7,6 +7,7 @@ import io.evenkeel.runtime.Permit;
 import io.evenkeel.tasks.TaskBoard.Entry;
 import io.evenkeel.tasks.TaskBoard.Lookup;
 import io.evenkeel.tasks.TaskBoard.Report;
+import io.evenkeel.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -79,6 +80,19 @@ class TaskBoardTest {
     }
 
     assertThat(task.permit().state()).isEqualTo(Permit.State.ENDED);
+  }
+
+  /** A server that is cut off keeps its map, and so takes itself for the root throughout. */
+  @Test
+  @KnownBug("running-task-denied")
+  void aBoardThatWasReplacedUnawaresDeniesNoTask() {
+    while (nowNanos <= TaskBoard.SILENCE.toNanos()) {
+      nowNanos += TaskBoard.TICK.toNanos();
+      board.tick(true);
+    }
+    new TaskBoard(() -> nowNanos).post(new Report(List.of(state(1, true, null))));
+
+    assertThat(board.find(new Lookup(List.of("r:1"), false)).settled()).isFalse();
   }
 
   @Test
