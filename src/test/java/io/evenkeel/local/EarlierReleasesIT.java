@@ -48,60 +48,48 @@ class EarlierReleasesIT {
   @ParameterizedTest
   @MethodSource("releases")
   void aFolderThatAnEarlierReleaseWroteOpensWhole(Path release) throws IOException {
-    unzip(release);
-    try (PortBlock ports = PortBlock.claim()) {
-      moveTo(ports.port());
-      LocalCluster cluster = LocalCluster.open(dir, Lifetime.BRIEF);
-      try (var opened = new ClusterClient(cluster.endpoint())) {
-        client = opened;
-        cluster.up();
+    withFolder(
+        release,
+        cluster -> {
+          cluster.up();
 
-        assertEveryListingIsAsItWasLeft();
-        assertSearchesFindThem();
-        assertVersionsGoOn();
-        assertThat(send("GET", "/_evenkeel/pinned", "").json().toString()).contains("welder");
-        for (NodeFolder node : cluster.nodes()) {
-          assertThat(node.log()).content().doesNotContain("damaged");
-        }
-      } finally {
-        cluster.killAll();
-      }
-    }
+          assertEveryListingIsAsItWasLeft();
+          assertSearchesFindThem();
+          assertVersionsGoOn();
+          assertThat(send("GET", "/_evenkeel/pinned", "").json().toString()).contains("welder");
+          for (NodeFolder node : cluster.nodes()) {
+            assertThat(node.log()).content().doesNotContain("damaged");
+          }
+        });
   }
 
   @Test
   void anOlderMapAtTheFirstStartErasesNothing() throws IOException {
-    unzip(Path.of("src/test/resources/releases/d0e3946.zip"));
-    try (PortBlock ports = PortBlock.claim()) {
-      moveTo(ports.port());
-      LocalCluster cluster = LocalCluster.open(dir, Lifetime.BRIEF);
-      try (var opened = new ClusterClient(cluster.endpoint())) {
-        client = opened;
-        var newest = new HashMap<Path, byte[]>();
-        for (int i = 0; i < LocalCluster.COORDINATORS; i++) {
-          Path log = cluster.node("coordinator-" + i).data().resolve("map.log");
-          newest.put(log, Files.readAllBytes(log));
-          OlderMaps.rollBack(log.getParent());
-        }
-        cluster.startAll();
-        makeTheMapClimb();
-        File serversLog = cluster.node("server-0").log().toFile();
-        assertThat(
-                Wait.until(
-                    Duration.ofSeconds(90),
-                    () -> contentOf(serversLog).contains("is older than this store")))
-            .isTrue();
-        cluster.killAll();
+    withFolder(
+        Path.of("src/test/resources/releases/d0e3946.zip"),
+        cluster -> {
+          var newest = new HashMap<Path, byte[]>();
+          for (int i = 0; i < LocalCluster.COORDINATORS; i++) {
+            Path log = cluster.node("coordinator-" + i).data().resolve("map.log");
+            newest.put(log, Files.readAllBytes(log));
+            OlderMaps.rollBack(log.getParent());
+          }
+          cluster.startAll();
+          makeTheMapClimb();
+          File serversLog = cluster.node("server-0").log().toFile();
+          assertThat(
+                  Wait.until(
+                      Duration.ofSeconds(90),
+                      () -> contentOf(serversLog).contains("is older than this store")))
+              .isTrue();
+          cluster.killAll();
 
-        for (var log : newest.entrySet()) {
-          Files.write(log.getKey(), log.getValue());
-        }
-        cluster.up();
-        assertEveryListingIsAsItWasLeft();
-      } finally {
-        cluster.killAll();
-      }
-    }
+          for (var log : newest.entrySet()) {
+            Files.write(log.getKey(), log.getValue());
+          }
+          cluster.up();
+          assertEveryListingIsAsItWasLeft();
+        });
   }
 
   /**
@@ -110,24 +98,18 @@ class EarlierReleasesIT {
    */
   @Test
   void aFolderThatIsPastTheLimitsOfAnalysisStartsAndItsExportRestores() throws IOException {
-    unzip(Path.of("src/test/resources/d0e3946-past-limits.zip"));
-    try (PortBlock ports = PortBlock.claim()) {
-      moveTo(ports.port());
-      LocalCluster cluster = LocalCluster.open(dir, Lifetime.BRIEF);
-      try (var opened = new ClusterClient(cluster.endpoint())) {
-        client = opened;
-        cluster.up();
-        assertListingsPastTheLimitsAreIn("jobs");
+    withFolder(
+        Path.of("src/test/resources/d0e3946-past-limits.zip"),
+        cluster -> {
+          cluster.up();
+          assertListingsPastTheLimitsAreIn("jobs");
 
-        Path export = dir.resolve("jobs.jsonl.gz");
-        String url = "--url=" + cluster.endpoint().urls().getFirst();
-        Launcher.succeed("export", export, url, "--index=jobs");
-        Launcher.succeed("load", export, url, "--index=copy");
-        assertListingsPastTheLimitsAreIn("copy");
-      } finally {
-        cluster.killAll();
-      }
-    }
+          Path export = dir.resolve("jobs.jsonl.gz");
+          String url = "--url=" + cluster.endpoint().urls().getFirst();
+          Launcher.succeed("export", export, url, "--index=jobs");
+          Launcher.succeed("load", export, url, "--index=copy");
+          assertListingsPastTheLimitsAreIn("copy");
+        });
   }
 
   /** A server that is slow to index these is named until it has. */
@@ -212,6 +194,25 @@ class EarlierReleasesIT {
 
   private Response send(String method, String path, String body) {
     return client.send(Request.of(method, path, body));
+  }
+
+  private interface Steps {
+    void run(LocalCluster cluster) throws IOException;
+  }
+
+  /** Unpacks a stopped cluster onto free ports, and kills whatever the steps leave running. */
+  private void withFolder(Path zip, Steps steps) throws IOException {
+    unzip(zip);
+    try (PortBlock ports = PortBlock.claim()) {
+      moveTo(ports.port());
+      LocalCluster cluster = LocalCluster.open(dir, Lifetime.BRIEF);
+      try (var opened = new ClusterClient(cluster.endpoint())) {
+        client = opened;
+        steps.run(cluster);
+      } finally {
+        cluster.killAll();
+      }
+    }
   }
 
   private void unzip(Path zip) throws IOException {
