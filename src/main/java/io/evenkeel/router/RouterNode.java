@@ -175,7 +175,7 @@ public final class RouterNode implements AutoCloseable {
     var indexes = new Indexes(coordination, InstantSource.system());
     var searcher = new Searcher(indexes, searchService, coordination, InstantSource.system(), null);
     var refresher = new Refresher(documents, searchService, coordination);
-    var tasks = new Tasks(node.name(), loop, calls, tree, InstantSource.system());
+    var tasks = new Tasks(node.name(), loop, calls, tree, () -> coordination.latest().join().version(), InstantSource.system());
     var searches = new Traffic("search");
     var writes = new Traffic("write");
     loop.every(COORDINATOR_CHECK_PERIOD, coordination::checkCoordinators);

@@ -137,7 +137,7 @@ public final class ServerNode implements AutoCloseable {
     var tree = new Tree(node.address(), maps, calls);
     MapBarrier.serve(tree, maps);
     RollCall.serve(tree, maps, node.address());
-    TaskBoard board = TaskBoard.serve(calls, loop, tree);
+    TaskBoard board = TaskBoard.serve(calls, loop, maps, tree);
     var headroom = new Headroom();
     var index =
         ServerIndexes.start(

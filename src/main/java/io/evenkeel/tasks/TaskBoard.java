@@ -2,9 +2,9 @@ package io.evenkeel.tasks;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.evenkeel.map.MapSource;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Clock;
-import io.evenkeel.runtime.Loop;
 import io.evenkeel.runtime.Request;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
@@ -21,10 +21,6 @@ public final class TaskBoard {
   /** After this long as the root, it has heard of each task, or that task can write no more. */
   static final Duration SETTLING = Task.UNREPORTED.plusSeconds(4);
 
-  private static final Duration FREEZE = Duration.ofSeconds(2);
-
-  static final Duration TICK = Duration.ofMillis(500);
-
   private static final int MOST_TASKS = 1_000;
 
   /** A router's running tasks, and the ended ones that this board may lack. */
@@ -33,8 +29,15 @@ public final class TaskBoard {
   /** The ids to cancel. The board's number is new whenever it starts empty. */
   record Orders(long board, List<String> cancel) {}
 
-  /** Asks for these tasks, or with none for all that are running. */
-  record Lookup(List<String> ids, boolean cancel) implements Request<Found> {}
+  /**
+   * Asks for these tasks, or with none for all that are running.
+   *
+   * @param mapVersion one that was the newest during the request. Only a board that has it can know
+   *     that it is still the root
+   */
+  record Lookup(List<String> ids, boolean cancel, long mapVersion) implements Request<Found> {
+    static final long UNCONFIRMED = Long.MAX_VALUE;
+  }
 
   /** Until the board is settled, it may lack tasks, or take them for lost. */
   record Found(List<Entry> entries, boolean settled) {}
@@ -55,19 +58,18 @@ public final class TaskBoard {
   /** By id, the longest unreported first. */
   private final LinkedHashMap<String, Posted> posted = new LinkedHashMap<>();
 
-  private long tickNanos;
+  private long mapVersion;
+  private boolean root;
   private long rootSinceNanos;
 
   TaskBoard(Clock clock) {
     this.clock = clock;
-    tickNanos = clock.nowNanos();
-    rootSinceNanos = tickNanos;
   }
 
   /** Makes this server answer. */
-  public static TaskBoard serve(Calls calls, Loop loop, Tree tree) {
-    var board = new TaskBoard(loop);
-    loop.every(TICK, () -> board.tick(tree.isRoot()));
+  public static TaskBoard serve(Calls calls, Clock clock, MapSource maps, Tree tree) {
+    var board = new TaskBoard(clock);
+    maps.subscribe(Runnable::run, map -> board.follow(map.version(), tree.isRoot()));
     calls.serve(Report.class, Runnable::run, report -> completedFuture(board.post(report)));
     calls.serve(Lookup.class, Runnable::run, lookup -> completedFuture(board.find(lookup)));
     return board;
@@ -82,13 +84,15 @@ public final class TaskBoard {
     return !post(new Report(List.of(task))).cancel().isEmpty();
   }
 
-  /** A server that was frozen may have been replaced as the root without ever seeing so. */
-  synchronized void tick(boolean isRoot) {
-    long now = clock.nowNanos();
-    if (!isRoot || now - tickNanos > FREEZE.toNanos()) {
-      rootSinceNanos = now;
+  /**
+   * Takes each map as it becomes current. In one that it skipped, another may have been the root.
+   */
+  synchronized void follow(long version, boolean isRoot) {
+    if (!root || version != mapVersion + 1) {
+      rootSinceNanos = clock.nowNanos();
     }
-    tickNanos = now;
+    root = isRoot;
+    mapVersion = version;
   }
 
   synchronized Orders post(Report report) {
@@ -121,7 +125,10 @@ public final class TaskBoard {
   }
 
   synchronized Found find(Lookup lookup) {
-    boolean settled = tickNanos - rootSinceNanos >= SETTLING.toNanos();
+    boolean settled =
+        root
+            && mapVersion >= lookup.mapVersion()
+            && clock.nowNanos() - rootSinceNanos >= SETTLING.toNanos();
     var entries = new ArrayList<Entry>();
     for (String id : lookup.ids().isEmpty() ? List.copyOf(posted.keySet()) : lookup.ids()) {
       Posted task = posted.get(id);

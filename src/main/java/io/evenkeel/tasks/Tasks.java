@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /** A router's own tasks, and its way to everybody's. */
@@ -39,6 +40,7 @@ public final class Tasks {
   private final Loop loop;
   private final Calls calls;
   private final Tree tree;
+  private final LongSupplier newestMap;
   private final InstantSource time;
   private final Set<Task> running = new LinkedHashSet<>();
 
@@ -52,7 +54,15 @@ public final class Tasks {
   private long nextNumber;
   private boolean reporting;
 
-  public Tasks(String router, Loop loop, Calls calls, Tree tree, InstantSource time) {
+  /** {@code newestMap} blocks until it has confirmed a version, or else throws a 503. */
+  public Tasks(
+      String router,
+      Loop loop,
+      Calls calls,
+      Tree tree,
+      LongSupplier newestMap,
+      InstantSource time) {
+    this.newestMap = newestMap;
     this.router = router;
     this.loop = loop;
     this.calls = calls;
@@ -95,13 +105,12 @@ public final class Tasks {
 
   /** The running tasks of all routers. Blocks. */
   public List<Entry> running() {
-    return await(new Lookup(List.of(), false), _ -> true, Duration.ZERO);
+    return await(List.of(), false, _ -> true, Duration.ZERO);
   }
 
   /** The task, or nothing if there is none. Blocks until it has ended or the time is up. */
   public List<Entry> find(String id, Duration wait) {
-    var lookup = new Lookup(List.of(id), false);
-    return await(lookup, found -> found.stream().noneMatch(Entry::running), wait);
+    return await(List.of(id), false, found -> found.stream().noneMatch(Entry::running), wait);
   }
 
   /** Cancels tasks, and blocks until their routers know or the tasks have ended. */
@@ -110,7 +119,7 @@ public final class Tasks {
         found ->
             found.size() == ids.size()
                 && found.stream().allMatch(task -> task.state().cancelled() || !task.running());
-    List<Entry> found = ids.isEmpty() ? List.of() : await(new Lookup(ids, true), known, PATIENCE);
+    List<Entry> found = ids.isEmpty() ? List.of() : await(ids, true, known, PATIENCE);
     if (!known.test(found)) {
       throw ApiException.unanswered("the task's router has not confirmed the cancellation");
     }
@@ -197,7 +206,10 @@ public final class Tasks {
   }
 
   /** Asks the board until its answer will do or the time is up, and returns the last answer. */
-  private List<Entry> await(Lookup lookup, Predicate<List<Entry>> enough, Duration time) {
+  private List<Entry> await(
+      List<String> ids, boolean cancel, Predicate<List<Entry>> enough, Duration time) {
+    var lookup =
+        new Lookup(ids, cancel, ids.isEmpty() ? newestMap.getAsLong() : Lookup.UNCONFIRMED);
     long startNanos = loop.nowNanos();
     for (long heardNanos = startNanos; ; loop.after(PERIOD.dividedBy(2)).join()) {
       TaskBoard.Found found = call(lookup).exceptionally(_ -> null).join();
@@ -208,6 +220,8 @@ public final class Tasks {
             || Duration.ofNanos(now - startNanos).compareTo(time) >= 0) {
           return found.entries();
         }
+      } else if (found != null && lookup.mapVersion() == Lookup.UNCONFIRMED) {
+        lookup = new Lookup(ids, cancel, newestMap.getAsLong());
       } else if (now - heardNanos
           > PATIENCE.plus(found == null ? Duration.ZERO : TaskBoard.SETTLING).toNanos()) {
         throw noBoard();

@@ -7,13 +7,20 @@ import io.evenkeel.runtime.Permit;
 import io.evenkeel.tasks.TaskBoard.Entry;
 import io.evenkeel.tasks.TaskBoard.Lookup;
 import io.evenkeel.tasks.TaskBoard.Report;
-import io.evenkeel.testing.KnownBug;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TaskBoardTest {
   private long nowNanos;
   private final TaskBoard board = new TaskBoard(() -> nowNanos);
+
+  @BeforeEach
+  void becomeTheRoot() {
+    board.follow(1, true);
+  }
 
   @Test
   void aTaskHasStoppedItselfBeforeTheBoardGivesItUp() {
@@ -27,7 +34,7 @@ class TaskBoardTest {
 
     nowNanos++;
     assertThat(find("r:1").lost()).isTrue();
-    assertThat(board.find(new Lookup(List.of(), false)).entries()).isEmpty();
+    assertThat(board.find(new Lookup(List.of(), false, 1)).entries()).isEmpty();
   }
 
   @Test
@@ -46,10 +53,7 @@ class TaskBoardTest {
   void aTaskThatWasShownAsLostIsNeverShownAsRunning() {
     var report = new Report(List.of(state(1, true, null)));
     board.post(report);
-    while (nowNanos <= TaskBoard.SILENCE.toNanos()) {
-      nowNanos += TaskBoard.TICK.toNanos();
-      board.tick(true);
-    }
+    nowNanos += TaskBoard.SILENCE.toNanos() + 1;
     assertThat(find("r:1").lost()).isTrue();
 
     assertThat(board.post(report).cancel()).containsExactly("r:1");
@@ -58,41 +62,42 @@ class TaskBoardTest {
 
   @Test
   void aBoardVouchesForAnAbsenceOnlyAfterItHasBeenTheRootForAWhile() {
-    var all = new Lookup(List.of(), false);
-    while (nowNanos < TaskBoard.SETTLING.toNanos()) {
-      assertThat(board.find(all).settled()).isFalse();
-      nowNanos += TaskBoard.TICK.toNanos();
-      board.tick(true);
-    }
-    assertThat(board.find(all).settled()).isTrue();
+    nowNanos += TaskBoard.SETTLING.toNanos() - 1;
+    board.follow(2, true);
+    assertThat(settledFor(2)).isFalse();
 
-    nowNanos += TaskBoard.SETTLING.toNanos();
-    board.tick(true);
-    assertThat(board.find(all).settled()).as("after a freeze").isFalse();
+    nowNanos++;
+    assertThat(settledFor(2)).isTrue();
   }
 
   @Test
   void aNewBoardDeniesNoTaskThatMayStillWrite() {
     var task = new Task(state(1, true, null).label(), () -> "{}", () -> nowNanos);
-    while (!board.find(new Lookup(List.of("r:1"), false)).settled()) {
-      nowNanos += TaskBoard.TICK.toNanos();
-      board.tick(true);
+    while (!settledFor(1)) {
+      nowNanos += 100_000_000;
     }
 
     assertThat(task.permit().state()).isEqualTo(Permit.State.ENDED);
   }
 
-  /** A server that is cut off keeps its map, and so takes itself for the root throughout. */
-  @Test
-  @KnownBug("running-task-denied")
-  void aBoardThatWasReplacedUnawaresDeniesNoTask() {
-    while (nowNanos <= TaskBoard.SILENCE.toNanos()) {
-      nowNanos += TaskBoard.TICK.toNanos();
-      board.tick(true);
-    }
-    new TaskBoard(() -> nowNanos).post(new Report(List.of(state(1, true, null))));
+  /** A server that is cut off or frozen keeps its map, and then gets several at once. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBoardThatWasReplacedUnawaresDeniesNoTask(boolean skips) {
+    nowNanos += TaskBoard.SETTLING.toNanos();
+    assertThat(settledFor(1)).isTrue();
+    assertThat(settledFor(3)).as("before it has the router's map").isFalse();
 
-    assertThat(board.find(new Lookup(List.of("r:1"), false)).settled()).isFalse();
+    if (!skips) {
+      board.follow(2, false);
+      assertThat(settledFor(2)).isFalse();
+    }
+    board.follow(3, true);
+    assertThat(settledFor(3)).isFalse();
+
+    nowNanos += TaskBoard.SETTLING.toNanos();
+    assertThat(settledFor(3)).isTrue();
+    assertThat(settledFor(Lookup.UNCONFIRMED)).isFalse();
   }
 
   @Test
@@ -107,7 +112,7 @@ class TaskBoardTest {
   void aCancellationIsRepeatedUntilTheTaskEnds() {
     var report = new Report(List.of(state(1, true, null), state(2, true, null)));
     board.post(report);
-    board.find(new Lookup(List.of("r:2"), true));
+    board.find(new Lookup(List.of("r:2"), true, 1));
 
     assertThat(board.post(report).cancel()).containsExactly("r:2");
     assertThat(board.post(report).cancel()).containsExactly("r:2");
@@ -120,7 +125,7 @@ class TaskBoardTest {
       board.post(new Report(List.of(state(number, false, "done"))));
     }
 
-    assertThat(board.find(new Lookup(List.of("r:0", "r:1"), false)).entries())
+    assertThat(board.find(new Lookup(List.of("r:0", "r:1"), false, 1)).entries())
         .extracting(entry -> entry.state().label().id())
         .containsExactly("r:0");
   }
@@ -132,8 +137,12 @@ class TaskBoardTest {
     assertThat(label.description()).hasSizeLessThan(2100).endsWith("😀...");
   }
 
+  private boolean settledFor(long mapVersion) {
+    return board.find(new Lookup(List.of(), false, mapVersion)).settled();
+  }
+
   private Entry find(String id) {
-    return board.find(new Lookup(List.of(id), false)).entries().getFirst();
+    return board.find(new Lookup(List.of(id), false, 1)).entries().getFirst();
   }
 
   private static TaskState state(int number, boolean background, String result) {
