@@ -1,6 +1,6 @@
 # A network drop of under 2 s can bring deleted listings back
 
-Status: partly fixed
+Status: fixed
 Kind: lost data
 
 **Found by** a tester of the fix for [a cut-off router](cut-off-router-revives-deleted.md).
@@ -9,13 +9,22 @@ Kind: lost data
 
 **Cause.** `Contact` ends a permit only after 2 s. The leader declines the old attempt as overtaken, and the router makes a new one 1 ms later, before TCP has sent the client's close again.
 
-**Fix.** From 0.7 s without contact, requests are held, and afterwards for as long as TCP can take to send a lost close again. Refusing them so soon would fail writes at every pause of the collector.
+**First fix.** From 0.7 s without contact, requests are held, and afterwards for as long as TCP can take to send a lost close again. Refusing them so soon would fail writes at every pause of the collector.
 Waiting only after a slow attempt was overtaken would have missed a second attempt that was made during the cut.
 
-**Cost.** A router asks the coordinators three times a second. After a stall of 0.7 to 2 s, the writes that it had in hand are not sent again for up to 2.3 s.
+A router asks the coordinators three times a second. After a stall of 0.7 to 2 s, the writes that it had in hand are not sent again for up to 2.3 s.
 
-**What is left.** A cut of under 0.7 s, and one of under 2 s whose client resets its connection, since no reset is sent twice. To close both, each attempt should carry the time of the part's first unanswered one, and a part that is overtaken since then should be refused.
-Leaders would have to remember ids for longer, and a new leader would have to learn them from its log.
+That left a cut of under 0.7 s, and one of under 2 s whose client resets its connection, since no reset is sent twice.
 
-**Test.** `ContactTest.afterAShorterCutARequestWaitsAsLongAgainForItsClientsClose`. What is left is
-`GivenUpWritesTest.aWriteIsNotSentAgainBeforeACloseThatACutHeldUpCanArrive`, marked as a known bug.
+**Fix.** Nothing that waits for a close can be whole, and a proxy may never pass one on. So a write carries the time at which its request reached the router, and the leader refuses it with a 429 if
+the version that it would replace came from a request over 0.25 s later (`Arrivals`). The times are kept by sequence number, a note for each part and not for each id. Followers note when their logs grew, so a new leader knows enough.
+
+**Considered and dropped.** Dating a part from its first unanswered attempt misses a write that waited in the router. With no tolerance, or for updates with `retry_on_conflict`, writers that merely race would be refused.
+A probe of the client's socket cannot tell a closed one from an idle one without sending part of the answer. The rule cannot replace the watch for closes, which also guards indexes, aliases and writes by query.
+
+**Cost.** A write or bulk item that is held up for over 0.25 s gets a 429 if somebody else writes its id meanwhile. So do writes to existing ids from a request older than 2 minutes, or than the leader's process.
+About 10 bytes a write on the wire, and 150 bytes of a leader's heap for each part, for 2 minutes. No stored format changes.
+
+**Limit.** A client that gives up within 0.25 s, or on an update with `retry_on_conflict`, is guarded only by its close.
+
+**Test.** `LateWritesTest`, six of whose eight cases fail without the rule, and `TwoRoutersIT.aWriteThatWasHeldUpDoesNotUndoADelete`. `ContactTest.afterAShorterCutARequestWaitsAsLongAgainForItsClientsClose` shows the first fix.

@@ -43,11 +43,22 @@ public sealed interface ClientMessage extends Message {
    *
    * @param boot the run of the server that may admit them
    * @param expiresNanos the reading of that run's clock after which it may not
+   * @param sentNanos the reading of the router's clock from which that was worked out
    * @param mapVersion a map that has the parts' indexes and mappings
    */
   record WriteAttempt(
-      RequestId attempt, long boot, long expiresNanos, long mapVersion, List<Part> parts)
+      RequestId attempt,
+      long boot,
+      long expiresNanos,
+      long sentNanos,
+      long mapVersion,
+      List<Part> parts)
       implements ClientMessage {
+    /** A reading that the server's clock had reached when this was sent. */
+    public long sentAfterNanos() {
+      return expiresNanos - Timing.ADMISSION + Timing.drift(Timing.ADMISSION);
+    }
+
     @Override
     public boolean bulky() {
       return !parts.isEmpty();

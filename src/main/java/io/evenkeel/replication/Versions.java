@@ -65,7 +65,7 @@ public final class Versions {
       case UPDATED -> written(WriteResult.Effect.UPDATED, item, copies);
       case DELETED -> written(WriteResult.Effect.DELETED, item, copies);
       case NOT_FOUND -> written(WriteResult.Effect.NOT_FOUND, item, copies);
-      case DEFERRED -> WriteErrors.DEFERRED;
+      case DEFERRED -> item.equals(Receipt.Item.LATE) ? WriteErrors.LATE : WriteErrors.DEFERRED;
       case CONFLICT, CONFLICT_ABSENT ->
           new WriteResult.Failed(
               409,

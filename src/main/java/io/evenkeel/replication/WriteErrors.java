@@ -13,6 +13,13 @@ public final class WriteErrors {
   public static final WriteResult.Failed DEFERRED =
       new WriteResult.Failed(409, "deferred", "the write is to be sent again");
 
+  /** A client that still waits, and wants the write all the same, shows it by sending it again. */
+  public static final WriteResult.Failed LATE =
+      new WriteResult.Failed(
+          429,
+          "rejected_execution_exception",
+          "the write was held up, and a later request may have written its id; the write was not applied");
+
   private WriteErrors() {}
 
   public static WriteResult.Failed unavailable(String reason) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param words the hashes of the source's placement words
  * @param analysis what the check found in the source, which spares every member analysing it
  * @param needsNewestMapping whether a leader that knows a later mapping must refuse it
+ * @param arrival null if no client waits for it, as in a task
  */
 public record WriteOp(
     Kind kind,
@@ -22,7 +23,15 @@ public record WriteOp(
     long[] words,
     byte[] analysis,
     Condition condition,
-    boolean needsNewestMapping) {
+    boolean needsNewestMapping,
+    @Nullable Arrival arrival) {
+
+  /**
+   * When a write's request reached its router, by that router's clock.
+   *
+   * @param yields whether it must not replace what a later request wrote
+   */
+  public record Arrival(long nanos, boolean yields) {}
 
   /** What the write does. */
   public enum Kind {
@@ -40,7 +49,22 @@ public record WriteOp(
   }
 
   public WriteOp needingNewestMapping() {
-    return new WriteOp(kind, indexId, mappingVersion, id, source, words, analysis, condition, true);
+    return new WriteOp(
+        kind, indexId, mappingVersion, id, source, words, analysis, condition, true, arrival);
+  }
+
+  public WriteOp arrived(Arrival when) {
+    return new WriteOp(
+        kind,
+        indexId,
+        mappingVersion,
+        id,
+        source,
+        words,
+        analysis,
+        condition,
+        needsNewestMapping,
+        when);
   }
 
   public static WriteOp delete(long indexId, int mappingVersion, String id, Condition condition) {
@@ -53,6 +77,7 @@ public record WriteOp(
         new long[0],
         Change.UNANALYSED,
         condition,
-        false);
+        false,
+        null);
   }
 }

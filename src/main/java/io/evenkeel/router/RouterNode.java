@@ -43,6 +43,7 @@ import io.evenkeel.rest.search.Searcher;
 import io.evenkeel.rest.search.Searches;
 import io.evenkeel.runtime.Background;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.ThreadLoop;
 import io.evenkeel.search.SearchService;
@@ -175,7 +176,14 @@ public final class RouterNode implements AutoCloseable {
     var indexes = new Indexes(coordination, InstantSource.system());
     var searcher = new Searcher(indexes, searchService, coordination, InstantSource.system(), null);
     var refresher = new Refresher(documents, searchService, coordination);
-    var tasks = new Tasks(node.name(), loop, calls, tree, () -> coordination.latest().join().version(), InstantSource.system());
+    var tasks =
+        new Tasks(
+            node.name(),
+            loop,
+            calls,
+            tree,
+            () -> coordination.latest().join().version(),
+            InstantSource.system());
     var searches = new Traffic("search");
     var writes = new Traffic("write");
     loop.every(COORDINATOR_CHECK_PERIOD, coordination::checkCoordinators);
@@ -204,7 +212,7 @@ public final class RouterNode implements AutoCloseable {
             new Inspection(indexes).routes(),
             new Aliases(indexes, coordination).routes(),
             new Analyze(indexes).routes(),
-            new Writes(indexes, documents, refresher, writes).routes(),
+            new Writes(indexes, documents, Clock.SYSTEM, refresher, writes).routes(),
             new Reads(indexes, documents, refresher).routes(),
             new Export(indexes, documents, coordination).routes(),
             new Searches(searcher, log).routes(),

@@ -7,6 +7,9 @@ public record Receipt(RequestId request, List<Item> items) {
   /** One write's fate. For a conflict the numbers are those of the version that was in the way. */
   public record Item(Fate fate, long version, long seqNo, long term) {
     public static final Item DEFERRED = new Item(Fate.DEFERRED, 0, 0, 0);
+
+    /** Passed over for good, since a later request has written its id. */
+    public static final Item LATE = new Item(Fate.DEFERRED, 1, 0, 0);
   }
 
   /** What a write did. */
@@ -19,7 +22,7 @@ public record Receipt(RequestId request, List<Item> items) {
     CONFLICT,
     /** The condition failed against a tombstone, or against nothing. */
     CONFLICT_ABSENT,
-    /** It was passed over, and is to be sent again. */
+    /** It was passed over, and is to be sent again unless it is {@link Item#LATE}. */
     DEFERRED
   }
 }

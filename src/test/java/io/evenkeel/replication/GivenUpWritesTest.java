@@ -133,18 +133,6 @@ class GivenUpWritesTest {
   }
 
   @Test
-  @KnownBug("short-cut-revives-deleted")
-  void aWriteIsNotSentAgainBeforeACloseThatACutHeldUpCanArrive() {
-    var edit = delayedEdit();
-    deleteThroughTheOtherRouter();
-    rig.run(0.7); // The close was lost with the attempt, and is sent again a little after it.
-    client = Permit.State.ENDED;
-
-    rig.await(edit);
-    assertThat(rig.get("a")).isEqualTo("absent");
-  }
-
-  @Test
   void aSlowRouterGetsItsTurnWhileAnotherSettlesEverythingAllTheTime() {
     holdWrites(Duration.ofMillis(200));
     var edit = edit();

@@ -20,6 +20,7 @@ import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.Hashes;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -43,6 +44,7 @@ final class Rig {
   private final Map<Integer, SimServer> servers = new TreeMap<>();
   private final Set<Address> withoutCoordinators = new HashSet<>();
   private final Map<Integer, SimMaps> serverMaps = new TreeMap<>();
+  private final Map<DocumentClient, SimNode> routerNodes = new HashMap<>();
   private long boots = 1;
 
   /** Three servers that all hold one group, which makes every id's members plain. */
@@ -65,8 +67,14 @@ final class Rig {
 
   DocumentClient router(String name, MemoryBudget memory) {
     SimNode node = world.boot(new Address(name, 1));
-    return new RemoteDocuments(
-        RemoteDocuments.Loops.of(node), node, node.calls(), maps(node), memory);
+    var client =
+        new RemoteDocuments(RemoteDocuments.Loops.of(node), node, node.calls(), maps(node), memory);
+    routerNodes.put(client, node);
+    return client;
+  }
+
+  long nowNanos(DocumentClient router) {
+    return requireNonNull(routerNodes.get(router)).nowNanos();
   }
 
   private SimMaps maps(SimNode node) {
@@ -182,7 +190,8 @@ final class Rig {
         new long[0],
         new byte[0],
         condition,
-        false);
+        false,
+        null);
   }
 
   WriteOp op(String id, String text) {

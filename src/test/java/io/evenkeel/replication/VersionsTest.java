@@ -33,7 +33,8 @@ class VersionsTest {
             new long[0],
             new byte[0],
             Condition.NONE,
-            false));
+            false,
+            null));
   }
 
   private static void assertConflict(WriteResult result, String reason) {

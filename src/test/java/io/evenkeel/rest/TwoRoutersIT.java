@@ -8,7 +8,9 @@ import io.evenkeel.client.Request;
 import io.evenkeel.local.NodeFolder;
 import io.evenkeel.local.Wait;
 import io.evenkeel.testing.TestCluster;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
@@ -106,6 +108,35 @@ class TwoRoutersIT {
 
     assertThat(cluster.send("GET", "/jobs/_doc/kept", "").status()).isEqualTo(200);
     assertThat(cluster.send("GET", "/fairs", "").status()).isEqualTo(200);
+  }
+
+  /** As behind a proxy that keeps the connection of a client which has given up. */
+  @Test
+  @Order(1)
+  void aWriteThatWasHeldUpDoesNotUndoADelete() throws IOException {
+    cluster.deleteIndex();
+    cluster.send("PUT", "/jobs/_doc/1", "{}").orThrow();
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), cluster.url().getPort())) {
+      var reply = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+      String head =
+          """
+          PUT /jobs/_doc/1 HTTP/1.1\r
+          Host: localhost\r
+          Content-Type: application/json\r
+          Content-Length: 2\r
+          Expect: 100-continue\r
+          Connection: close\r
+          \r
+          """;
+      socket.getOutputStream().write(head.getBytes(UTF_8));
+      assertThat(reply.readLine()).contains("100 Continue");
+      Wait.sleep(Duration.ofSeconds(1));
+      cluster.send("DELETE", "/jobs/_doc/1", "").orThrow();
+      socket.getOutputStream().write("{}".getBytes(UTF_8));
+
+      assertThat(reply.readAllAsString()).contains("HTTP/1.1 429", "a later request");
+    }
+    assertThat(cluster.send("GET", "/jobs/_doc/1", "").status()).isEqualTo(404);
   }
 
   private static void sendAndHangUp(String methodAndPath) throws IOException {

@@ -108,7 +108,9 @@ final class Bulk {
     }
     // Waiting as long again for each later part would hold up the whole bulk for minutes. And
     // a client that resends the failed writes would put them after later ones to the same ids.
-    if (some.getFirst() instanceof WriteResult.Failed failed && failed.status() > 409) {
+    if (some.getFirst() instanceof WriteResult.Failed failed
+        && failed.status() > 409
+        && !failed.equals(WriteErrors.LATE)) {
       refuse(
           rest,
           failed.isUnknown() ? WriteErrors.refused(queue.group, Obstacle.NOT_LEADER) : failed);

@@ -174,7 +174,7 @@ final class WriteSender {
       }
       network.send(
           leader.address(),
-          new WriteAttempt(attempt, leader.bootId(), expiry, map.version(), parts));
+          new WriteAttempt(attempt, leader.bootId(), expiry, now, map.version(), parts));
     }
   }
 
@@ -185,7 +185,8 @@ final class WriteSender {
       askedNanos.put(server.id(), loop.nowNanos());
       var attempt = new RequestId(router, nextNumber++);
       network.send(
-          server.address(), new WriteAttempt(attempt, 0, 0, maps.current().version(), List.of()));
+          server.address(),
+          new WriteAttempt(attempt, 0, 0, 0, maps.current().version(), List.of()));
     }
   }
 

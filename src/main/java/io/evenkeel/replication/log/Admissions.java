@@ -8,6 +8,7 @@ import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.replication.ClientMessage.WriteReply;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp;
+import io.evenkeel.replication.member.Arrivals;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
 import io.evenkeel.replication.member.ReadAhead;
@@ -105,7 +106,7 @@ public final class Admissions {
       if (obstacle != null) {
         return obstacle;
       }
-      receipt = Sequencer.log(member, leader, candidates, part);
+      receipt = Sequencer.log(member, leader, candidates, part, arrival(attempt, part));
       if (receipt == null) {
         return Obstacle.UNEVEN;
       }
@@ -116,6 +117,20 @@ public final class Admissions {
     RequestId number = attempt.attempt();
     leader.acknowledgeLater(receipt, verdict -> reply(from, number, List.of(verdict)));
     return null;
+  }
+
+  /** A part's writes all come from one request. */
+  private Arrivals.@Nullable Time arrival(WriteAttempt attempt, Part part) {
+    WriteOp.Arrival arrival = part.ops().isEmpty() ? null : part.ops().getFirst().arrival();
+    if (arrival == null) {
+      return null;
+    }
+    long age = attempt.sentNanos() - arrival.nanos();
+    return new Arrivals.Time(
+        part.request().router(),
+        arrival.nanos(),
+        attempt.sentAfterNanos() - age - Timing.drift(age),
+        host.now() - age + Timing.drift(age));
   }
 
   private @Nullable Obstacle obstacle(
@@ -132,7 +147,7 @@ public final class Admissions {
     if (member.log().unappliedBytes() > GROUP_BACKLOG_BYTES || leader.congested()) {
       return Obstacle.OVERLOADED;
     }
-    return leader.overtaking.lets(part, attempt.expiresNanos(), host.now())
+    return leader.overtaking.lets(part, attempt.sentAfterNanos(), host.now())
         ? null
         : Obstacle.OVERTAKEN;
   }

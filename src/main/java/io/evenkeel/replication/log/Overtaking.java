@@ -43,9 +43,8 @@ final class Overtaking {
     allTouchedNanos = leadsSinceNanos;
   }
 
-  /** Whether an attempt with that expiry may be logged now. If not, its part keeps a place. */
-  boolean lets(Part part, long expiresNanos, long nowNanos) {
-    long sentNanos = expiresNanos - Timing.ADMISSION + Timing.drift(Timing.ADMISSION);
+  /** Whether an attempt sent at that time may be logged now. If not, its part keeps a place. */
+  boolean lets(Part part, long sentNanos, long nowNanos) {
     List<Key> keys = keys(part, part.ops().size());
     boolean overtaken = !part.ops().isEmpty() && touchedSince(keys, sentNanos);
     long router = part.request().router();

@@ -5,6 +5,7 @@ import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.Placer;
 import io.evenkeel.replication.Versions;
 import io.evenkeel.replication.WriteOp;
+import io.evenkeel.replication.member.Arrivals;
 import io.evenkeel.replication.member.Member;
 import io.evenkeel.store.Edit;
 import io.evenkeel.store.Listing;
@@ -29,6 +30,7 @@ final class Sequencer {
   private final Member member;
   private final Leader leader;
   private final int[] candidates;
+  private final Arrivals.@Nullable Time arrival;
   private final Map<String, Listing> written = new HashMap<>();
   private final List<Edit> edits = new ArrayList<>();
   private final List<byte[]> analyses = new ArrayList<>();
@@ -36,7 +38,9 @@ final class Sequencer {
   private long replacedBytes;
   private Marks marks;
 
-  private Sequencer(Member member, Leader leader, int[] candidates) {
+  private Sequencer(
+      Member member, Leader leader, int[] candidates, Arrivals.@Nullable Time arrival) {
+    this.arrival = arrival;
     this.member = member;
     this.leader = leader;
     this.candidates = candidates;
@@ -51,8 +55,10 @@ final class Sequencer {
    * rest as a new part, with any that the placer passed over. If that is all of them, nothing is
    * logged and there is no receipt.
    */
-  static @Nullable Receipt log(Member member, Leader leader, int[] candidates, Part part) {
-    var sequencer = new Sequencer(member, leader, candidates);
+  static @Nullable Receipt log(
+      Member member, Leader leader, int[] candidates, Part part, Arrivals.@Nullable Time arrival) {
+    member.noteArrivals();
+    var sequencer = new Sequencer(member, leader, candidates, arrival);
     var items = new ArrayList<Receipt.Item>();
     for (WriteOp op : part.ops()) {
       Receipt.Item item =
@@ -70,6 +76,11 @@ final class Sequencer {
     }
     var receipt = new Receipt(part.request(), List.copyOf(items));
     leader.append(sequencer.marks, sequencer.edits, receipt, sequencer.analyses);
+    if (arrival != null) {
+      long next = sequencer.marks.nextSeqNo(part.indexId());
+      member.arrivals.logged(
+          part.indexId(), member.group().epoch(), next, arrival, member.host.now());
+    }
     return receipt;
   }
 
@@ -82,6 +93,9 @@ final class Sequencer {
     Listing before = stored(op, hash);
     if (!Versions.allow(op, before)) {
       return Versions.conflict(before);
+    }
+    if (isLate(op, before)) {
+      return Receipt.Item.LATE;
     }
     byte[] replaced = before == null ? null : before.source();
     replacedBytes += replaced == null ? 0 : replaced.length;
@@ -116,6 +130,15 @@ final class Sequencer {
         : member.log().listingAt(Long.MAX_VALUE, op.indexId(), hash, op.id());
   }
 
+  private boolean isLate(WriteOp op, @Nullable Listing before) {
+    return before != null
+        && arrival != null
+        && op.arrival() != null
+        && op.arrival().yields()
+        && !written.containsKey(op.id())
+        && member.arrivals.followed(before, arrival, member.host.now());
+  }
+
   private static boolean isWordless(WriteOp op, @Nullable Listing before) {
     return op.source() == null && (before == null || before.deleted());
   }
@@ -135,7 +158,7 @@ final class Sequencer {
       long hash = Hashes.of(op.id());
       Listing before = stored(op, hash);
       bytes += before == null || before.source() == null ? 0 : before.source().length;
-      if (Versions.allow(op, before) && !isWordless(op, before)) {
+      if (Versions.allow(op, before) && !isLate(op, before) && !isWordless(op, before)) {
         steps.add(stepOf(op, hash, before));
       }
     }

@@ -23,6 +23,7 @@ public final class Member implements GroupLog.Observer {
   public final Fence fence;
   public final Settling settling;
   public final Proposer proposer;
+  public final Arrivals arrivals = new Arrivals();
   private final Runnable onAdvance;
   private Group group;
   // Worked out when the map or the pledge changes, because every write asks.
@@ -85,6 +86,11 @@ public final class Member implements GroupLog.Observer {
 
   public Clearance clearance() {
     return clearance;
+  }
+
+  /** Notes that all that is in the log has arrived by now. */
+  public void noteArrivals() {
+    arrivals.reached(log.last(), log.lastMarks(), host.now());
   }
 
   /** Whether the map names this run as the leader. */

@@ -20,6 +20,7 @@ import io.evenkeel.store.Listing;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -191,7 +192,8 @@ final class Job {
             result.words(),
             result.analysis(),
             condition,
-            false);
+            false,
+            null);
   }
 
   /** How far the hashes of its words outweigh what its size has been charged for. */
@@ -302,8 +304,20 @@ final class Job {
     return newFields;
   }
 
-  WriteOp op(boolean needsNewestMapping) {
+  /**
+   * An external version gives its own order, and an update with retries has asked to be merged into
+   * whatever listing is there. Any other write must not replace a later one.
+   */
+  private boolean givesWay() {
+    return !(condition instanceof Condition.External)
+        && !(action.retries() > 0 && condition instanceof Condition.IfSeqNo);
+  }
+
+  WriteOp op(boolean needsNewestMapping, OptionalLong arrivedNanos) {
     WriteOp op = Objects.requireNonNull(checked);
+    if (arrivedNanos.isPresent()) {
+      op = op.arrived(new WriteOp.Arrival(arrivedNanos.getAsLong(), givesWay()));
+    }
     return needsNewestMapping ? op.needingNewestMapping() : op;
   }
 

@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -149,7 +150,8 @@ public record Rewrites(
 
   private Map<String, Result> apply(OpenIndex target, List<Action> actions) {
     List<Outcome> outcomes =
-        new Writer(indexes, documents, target, permit, memory).apply(actions, null);
+        new Writer(indexes, documents, target, permit, OptionalLong.empty(), memory)
+            .apply(actions, null);
     var results = new HashMap<String, Result>();
     for (int i = 0; i < actions.size(); i++) {
       Outcome outcome = outcomes.get(i);

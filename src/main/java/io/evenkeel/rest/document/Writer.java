@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -47,6 +48,7 @@ final class Writer {
   private final DocumentClient documents;
   private final @Nullable OpenIndex only;
   private final Permit permit;
+  private final OptionalLong arrivedNanos;
   private final MemoryBudget.Claim memory;
   private final Bases bases;
   private final List<Job> slice = new ArrayList<>();
@@ -65,13 +67,18 @@ final class Writer {
   /** Why the map could not be changed or confirmed. Each further try would wait as long again. */
   private @Nullable ApiException uncoordinated;
 
-  /** Takes the one index to write to, or null to find or create each action's by name. */
+  /**
+   * Takes the one index to write to, or null to find or create each action's by name. A task's
+   * writes have no time of arrival.
+   */
   Writer(
       Indexes indexes,
       DocumentClient documents,
       @Nullable OpenIndex only,
       Permit permit,
+      OptionalLong arrivedNanos,
       MemoryBudget.Claim memory) {
+    this.arrivedNanos = arrivedNanos;
     this.permit = permit;
     this.memory = memory;
     bases = new Bases(documents, memory);
@@ -315,7 +322,9 @@ final class Writer {
       return true;
     }
     List<WriteResult> results =
-        documents.write(jobs.stream().map(job -> job.op(!confirmed)).toList(), permit).join();
+        documents
+            .write(jobs.stream().map(job -> job.op(!confirmed, arrivedNanos)).toList(), permit)
+            .join();
     boolean unchanged = true;
     for (int i = 0; i < jobs.size(); i++) {
       if (showsChange(index, results.get(i))) {

@@ -12,9 +12,11 @@ import io.evenkeel.rest.Limits;
 import io.evenkeel.rest.Refresher;
 import io.evenkeel.rest.Traffic;
 import io.evenkeel.rest.index.Indexes;
+import io.evenkeel.runtime.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Function;
 
 /** The endpoints that write listings by id. */
@@ -26,14 +28,19 @@ public final class Writes {
 
   private final Indexes indexes;
   private final DocumentClient documents;
-
+  private final Clock clock;
   private final Refresher refresher;
   private final Traffic traffic;
 
-  public Writes(Indexes indexes, DocumentClient documents, Refresher refresher, Traffic traffic) {
+  public Writes(
+      Indexes indexes,
+      DocumentClient documents,
+      Clock clock,
+      Refresher refresher,
+      Traffic traffic) {
     this.indexes = indexes;
     this.documents = documents;
-
+    this.clock = clock;
     this.refresher = refresher;
     this.traffic = traffic;
   }
@@ -100,8 +107,9 @@ public final class Writes {
             ? SourceFilter.fromParameters(params.values())
             : null;
 
+    var arrived = OptionalLong.of(clock.nowNanos() - (System.nanoTime() - request.startNanos()));
     List<Outcome> outcomes =
-        new Writer(indexes, documents, null, request.permit(), request.memory())
+        new Writer(indexes, documents, null, request.permit(), arrived, request.memory())
             .apply(actions, shown);
     List<String> done = idsDone(actions, outcomes);
     traffic.record(done.size(), actions.size() - done.size(), request.startNanos());

@@ -27,6 +27,7 @@ import java.lang.reflect.Proxy;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -130,7 +131,8 @@ final class PlayedCluster {
   }
 
   List<Outcome> apply(List<Action> actions) {
-    return new Writer(indexes(), documents(), null, Permit.ALWAYS, memory.new Claim())
+    return new Writer(
+            indexes(), documents(), null, Permit.ALWAYS, OptionalLong.of(0), memory.new Claim())
         .apply(actions, null);
   }
 

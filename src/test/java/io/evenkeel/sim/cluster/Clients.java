@@ -74,7 +74,9 @@ final class Clients {
     for (int i = 0; i < ids.size(); i++) {
       ids.get(i).sent(ops.get(i));
     }
-    CompletableFuture<List<WriteResult>> reply = router.documents.write(ops);
+    var arrival = new WriteOp.Arrival(router.node.nowNanos(), true);
+    CompletableFuture<List<WriteResult>> reply =
+        router.documents.write(ops.stream().map(op -> op.arrived(arrival)).toList());
     router.onDeath(
         () -> {
           if (!reply.isDone()) {
@@ -134,7 +136,7 @@ final class Clients {
   private WriteOp op(WriteOp.Kind kind, Ledger ledger, IdHistory id, Condition condition) {
     byte[] source = IdHistory.source(id.next(), random.nextInt(400));
     return new WriteOp(
-        kind, ledger.indexId, 1, id.id, source, new long[0], new byte[0], condition, false);
+        kind, ledger.indexId, 1, id.id, source, new long[0], new byte[0], condition, false, null);
   }
 
   void readSome(Ledger ledger) {

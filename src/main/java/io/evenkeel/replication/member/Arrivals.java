@@ -1,0 +1,114 @@
+package io.evenkeel.replication.member;
+
+import io.evenkeel.replication.Timing;
+import io.evenkeel.store.Listing;
+import io.evenkeel.store.LogPoint;
+import io.evenkeel.store.Marks;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When the requests that wrote a group's listings reached their routers, at the latest. With it a
+ * leader refuses a write that would replace the work of a later request. That write's client may
+ * have given up and made the later one, while a cut or a proxy hides its close from the router.
+ *
+ * <p>A leader notes each request that it logs. Of any other version a member knows only by when it
+ * was in the log, which is later. So whatever it does not know can only make it refuse more.
+ */
+public final class Arrivals {
+
+  /**
+   * When a request reached its router.
+   *
+   * @param routerNanos on that router's clock
+   * @param earliestNanos a bound on this server's clock, as is {@code latestNanos}
+   */
+  public record Time(long router, long routerNanos, long earliestNanos, long latestNanos) {
+    private long after(Time other) {
+      return router == other.router
+          ? routerNanos - other.routerNanos
+          : latestNanos - other.earliestNanos;
+    }
+  }
+
+  /** Versions are logged in this order, whatever a new leader drops. */
+  private record Place(long term, long seqNo) implements Comparable<Place> {
+    private static final Comparator<Place> ORDER =
+        Comparator.comparingLong(Place::term).thenComparingLong(Place::seqNo);
+
+    @Override
+    public int compareTo(Place other) {
+      return ORDER.compare(this, other);
+    }
+  }
+
+  /** It speaks of the versions from the previous note's place up to just before its own. */
+  private record Note(long loggedNanos, @Nullable Time request) {}
+
+  /** Versions whose requests are unknown share a note for this long. */
+  private static final long GRAIN = 20 * Timing.MILLI;
+
+  private final Map<Long, TreeMap<Place, Note>> byIndex = new HashMap<>();
+  private @Nullable LogPoint seen;
+
+  /** Notes that the log now ends at that point, with those marks. */
+  public void reached(LogPoint last, Marks marks, long nowNanos) {
+    if (last.equals(seen)) {
+      return;
+    }
+    seen = last;
+    var note = new Note(Math.ceilDiv(nowNanos, GRAIN) * GRAIN, null);
+    for (Marks.Counter counter : marks.counters()) {
+      add(counter.indexId(), new Place(last.epoch(), counter.nextSeqNo()), note);
+    }
+    if (byIndex.size() > marks.counters().size()) {
+      byIndex.keySet().removeIf(id -> !marks.has(id));
+    }
+  }
+
+  /** Notes that one request wrote all of the index's versions since the last {@link #reached}. */
+  public void logged(long indexId, long term, long nextSeqNo, Time request, long nowNanos) {
+    add(indexId, new Place(term, nextSeqNo), new Note(nowNanos, request));
+  }
+
+  private void add(long indexId, Place end, Note note) {
+    TreeMap<Place, Note> notes = byIndex.computeIfAbsent(indexId, _ -> new TreeMap<>());
+    Map.Entry<Place, Note> last = notes.lastEntry();
+    if (last == null || last.getKey().compareTo(end) < 0) {
+      if (last != null && last.getValue().equals(note)) {
+        notes.pollLastEntry();
+      }
+      notes.put(end, note);
+    }
+  }
+
+  /** Whether that version's request may have come well after this one. */
+  public boolean followed(Listing stored, Time request, long nowNanos) {
+    TreeMap<Place, Note> notes = byIndex.get(stored.indexId());
+    Map.Entry<Place, Note> found =
+        notes == null ? null : notes.higherEntry(new Place(stored.term(), stored.seqNo()));
+    Note note = found == null ? new Note(nowNanos, null) : found.getValue();
+    long gap =
+        note.request == null
+            ? note.loggedNanos - request.earliestNanos
+            : note.request.after(request);
+    return gap > Timing.SIMULTANEOUS;
+  }
+
+  /** Merges each index's old notes into one. */
+  public void forgetOld(long nowNanos) {
+    for (TreeMap<Place, Note> notes : byIndex.values()) {
+      Map.Entry<Place, Note> newestOld = null;
+      while (!notes.isEmpty()
+          && nowNanos - notes.firstEntry().getValue().loggedNanos > Timing.ARRIVAL_MEMORY) {
+        newestOld = notes.pollFirstEntry();
+      }
+      if (newestOld != null) {
+        notes.put(newestOld.getKey(), new Note(newestOld.getValue().loggedNanos, null));
+      }
+    }
+  }
+}
