@@ -13,8 +13,8 @@ After the merge a field was gone from a mapping, an alias was on two indexes, or
 **Fix.** `Vouchers` keeps a new leader from creating or redefining an index until most members of some group have shown that its map covers theirs. Deleting one needs no such wait.
 A chain of hashes in each definition was considered. It would show the fork, but not mend it: aliases tie several definitions together.
 
-**What it cannot do.** If most of a group missed a change that the backup lacks too, and they start first, the two maps can still fork, and the merge decides as before. That is [open](maps-fork-behind-stale-servers.md).
+**What it cannot do.** If most of a group missed a change that the backup lacks too, and they start first, the two maps could still fork. [A later fix](maps-fork-behind-stale-servers.md) asks every server.
 
-**Test.** `LostMapTest.anOlderMapDefinesNoIndexUntilMostOfAGroupHasConfirmedIt`. Two older tests there made an index with no server running, and now do it with servers that have empty disks. Both of the tester's scripts hold, with their controls.
+**Test.** `LostMapTest.anOlderMapDefinesNoIndexUntilTheServersHaveConfirmedIt`. Two older tests there made an index with no server running, and now do it with servers that have empty disks. Both of the tester's scripts hold, with their controls.
 
 **Cost.** A new leader fetches about three maps. Changes to indexes wait for that, usually half a second, and get a 500 while no group has most of its members running.

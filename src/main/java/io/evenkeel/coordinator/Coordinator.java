@@ -10,6 +10,7 @@ import io.evenkeel.map.CoordinatorCalls.Standing;
 import io.evenkeel.map.MapFeed;
 import io.evenkeel.map.MapState;
 import io.evenkeel.map.Probe;
+import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
@@ -34,6 +35,7 @@ public final class Coordinator {
   private final long run = ThreadLocalRandom.current().nextLong();
   private final Calls calls;
   private final Excuses excuses;
+  private final Assurance assurance;
   private final Membership membership;
   private final MapFeed feed;
   private @Nullable Leadership leadership;
@@ -49,6 +51,7 @@ public final class Coordinator {
     this.index = index;
     this.calls = calls;
     excuses = new Excuses(loop);
+    assurance = new Assurance(cluster.coordinators(), loop, calls);
     parts = new RaftRunner.Parts(cluster, tuning, loop, network, this::applied);
     membership = new Membership(parts, index, disk, calls, excuses);
     feed = MapFeed.forCoordinator(loop, network, this::inTouch, this::heard);
@@ -83,7 +86,9 @@ public final class Coordinator {
         CoordinatorCalls.AskTicket.class, loop, _ -> completedFuture(coordinator.offerTicket()));
     calls.serve(CoordinatorCalls.Excuse.class, loop, coordinator::excuse);
     calls.serve(CoordinatorCalls.Inquire.class, loop, _ -> completedFuture(coordinator.standing()));
-    calls.serve(SecondOpinion.Ask.class, loop, ask -> SecondOpinion.answers(ask.server(), calls));
+    calls.serve(
+        SecondOpinion.Ask.class, loop, ask -> SecondOpinion.answering(ask.servers(), calls));
+    calls.serve(Assurance.Confer.class, loop, ask -> completedFuture(coordinator.conferred(ask)));
     loop.every(TICK, coordinator::tick);
     coordinator.membership.start();
     return coordinator;
@@ -107,7 +112,10 @@ public final class Coordinator {
     return new Standing(
         Member.name(index),
         working && !awaits,
-        awaits ? "leads, and waits for a server's map" : detail);
+        awaits ? "leads, and waits for a server's map" : detail,
+        duties == null
+            ? List.of()
+            : duties.vouchers().awaited().stream().map(ServerInfo::name).toList());
   }
 
   private boolean inTouch() {
@@ -119,14 +127,37 @@ public final class Coordinator {
     RaftRunner runner = membership.runner();
     if (runner != null) {
       runner.receive(packet);
-      runner.checkProgress(() -> caughtUp(runner));
+      follow(runner);
     }
+  }
+
+  private void follow(RaftRunner runner) {
+    runner.checkProgress(() -> caughtUp(runner));
+    confer(runner);
+  }
+
+  private void confer(RaftRunner runner) {
+    Leadership duties = leadership();
+    if (duties != null) {
+      assurance.conferWith(duties.vouchers(), runner.self());
+    } else if (membership.isWorking()) {
+      assurance.conferWithLeader(runner);
+    }
+  }
+
+  private boolean conferred(Assurance.Confer follower) {
+    Leadership duties = leadership();
+    if (duties != null && follower.assured()) {
+      duties.vouchers().assuredBy(follower.coordinator());
+    }
+    return duties != null && duties.vouchers().areEnough();
   }
 
   private void caughtUp(RaftRunner runner) {
     feed.replace(runner.map());
     leadership = runner.leads() ? new Leadership(parts, runner, calls, excuses) : null;
     LOG.info("{} leads, at map version {}.", Member.name(runner.leader()), map().version());
+    confer(runner);
   }
 
   private @Nullable Leadership leadership() {
@@ -136,7 +167,7 @@ public final class Coordinator {
   private void tick() {
     RaftRunner runner = membership.runner();
     if (runner != null) {
-      runner.checkProgress(() -> caughtUp(runner));
+      follow(runner);
       excuses.settle(runner);
     }
     Leadership duties = leadership();

@@ -7,6 +7,7 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.CoordinatorCalls;
 import io.evenkeel.map.Lineage;
 import io.evenkeel.map.MapMerger;
+import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
@@ -44,24 +45,39 @@ final class Leadership {
     sequencer = new Sequencer(runner, loop, () -> census.map().servers().size());
     prober = new Prober(loop, calls, this::submitOwn);
     planner = new Planner(parts.cluster(), parts.tuning().grace(), loop.random());
-    vouchers = new Vouchers(runner::map, loop, calls, this::offered);
+    vouchers =
+        new Vouchers(
+            runner::map, parts.cluster().coordinators().size(), loop, calls, this::offered);
     secondOpinion = new SecondOpinion(parts.cluster().coordinators(), loop, calls);
   }
 
   CompletableFuture<CoordinatorCalls.Reply> submit(List<Command> commands) {
     return mayBeBehindServers()
-            || (!vouchers.areEnough() && commands.stream().anyMatch(Leadership::definesAnIndex))
+            || (!vouchers.areEnough() && commands.stream().anyMatch(this::couldFork))
         ? completedFuture(new CoordinatorCalls.NotLeader(-1))
         : sequencer.submit(commands);
   }
 
-  private static boolean definesAnIndex(Command command) {
-    return switch (command) {
-      case Command.AsOf(long _, Command.Order order) -> definesAnIndex(order);
-      case Command.ChangeIndexes change ->
-          change.created() != null || !change.redefined().isEmpty();
-      default -> command instanceof Command.CreateIndex || command instanceof Command.UpdateIndex;
-    };
+  Vouchers vouchers() {
+    return vouchers;
+  }
+
+  /** Whether it defines an index or numbers a server, which a lost map may have done otherwise. */
+  private boolean couldFork(Command command) {
+    ClusterMap map = runner.map();
+    return map.laidOut()
+        && switch (command) {
+          case Command.AsOf(long _, Command.Order order) -> couldFork(order);
+          case Command.RegisterServer register -> isNew(map.serverNamed(register.name()));
+          case Command.ChangeIndexes change ->
+              change.created() != null || !change.redefined().isEmpty();
+          default ->
+              command instanceof Command.CreateIndex || command instanceof Command.UpdateIndex;
+        };
+  }
+
+  private static boolean isNew(@Nullable ServerInfo server) {
+    return server == null || server.state() == ServerInfo.State.GONE;
   }
 
   private void submitOwn(Command command) {
@@ -91,14 +107,14 @@ final class Leadership {
     }
     vouchers.ask();
     prober.round(census());
-    if (prober.hearsNobody()) {
+    if (prober.takeMiss()) {
       secondOpinion.seek(runner.map(), this::giveWay);
     }
     plan();
   }
 
   private void giveWay() {
-    if (prober.hearsNobody() && runner.leads()) {
+    if (runner.leads()) {
       LOG.warn("The servers answer another coordinator but not this one, which steps down.");
       runner.resign();
     }
@@ -109,6 +125,9 @@ final class Leadership {
       return;
     }
     List<Command> commands = planner.plan(census(), prober::isUnreachable, loop.nowNanos());
+    if (commands.stream().anyMatch(Command.LayOut.class::isInstance)) {
+      vouchers.waive();
+    }
     if (!commands.isEmpty()) {
       planning = true;
       Replies.onLoop(sequencer.submit(commands), loop, _ -> planning = false);

@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class Prober {
   private static final int SUSPECTS_PER_ROUND = 200;
   private static final int OTHERS_PER_ROUND = 50;
-  private static final int DEAF_ROUNDS = 4;
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   /** A server that its peers have evicted needs less proof than one that only we cannot reach. */
@@ -47,7 +46,7 @@ final class Prober {
   private final BitSet unreachable = new BitSet();
   private int suspectCursor;
   private int cursor;
-  private int roundsUnanswered;
+  private boolean missed;
 
   Prober(Loop loop, Calls calls, Consumer<Command> submit) {
     this.loop = loop;
@@ -58,7 +57,6 @@ final class Prober {
   void round(Census census) {
     ClusterMap map = census.map();
     int servers = map.servers().size();
-    roundsUnanswered = servers == 0 ? 0 : Math.min(roundsUnanswered + 1, DEAF_ROUNDS);
     silentSinceNanos.keySet().removeIf(run -> !map.server(run.server()).replica().equals(run));
     for (int i = 0, found = 0; i < servers && found < SUSPECTS_PER_ROUND; i++) {
       suspectCursor = (suspectCursor + 1) % servers;
@@ -74,9 +72,11 @@ final class Prober {
     }
   }
 
-  /** Whether no server at all has answered for some rounds. */
-  boolean hearsNobody() {
-    return roundsUnanswered == DEAF_ROUNDS;
+  /** Whether a probe has gone unanswered since the last call. */
+  boolean takeMiss() {
+    boolean any = missed;
+    missed = false;
+    return any;
   }
 
   /** Whether the server's last probe was refused, and did not merely time out. */
@@ -120,7 +120,7 @@ final class Prober {
   private void answered(
       ServerInfo server, Probe.@Nullable Reply reply, long askedNanos, long patienceNanos) {
     asked.remove(server.id());
-    roundsUnanswered = reply == null ? roundsUnanswered : 0;
+    missed |= reply == null;
     boolean answers = reply != null && reply.bootId() == server.bootId();
     if (answers || !server.live()) {
       silentSinceNanos.remove(server.replica());

@@ -172,6 +172,14 @@ final class RaftRunner implements Transport {
     return replica.map();
   }
 
+  Member self() {
+    return store.self();
+  }
+
+  int term() {
+    return node.getTerm().getTerm();
+  }
+
   /** The index of the coordinator that this one takes for the leader, or -1. */
   int leader() {
     return node.getTerm().getLeaderEndpoint() instanceof Member leader ? leader.index() : -1;
@@ -184,7 +192,7 @@ final class RaftRunner implements Transport {
 
   /** Makes it step down soon, and stand for no election for a while, which it would win. */
   void resign() {
-    spentTerm = node.getTerm().getTerm();
+    spentTerm = term();
     standsFromNanos = parts.loop().nowNanos() + RESIGNED_NANOS;
   }
 
@@ -198,8 +206,7 @@ final class RaftRunner implements Transport {
    * has acknowledged, so only a new term brings one with an old disk up to date.
    */
   boolean mustStepDown() {
-    return leader() == store.self().index()
-        && (spentTerm == node.getTerm().getTerm() || lacksQuorum());
+    return leader() == store.self().index() && (spentTerm == term() || lacksQuorum());
   }
 
   /**
@@ -221,7 +228,7 @@ final class RaftRunner implements Transport {
 
   /** Whether it knows a leader, and has caught up with it at some time in this term. */
   boolean inTouch() {
-    return leader() >= 0 && caughtUpInTerm == node.getTerm().getTerm();
+    return leader() >= 0 && caughtUpInTerm == term();
   }
 
   /** Finds out whether it has caught up, and runs the action if it just has. */
@@ -235,7 +242,7 @@ final class RaftRunner implements Transport {
   }
 
   private void noteProgress(long commitIndex, Runnable onCaughtUp) {
-    int term = node.getTerm().getTerm();
+    int term = term();
     if (caughtUpInTerm != term
         && commitIndex >= leaderCommitIndex
         && !store.last().isBelow(floor)

@@ -15,8 +15,8 @@ final class Seat {
   private @Nullable LogStore store;
   private @Nullable RaftRunner runner;
 
-  /** The vote floor of a node that was stopped only because the disk failed. */
-  private @Nullable Position interruptedAt;
+  /** A node that was stopped only to be started again, as soon as the disk can be written. */
+  private @Nullable RaftRunner interrupted;
 
   Seat(RaftRunner.Parts parts, int index, Disk disk) {
     this.parts = parts;
@@ -75,18 +75,14 @@ final class Seat {
 
   /** The store has been in this process's hands throughout, so no survey is needed. */
   void restart() {
-    RaftRunner earlier = runner;
     interrupt();
     mend();
-    if (earlier != null) {
-      requireNonNull(runner).succeed(earlier);
-    }
   }
 
   /** Stops the node until {@link #mend} succeeds. */
   void interrupt() {
     if (runner != null) {
-      interruptedAt = runner.floor();
+      interrupted = runner;
       stop();
     }
   }
@@ -97,10 +93,12 @@ final class Seat {
       interrupt();
       store.rewrite();
     }
-    if (interruptedAt != null) {
+    RaftRunner earlier = interrupted;
+    if (earlier != null) {
       store().flush();
-      start(interruptedAt);
-      interruptedAt = null;
+      start(earlier.floor());
+      requireNonNull(runner).succeed(earlier);
+      interrupted = null;
     }
   }
 }

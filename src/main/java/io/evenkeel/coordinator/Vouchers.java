@@ -1,12 +1,13 @@
 package io.evenkeel.coordinator;
 
 import io.evenkeel.map.ClusterMap;
-import io.evenkeel.map.Group;
 import io.evenkeel.map.MapMerger;
+import io.evenkeel.map.Probe;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -14,76 +15,121 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a new leader when it may create or redefine an index. Its map could be from a backup, and
- * definitions that were changed on both sides cannot be merged. Every running server stores each
- * definition, so it waits until most members of some group know nothing that its map lacks. That
- * also finds a running server that has followed an older map's steps, once those passed its
- * version.
+ * Tells a new leader when its map is known to lack nothing. Until then the map could be from a
+ * backup, and definitions or servers' numbers that were given out on both sides cannot be merged.
+ *
+ * <p>After most elections it is enough that most coordinators are {@linkplain Assurance assured},
+ * since one of those has every committed entry. Otherwise any one server may be alone in knowing of
+ * a change, so every server that is not gone must show that it knows nothing more.
  */
 final class Vouchers {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final int SERVERS_PER_ROUND = 200;
+  private static final int FETCHES_AT_ONCE = 4;
+
   private final Supplier<ClusterMap> map;
+  private final int coordinators;
   private final Loop loop;
   private final Calls calls;
   private final Consumer<Address> knowsMore;
+  private final BitSet assured = new BitSet();
   private final BitSet asked = new BitSet();
   private final BitSet vouching = new BitSet();
-  private int nextGroup;
+  private int cursor;
+  private int fetches;
   private boolean enough;
 
-  Vouchers(Supplier<ClusterMap> map, Loop loop, Calls calls, Consumer<Address> knowsMore) {
+  Vouchers(
+      Supplier<ClusterMap> map,
+      int coordinators,
+      Loop loop,
+      Calls calls,
+      Consumer<Address> knowsMore) {
     this.map = map;
+    this.coordinators = coordinators;
     this.loop = loop;
     this.calls = calls;
     this.knowsMore = knowsMore;
   }
 
-  /** A map with no groups has no listings to lose. */
   boolean areEnough() {
-    enough |= !map.get().laidOut();
     return enough;
   }
 
-  /** Asks the members of one more group, if that is needed. */
+  /** This leader lays the groups out, so nobody can know more. */
+  void waive() {
+    enough = true;
+  }
+
+  void assuredBy(int coordinator) {
+    assured.set(coordinator);
+    enough |= 2 * assured.cardinality() > coordinators;
+  }
+
+  /** The servers that have yet to vouch. A map with no groups has no listings to lose. */
+  List<ServerInfo> awaited() {
+    ClusterMap now = map.get();
+    return enough || !now.laidOut()
+        ? List.of()
+        : now.servers().stream()
+            .filter(each -> each.state() != ServerInfo.State.GONE && !vouching.get(each.id()))
+            .toList();
+  }
+
+  /** Asks some more of the awaited servers. */
   void ask() {
-    if (areEnough()) {
+    List<ServerInfo> awaited = settle();
+    if (awaited.isEmpty()) {
       return;
     }
-    ClusterMap now = map.get();
-    nextGroup = (nextGroup + 1) % now.groups().size();
-    for (int server : membersLeft(now, now.group(nextGroup))) {
-      if (!asked.get(server) && !vouching.get(server)) {
-        asked.set(server);
-        Address address = now.server(server).address();
+    long own = MapMerger.fingerprint(map.get());
+    for (int i = Math.min(SERVERS_PER_ROUND, awaited.size()); i > 0; i--) {
+      cursor = (cursor + 1) % awaited.size();
+      ServerInfo server = awaited.get(cursor);
+      if (!asked.get(server.id())) {
+        asked.set(server.id());
         Replies.onLoop(
-            Salvage.from(address, calls), loop, known -> answered(server, address, known));
+            calls.call(server.address(), new Probe.Compare(), TIMEOUT),
+            loop,
+            print -> compared(server, own, print));
       }
     }
   }
 
-  private void answered(int server, Address address, @Nullable ClusterMap known) {
-    asked.clear(server);
+  private List<ServerInfo> settle() {
+    List<ServerInfo> awaited = awaited();
+    enough |= awaited.isEmpty() && map.get().laidOut();
+    return awaited;
+  }
+
+  /** Another server may have taken over its address. */
+  private void compared(ServerInfo server, long own, Probe.@Nullable Fingerprint print) {
+    boolean itself = print != null && print.server().equals(server.name());
+    if (print != null && itself && print.map() == own) {
+      vouched(server);
+    } else if (itself && fetches < FETCHES_AT_ONCE) {
+      fetches++;
+      Replies.onLoop(Salvage.from(server.address(), calls), loop, known -> fetched(server, known));
+    } else {
+      asked.clear(server.id());
+    }
+  }
+
+  private void fetched(ServerInfo server, @Nullable ClusterMap known) {
+    fetches--;
+    asked.clear(server.id());
     if (known == null || !known.laidOut()) {
       return;
     }
     if (MapMerger.covers(map.get(), known)) {
       vouched(server);
     } else {
-      knowsMore.accept(address);
+      knowsMore.accept(server.address());
     }
   }
 
-  private void vouched(int server) {
-    vouching.set(server);
-    ClusterMap now = map.get();
-    for (Group group : now.groupsOf(server)) {
-      List<Integer> members = membersLeft(now, group);
-      enough |= 2 * members.stream().filter(vouching::get).count() > members.size();
-    }
-  }
-
-  private static List<Integer> membersLeft(ClusterMap map, Group group) {
-    return group.members().stream()
-        .filter(server -> map.server(server).state() != ServerInfo.State.GONE)
-        .toList();
+  private void vouched(ServerInfo server) {
+    vouching.set(server.id());
+    var _ = settle();
   }
 }

@@ -244,10 +244,12 @@ public record Health(
   }
 
   private static String names(ClusterMap map, Collection<Integer> ids) {
-    return ids.stream()
-            .limit(NAMES_SHOWN)
-            .map(id -> map.server(id).name())
-            .collect(Collectors.joining(", "))
-        + (ids.size() > NAMES_SHOWN ? " and " + (ids.size() - NAMES_SHOWN) + " more" : "");
+    return names(ids.stream().map(id -> map.server(id).name()).toList());
+  }
+
+  /** The first few, and how many more there are. */
+  public static String names(List<String> all) {
+    return all.stream().limit(NAMES_SHOWN).collect(Collectors.joining(", "))
+        + (all.size() > NAMES_SHOWN ? " and " + (all.size() - NAMES_SHOWN) + " more" : "");
   }
 }

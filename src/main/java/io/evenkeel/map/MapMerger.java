@@ -1,5 +1,7 @@
 package io.evenkeel.map;
 
+import io.evenkeel.wire.Codec;
+import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -18,7 +20,26 @@ import org.jspecify.annotations.Nullable;
  * every epoch in which a holder took a write before they give the group another.
  */
 public final class MapMerger {
+  private record Essentials(
+      Lineage lineage, List<String> servers, List<Long> epochs, List<IndexInfo> indexes) {}
+
+  private static final Codec<Essentials> ESSENTIALS = Codec.of(Essentials.class);
+
   private MapMerger() {}
+
+  /**
+   * Two maps with one fingerprint {@linkplain #covers cover} each other, but for their versions.
+   */
+  public static long fingerprint(ClusterMap map) {
+    byte[] bytes =
+        ESSENTIALS.encode(
+            new Essentials(
+                map.lineage(),
+                map.servers().stream().map(ServerInfo::name).toList(),
+                map.groups().stream().map(Group::epoch).toList(),
+                map.indexes()));
+    return Hashes.of(bytes, 0, bytes.length);
+  }
 
   /** Whether a server that has acted on the known map can act on the other and lose nothing. */
   public static boolean covers(ClusterMap map, ClusterMap known) {

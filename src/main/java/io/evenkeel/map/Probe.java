@@ -15,6 +15,12 @@ public record Probe(boolean forwardable) implements Request<Probe.Reply> {
   /** Tells a coordinator that the sender knows a map which the coordinators' may not cover. */
   public record Offer() implements Message {}
 
+  /** Asks whether a server knows the same map, at less cost than a {@link Fetch}. */
+  public record Compare() implements Request<Fingerprint> {}
+
+  /** A server's name, and the {@linkplain MapMerger#fingerprint fingerprint} of its map. */
+  public record Fingerprint(String server, long map) {}
+
   /** Asks for a server's whole map, when it may have what the coordinators' lacks. */
   public record Fetch() implements Request<ClusterMap> {
     @Override

@@ -60,6 +60,12 @@ public final class Registration {
         Probe.class,
         loop,
         _ -> completedFuture(new Probe.Reply(self.bootId(), maps.known().version())));
+    calls.serve(
+        Probe.Compare.class,
+        loop,
+        _ ->
+            completedFuture(
+                new Probe.Fingerprint(self.name(), MapMerger.fingerprint(maps.known()))));
     calls.serve(Probe.Fetch.class, loop, _ -> completedFuture(maps.known()));
     var registration = new Registration(self, holdsGroups, maps, coordinators, loop);
     var _ = maps.started().thenRun(registration::begin);

@@ -144,7 +144,7 @@ final class Upstreams {
       return new Choices(coordinators, live);
     }
     return new Choices(
-        live.subList(rank / 16, rank / 8 + 1), failures < 4 ? live.subList(0, rank) : coordinators);
+        live.subList(rank / 16, rank / 8 + 1), failures < 3 ? live.subList(0, rank) : coordinators);
   }
 
   /** A random one, other than this node and those already watched where there is a choice. */

@@ -166,12 +166,15 @@ public final class Coordination {
             .filter(each -> !each.working())
             .toList();
     idle.forEach(each -> problems.add(describe(each)));
+    Optional<String> held = heldChanges();
+    held.ifPresent(problems::add);
     boolean cold = warmingUp && known.status() == Health.Status.GREEN;
     if (cold) {
       problems.add(WARMING_UP);
     }
     boolean frail =
-        (cold || !coordinated || !idle.isEmpty()) && known.status() == Health.Status.GREEN;
+        (cold || !coordinated || !idle.isEmpty() || held.isPresent())
+            && known.status() == Health.Status.GREEN;
     return new Health(
         stuck ? Health.Status.RED : frail ? Health.Status.YELLOW : known.status(),
         problems,
@@ -184,6 +187,18 @@ public final class Coordination {
   /** Says whether this router is still getting ready for a full load, and so is not green. */
   public void warmingUp(boolean now) {
     warmingUp = now;
+  }
+
+  /** Why the leading coordinator changes no index, if it waits for servers. */
+  private Optional<String> heldChanges() {
+    return Objects.requireNonNull(lastPoll.get()).standings().stream()
+        .map(Standing::awaited)
+        .filter(awaited -> !awaited.isEmpty())
+        .map(
+            awaited ->
+                "The coordinators have restarted, and change no index and add no server until they have compared their map with that of %s. Start any that is down, or use declare-lost if its disk is gone for good."
+                    .formatted(Health.names(awaited)))
+        .findAny();
   }
 
   private static String describe(Standing idle) {
@@ -266,7 +281,11 @@ public final class Coordination {
         yield Optional.of(rejected);
       }
       case Outcome.Unknown _ ->
-          throw unknown("no majority of the coordinators answered; the change may yet be applied");
+          throw unknown(
+              heldChanges()
+                  .map(why -> "the change may yet be applied. " + why)
+                  .orElse(
+                      "no majority of the coordinators answered; the change may yet be applied"));
     };
   }
 

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A leading coordinator that hears its peers, and no server. */
+/** A leading coordinator that hears its peers, and few servers or none. */
 class CutOffLeaderTest {
   private static final Duration LONG = Duration.ofSeconds(30);
 
@@ -27,10 +27,20 @@ class CutOffLeaderTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
   void itGivesWayToOneThatHearsThem(int seed) {
+    assertItGivesWay(seed, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void soDoesOneThatStillHearsItsOwnMachine(int seed) {
+    assertItGivesWay(seed, 2);
+  }
+
+  private static void assertItGivesWay(int seed, int serversCut) {
     var rig = new Rig(seed, 3);
     List<Rig.Follower> servers = layOut(rig);
     Address leader = rig.cluster.coordinators().get(rig.coordinators.leader());
-    for (Rig.Follower server : servers) {
+    for (Rig.Follower server : servers.subList(0, serversCut)) {
       rig.world.cut(leader, server.node().self());
       rig.world.cut(server.node().self(), leader);
     }

@@ -6,10 +6,11 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.Layout;
 import io.evenkeel.map.MapMerger;
 import io.evenkeel.map.Outcome;
+import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -109,7 +110,7 @@ class LostMapTest {
   }
 
   @Test
-  void anOlderMapDefinesNoIndexUntilMostOfAGroupHasConfirmedIt() {
+  void anOlderMapDefinesNoIndexUntilTheServersHaveConfirmedIt() {
     ClusterMap stale = servers.getFirst().maps().current();
     IndexInfo first = stale.indexes().getFirst();
     List<byte[]> backup = stores();
@@ -136,7 +137,6 @@ class LostMapTest {
   }
 
   @Test
-  @KnownBug("maps-fork-behind-stale-servers")
   void aDefinitionOutlastsAnOlderMapThatMostOfAGroupHasConfirmed() {
     ClusterMap stale = servers.getFirst().maps().current();
     long id = stale.indexes().getFirst().id();
@@ -152,6 +152,58 @@ class LostMapTest {
     rig.world.runFor(LONG);
 
     assertThat(rig.leadersMap().indexes().getFirst().definition()).contains("true");
+  }
+
+  private void restartCoordinatorsWithoutTheLastServer(List<Integer> coordinators) {
+    servers.getLast().node().crash(false);
+    List<byte[]> stores = stores();
+    coordinators.forEach(i -> restart(i, stores.get(i)));
+    rig.world.runFor(LONG);
+  }
+
+  @Test
+  void afterMostCoordinatorsRestartTheLastServerIsAwaitedUntilItIsDeclaredLost() {
+    restartCoordinatorsWithoutTheLastServer(List.of(0, 1));
+    String absent = Layout.exampleServer(2).name();
+    for (int election = 0; election < 2; election++) {
+      assertThat(rig.submit(creation("next"))).isInstanceOf(Outcome.Unknown.class);
+      int leader = rig.coordinators.leader();
+      assertThat(rig.coordinators.get(leader).standing().awaited()).containsExactly(absent);
+      restart(leader, stores().get(leader));
+      rig.world.runFor(LONG);
+    }
+
+    apply(new Command.DeclareLost(rig.leadersMap().serverNamed(absent).id()));
+
+    create("next");
+  }
+
+  @Test
+  void coordinatorsThatRestartOneAtATimeAwaitNoServer() {
+    for (int i = 0; i < 6; i++) {
+      restartCoordinatorsWithoutTheLastServer(List.of(i % 3));
+      create("after-" + i);
+    }
+    rig.coordinators.kill(rig.coordinators.leader());
+    create("last");
+  }
+
+  @Test
+  void aNewServerDoesNotGetTheNumberOfOneThatAnOlderMapLacks() {
+    List<byte[]> backup = stores();
+    Rig.Follower added = rig.server(3);
+    rig.world.runFor(LONG);
+    added.node().crash(false);
+    ClusterMap kept = restore(backup);
+    rig.server(4);
+    rig.world.runFor(LONG);
+
+    IntStream.range(0, 4).forEach(i -> rig.restart(i, kept));
+    rig.world.runFor(LONG);
+
+    assertThat(rig.leadersMap().servers())
+        .extracting(ServerInfo::name)
+        .endsWith(Layout.exampleServer(3).name(), Layout.exampleServer(4).name());
   }
 
   @Test
