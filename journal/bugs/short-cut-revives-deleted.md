@@ -27,4 +27,4 @@ About 10 bytes a write on the wire, and 150 bytes of a leader's heap for each pa
 
 **Limit.** A client that gives up within 0.25 s, or on an update with `retry_on_conflict`, is guarded only by its close.
 
-**Test.** `LateWritesTest`, six of whose eight cases fail without the rule, and `TwoRoutersIT.aWriteThatWasHeldUpDoesNotUndoADelete`. `ContactTest.afterAShorterCutARequestWaitsAsLongAgainForItsClientsClose` shows the first fix.
+**Test.** `HeldUpWritesTest`, six of whose eight cases fail without the rule, and `TwoRoutersIT.aWriteThatWasHeldUpDoesNotUndoADelete`. `ContactTest.afterAShorterCutARequestWaitsAsLongAgainForItsClientsClose` shows the first fix.

@@ -21,7 +21,7 @@ pause it ran the requests in its sockets without looking at the close behind the
 
 **Test.** `GivenUpWritesTest`, `StallWatchTest` and `TwoRoutersIT.aFrozenRouterDropsTheRequestsWhoseClientsHungUp`.
 
-**Cost.** One router's writes to one id go one at a time, and a bulk's writes to a group wait together. One that has no turn in 20 s gets a 429. For 5 s after a
+**Cost.** One router's writes to one id go [one commit at a time](hot-id-collapses.md), and a bulk's writes to a group wait together. One that has no turn in 20 s gets a 429. For 5 s after a
 router stalls for over half a second, its writes start 0.2 s late. A write by query or reindex that is waited for stops when its client hangs up.
 
 **What remains** is [a write that is delayed on its way](late-write-follows-a-newer-one.md). Refusing all requests after a stall was considered and dropped, since a long garbage collection would fail them.

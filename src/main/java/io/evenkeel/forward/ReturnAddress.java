@@ -7,8 +7,13 @@ import org.jspecify.annotations.Nullable;
  * The way back to a sender, packed into an address as {@code forwarder:port!sender:port}. Code that
  * replies to whoever asked then needs to know nothing of forwarding, and no node keeps a table.
  */
-record ReturnAddress(Address forwarder, Address sender) {
+public record ReturnAddress(Address forwarder, Address sender) {
   private static final char SEPARATOR = '!';
+
+  /** The address of a node by way of a forwarder, which is also where its replies come from. */
+  public static Address of(Address forwarder, Address node) {
+    return new ReturnAddress(forwarder, node).pack();
+  }
 
   /** Null for an ordinary address. */
   static @Nullable ReturnAddress unpack(Address address) {

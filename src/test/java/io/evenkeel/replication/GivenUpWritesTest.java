@@ -7,12 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Permit;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -147,24 +145,6 @@ class GivenUpWritesTest {
     assertThat(edit).isDone();
     written(edit.join());
     assertThat(settle()).isEmpty();
-  }
-
-  @Test
-  @KnownBug("hot-id-collapses")
-  void aRoutersWritesToOneIdShareTheirSyncs() {
-    List.of(0, 1, 2).forEach(server -> rig.disk(server).syncTime(Duration.ofMillis(20)));
-    var edits = Stream.generate(this::edit).limit(400).toList();
-    rig.run(1);
-
-    assertThat(edits).allMatch(CompletableFuture::isDone);
-  }
-
-  @Test
-  @KnownBug("router-cut-from-a-leader")
-  void aWriteGetsRoundACutLinkToItsLeader() {
-    rig.world.cut(new Address("router-0", 1), rig.address(rig.leader()));
-
-    assertThat(rig.await(edit())).isInstanceOf(WriteResult.Written.class);
   }
 
   @Test

@@ -1,125 +1,160 @@
 package io.evenkeel.replication;
 
-import static io.evenkeel.replication.Rig.written;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.evenkeel.runtime.Address;
-import java.time.Duration;
+import io.evenkeel.index.Build;
+import io.evenkeel.map.Command;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.redefine.Redefiner;
+import io.evenkeel.replication.ClientMessage.WriteAttempt;
+import io.evenkeel.replication.PeerMessage.Progress;
+import io.evenkeel.replication.server.Replication;
+import io.evenkeel.schema.Editions;
+import io.evenkeel.schema.Redefinition;
+import io.evenkeel.schema.Redefinition.Outcome;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.json.StrictJson;
+import io.evenkeel.sim.SimNode;
+import io.evenkeel.tasks.TaskBoard;
+import io.evenkeel.tree.Tree;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Writes that are held up while a later request writes their id. No router sees a close. */
+/**
+ * Writes that are logged before a redefinition begins, and show long after. The new edition is a
+ * stand-in, which is built at once and cannot read the listing "unfit".
+ */
 class LateWritesTest {
+  private static final List<Integer> SERVERS = List.of(0, 1, 2);
+
+  /** Far longer than a switch takes, and too short for anybody to be evicted. */
+  private static final double HOLD_SECONDS = 4;
+
   private final Rig rig = new Rig();
 
-  @BeforeEach
-  void store() {
-    Stream.of("a", "b").forEach(id -> written(write(rig.otherRouter, rig.op(id, "first"))));
-  }
-
-  @Test
-  void anEditThatACutHeldUpDoesNotUndoADelete() {
-    rig.world.holdBulk(new Address("router-0", 1), Duration.ofMillis(500));
-    var edit = rig.send(arrived(rig.router, rig.op("a", "edited")));
-    rig.run(0.3);
-    written(write(rig.otherRouter, delete("a")));
-
-    assertThat(rig.await(edit)).isEqualTo(WriteErrors.LATE);
-    assertThat(rig.get("a")).isEqualTo("absent");
+  LateWritesTest() {
+    define(Schema.define("{}".getBytes(UTF_8)));
+    rig.run(0.1);
+    SERVERS.forEach(this::startRedefiner);
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aDeleteThatWaitedInItsRouterDoesNotUndoAnEdit(boolean sameRouter) {
-    WriteOp delete = arrived(rig.router, delete("a"));
-    rig.run(0.3);
-    written(write(sameRouter ? rig.router : rig.otherRouter, rig.op("a", "newer")));
-    rig.run(10);
-
-    assertThat(rig.write(delete)).isEqualTo(WriteErrors.LATE);
-    assertThat(rig.get("a")).isEqualTo("newer");
-    written(write(rig.router, delete("a")));
-  }
-
-  @Test
-  void aNewLeaderRefusesOnlyTheIdsThatWereWrittenMeanwhile() {
-    List<WriteOp> edits = arrivedEdits();
-    rig.run(0.3);
-    written(write(rig.otherRouter, delete("a")));
-    rig.kill(rig.leader());
-    rig.run(5);
-
-    assertOnlyTheFirstIsLate(edits);
-  }
-
-  @Test
-  void aRequestOlderThanTheLeadersMemoryStillUndoesNothing() {
-    WriteOp edit = arrived(rig.router, rig.op("a", "edited"));
-    rig.run(0.3);
-    written(write(rig.otherRouter, delete("a")));
-    rig.run(Timing.ARRIVAL_MEMORY / 1e9 + 1);
-    List<WriteOp> recent = List.of(arrived(rig.router, rig.op("b", "edited")));
-    rig.run(1);
-    written(write(rig.otherRouter, rig.op("c", "other")));
-
-    assertThat(rig.write(edit)).isEqualTo(WriteErrors.LATE);
-    written(rig.await(rig.router.write(recent)).getFirst());
-  }
-
-  @Test
-  void theRestOfABulkIsApplied() {
-    List<WriteOp> edits = arrivedEdits();
-    rig.run(0.3);
-    written(write(rig.otherRouter, delete("a")));
-
-    assertOnlyTheFirstIsLate(edits);
-  }
-
-  @Test
-  void writesThatWereAllHeldUpAreAppliedInTheOrderOfTheirArrival() {
-    WriteOp first = arrived(rig.otherRouter, rig.op("a", "one"));
-    rig.run(1);
-    WriteOp second = arrived(rig.router, rig.op("a", "two"));
-    rig.run(2);
-
-    written(rig.await(rig.otherRouter.write(List.of(first))).getFirst());
-    written(rig.write(second));
-    rig.run(2);
-    rig.await(rig.router.write(List.of(second, second))).forEach(Rig::written);
-  }
-
-  @Test
-  void writesThatRaceMayComeInEitherOrder() {
-    WriteOp edit = arrived(rig.router, rig.op("a", "edited"));
+  @CsvSource({"unfit, FAILED", "fit, SWITCHED"})
+  void theSwitchWaitsForAWriteThatIsSlowToCommit(String id, Outcome outcome) {
+    rig.disk(rig.follower(0)).stallSyncs(true);
+    var write = rig.send(rig.op(id, "text"));
     rig.run(0.1);
-    written(write(rig.otherRouter, delete("a")));
+    begin();
 
-    written(rig.write(edit));
+    rig.run(HOLD_SECONDS);
+    assertThat(outcome()).isNull();
+    rig.disk(rig.follower(0)).stallSyncs(false);
+
+    Rig.written(rig.await(write));
+    assertEnds(outcome);
   }
 
-  private List<WriteOp> arrivedEdits() {
-    return Stream.of("a", "b").map(id -> arrived(rig.router, rig.op(id, "edited"))).toList();
+  @Test
+  void theSwitchWaitsForAWriteThatIsSlowToBeIndexed() {
+    SERVERS.forEach(server -> rig.server(server).index().stall(false));
+    rig.put("unfit", "text");
+    begin();
+
+    rig.run(HOLD_SECONDS);
+    assertThat(outcome()).isNull();
+    SERVERS.forEach(server -> rig.server(server).index().resume());
+
+    assertEnds(Outcome.FAILED);
   }
 
-  private void assertOnlyTheFirstIsLate(List<WriteOp> edits) {
-    assertThat(rig.await(rig.router.write(edits)).getFirst()).isEqualTo(WriteErrors.LATE);
-    assertThat(rig.get("a")).isEqualTo("absent");
-    assertThat(rig.get("b")).isEqualTo("edited");
+  @Test
+  void theSwitchWaitsForAWriteThatANewLeaderInherits() {
+    int first = rig.leader();
+    rig.drop(Progress.class, first);
+    var _ = rig.send(rig.op("unfit", "text"));
+    rig.run(0.1);
+    rig.world.filter(
+        (_, _, message) -> message instanceof Progress || message instanceof WriteAttempt);
+    begin();
+    rig.run(0.1);
+    rig.coordinator.apply(
+        new Command.ChangeGroup(
+            0, rig.group().epoch(), rig.follower(0), rig.group().inSync(), false));
+
+    rig.run(HOLD_SECONDS);
+    assertThat(rig.leader()).isNotEqualTo(first);
+    assertThat(outcome()).isNull();
+    rig.heal();
+
+    assertEnds(Outcome.FAILED);
   }
 
-  private WriteOp delete(String id) {
-    return WriteOp.delete(rig.indexId(), 1, id, Condition.NONE);
+  @Test
+  void aLeaderThatHasNotHeardOfItGivesNoCutoff() {
+    Replication leader = rig.server(rig.leader()).replication();
+    int version = index().mappingVersion();
+    rig.freezeMap(rig.leader());
+    begin();
+    rig.run(1);
+
+    assertThat(rig.await(leader.cutoffs(rig.indexId(), version))).containsOnlyKeys(0);
+    assertThat(rig.await(leader.cutoffs(rig.indexId(), version + 1))).isEmpty();
   }
 
-  private WriteOp arrived(DocumentClient router, WriteOp op) {
-    return op.arrived(new WriteOp.Arrival(rig.nowNanos(router), true));
+  private void startRedefiner(int id) {
+    SimServer server = rig.server(id);
+    SimNode node = server.node();
+    SimMaps maps = rig.maps(id);
+    var tree = new Tree(node.self(), maps, node.calls());
+    Redefiner.start(
+        new Redefiner.Parts(
+            node,
+            tree,
+            maps,
+            maps,
+            TaskBoard.serve(node.calls(), node, maps, tree),
+            _ -> completedFuture(true),
+            InstantSource.fixed(Instant.EPOCH)),
+        new Redefiner.Local(
+            _ -> new Build(0, 0, 0, hasUnfit(server) ? "unfit" : null),
+            (_, group) ->
+                hasUnfit(server) ? SimIndex.NOT_READY : server.index().searchablePosition(group),
+            edition -> server.replication().cutoffs(edition.indexId(), edition.number())));
   }
 
-  private WriteResult write(DocumentClient router, WriteOp op) {
-    return rig.await(router.write(List.of(arrived(router, op)))).getFirst();
+  private static boolean hasUnfit(SimServer server) {
+    return server.index().searchable(0).stream().anyMatch(listing -> listing.id().equals("unfit"));
+  }
+
+  private IndexInfo index() {
+    return rig.map().indexes().getFirst();
+  }
+
+  private void define(String definition) {
+    rig.coordinator.apply(
+        new Command.UpdateIndex(rig.indexId(), index().mappingVersion(), definition));
+  }
+
+  private void begin() {
+    Schema schema = Schema.parse(index().definition());
+    define(Editions.begin(schema, StrictJson.newObject(), index().mappingVersion() + 1, 0));
+  }
+
+  private @Nullable Outcome outcome() {
+    Redefinition.End end = requireNonNull(Schema.parse(index().definition()).redefinition()).end();
+    return end == null ? null : end.outcome();
+  }
+
+  private void assertEnds(Outcome expected) {
+    rig.until(() -> outcome() != null);
+    assertThat(outcome()).isEqualTo(expected);
   }
 }

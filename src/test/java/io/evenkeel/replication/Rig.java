@@ -68,7 +68,8 @@ final class Rig {
   DocumentClient router(String name, MemoryBudget memory) {
     SimNode node = world.boot(new Address(name, 1));
     var client =
-        new RemoteDocuments(RemoteDocuments.Loops.of(node), node, node.calls(), maps(node), memory);
+        new RemoteDocuments(
+            RemoteDocuments.Loops.of(node), node.network(), node.calls(), maps(node), memory);
     routerNodes.put(client, node);
     return client;
   }

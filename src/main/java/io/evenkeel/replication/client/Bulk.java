@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Cuts one call's writes into parts by group, and sends each group's parts one after another. */
 final class Bulk {
@@ -66,6 +67,15 @@ final class Bulk {
       CompletableFuture<List<WriteResult>> done) {
     var bulk = new Bulk(sender, ops, permit, done);
     slotsByGroup.forEach((group, slots) -> bulk.sendInTurn(turns, group, slots));
+  }
+
+  /** Sends writes to one group whose turn has come. */
+  static CompletableFuture<List<WriteResult>> sendNow(
+      WriteSender sender, int group, List<WriteOp> ops, Permit permit) {
+    var bulk = new Bulk(sender, ops, permit, new CompletableFuture<>());
+    List<Integer> slots = IntStream.range(0, ops.size()).boxed().toList();
+    bulk.sendNext(new Queue(group, new CompletableFuture<>()), slots, slots.size());
+    return bulk.done;
   }
 
   private void sendInTurn(Turns turns, int group, List<Integer> slots) {

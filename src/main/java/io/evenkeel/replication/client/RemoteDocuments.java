@@ -47,6 +47,7 @@ public final class RemoteDocuments implements DocumentClient {
   private final MemoryBudget memory;
   private final WriteSender writes;
   private final Turns turns;
+  private final Convoys convoys;
   private final ReadSender reads;
   private final RefreshSender refreshes;
   private final Excerpts excerpts = new Excerpts();
@@ -72,6 +73,7 @@ public final class RemoteDocuments implements DocumentClient {
     this.memory = memory;
     writes = new WriteSender(loop, network, maps);
     turns = new Turns(loop);
+    convoys = new Convoys(writes, turns);
     reads =
         new ReadSender(
             loops.reads,
@@ -92,7 +94,13 @@ public final class RemoteDocuments implements DocumentClient {
     }
     var done = new CompletableFuture<List<WriteResult>>();
     Map<Integer, List<Integer>> slots = Bulk.split(ops, map);
-    loop.execute(() -> Bulk.send(writes, turns, ops, slots, permit, done));
+    loop.execute(
+        () -> {
+          int group = slots.keySet().iterator().next();
+          if (ops.size() > 1 || !convoys.take(group, ops.getFirst(), permit, done)) {
+            Bulk.send(writes, turns, ops, slots, permit, done);
+          }
+        });
     return done;
   }
 

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a router's writes to one id in order. Parts are retried each at its own pace, so a later
@@ -54,7 +55,13 @@ final class Turns {
     return inTime(clear);
   }
 
-  /** The same for the writes to a group that nobody may be waiting for any more. */
+  /** The permit of the last turn that has the write's id, or null if all are over. */
+  @Nullable Permit lastFor(WriteOp op) {
+    Turn last = lastById.get(new Key(op.indexId(), op.id()));
+    return last == null ? null : last.permit;
+  }
+
+  /** Waits in the same way for the writes to a group that nobody may be waiting for any more. */
   CompletableFuture<Boolean> afterUnwanted(int group) {
     return inTime(
         allOver(

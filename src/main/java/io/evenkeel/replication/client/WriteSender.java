@@ -56,11 +56,12 @@ final class WriteSender {
   private final Network network;
   private final MapSource maps;
   private final ServerClocks clocks;
+  private final Detours detours = new Detours();
   private final long router;
   private final Map<Lane, Window> windows = new HashMap<>();
   private final Map<RequestId, PendingPart> active = new LinkedHashMap<>();
   private final Set<PendingPart> unsent = new LinkedHashSet<>();
-  private final Map<Integer, Long> askedNanos = new HashMap<>();
+  private final Map<Address, Long> askedNanos = new HashMap<>();
   private long nextNumber;
   private boolean flushDue;
   private boolean sweeping;
@@ -155,8 +156,10 @@ final class WriteSender {
     // Before any permit is asked, so that a stall after that leaves the attempt expired.
     long now = loop.nowNanos();
     Long expiry = clocks.before(leader.replica(), now + Timing.ADMISSION);
+    if (expiry == null || detours.inUse(leader)) {
+      ask(leader.address());
+    }
     if (expiry == null) {
-      ask(leader);
       return;
     }
     for (Iterator<PendingPart> rest = all.iterator(); rest.hasNext(); ) {
@@ -173,20 +176,18 @@ final class WriteSender {
         }
       }
       network.send(
-          leader.address(),
+          detours.addressOf(leader),
           new WriteAttempt(attempt, leader.bootId(), expiry, now, map.version(), parts));
     }
   }
 
   /** Asks a server for its clock and its map version. */
-  private void ask(ServerInfo server) {
-    Long last = askedNanos.get(server.id());
+  private void ask(Address server) {
+    Long last = askedNanos.get(server);
     if (last == null || loop.nowNanos() - last > ASK_AGAIN) {
-      askedNanos.put(server.id(), loop.nowNanos());
+      askedNanos.put(server, loop.nowNanos());
       var attempt = new RequestId(router, nextNumber++);
-      network.send(
-          server.address(),
-          new WriteAttempt(attempt, 0, 0, 0, maps.current().version(), List.of()));
+      network.send(server, new WriteAttempt(attempt, 0, 0, 0, maps.current().version(), List.of()));
     }
   }
 
@@ -195,6 +196,7 @@ final class WriteSender {
     if (reply.attempt().router() != router) {
       return;
     }
+    detours.heard(reply.from().server(), from);
     clocks.heard(reply.from(), reply.nowNanos());
     for (Verdict verdict : reply.verdicts()) {
       switch (verdict) {
@@ -266,8 +268,13 @@ final class WriteSender {
     }
     if (pending.unheardFor(now) > Timing.SECOND) {
       clocks.forgetIfOlder(group.leader(), Timing.SECOND);
-      // The leader may have been replaced, and its peers would know first.
-      group.members().forEach(member -> ask(map.server(member)));
+      // Its peers would know first if the leader was replaced, and may reach it if it was not.
+      for (int member : group.members()) {
+        ask(map.server(member).address());
+        if (member != group.leader()) {
+          ask(detours.through(map.server(member), map.server(group.leader())));
+        }
+      }
     }
   }
 }

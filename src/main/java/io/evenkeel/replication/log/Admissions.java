@@ -106,7 +106,8 @@ public final class Admissions {
       if (obstacle != null) {
         return obstacle;
       }
-      receipt = Sequencer.log(member, leader, candidates, part, arrival(attempt, part));
+      receipt =
+          Sequencer.log(member, leader, candidates, part, arrival -> timeOf(arrival, attempt));
       if (receipt == null) {
         return Obstacle.UNEVEN;
       }
@@ -119,15 +120,10 @@ public final class Admissions {
     return null;
   }
 
-  /** A part's writes all come from one request. */
-  private Arrivals.@Nullable Time arrival(WriteAttempt attempt, Part part) {
-    WriteOp.Arrival arrival = part.ops().isEmpty() ? null : part.ops().getFirst().arrival();
-    if (arrival == null) {
-      return null;
-    }
+  private Arrivals.Time timeOf(WriteOp.Arrival arrival, WriteAttempt attempt) {
     long age = attempt.sentNanos() - arrival.nanos();
     return new Arrivals.Time(
-        part.request().router(),
+        attempt.attempt().router(),
         arrival.nanos(),
         attempt.sentAfterNanos() - age - Timing.drift(age),
         host.now() - age + Timing.drift(age));

@@ -15,11 +15,14 @@ import io.evenkeel.store.Receipt;
 import io.evenkeel.wire.Hashes;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Decides the writes of one part, in order, against everything logged before, and logs them. */
@@ -30,7 +33,7 @@ final class Sequencer {
   private final Member member;
   private final Leader leader;
   private final int[] candidates;
-  private final Arrivals.@Nullable Time arrival;
+  private final Function<WriteOp.Arrival, Arrivals.Time> times;
   private final Map<String, Listing> written = new HashMap<>();
   private final List<Edit> edits = new ArrayList<>();
   private final List<byte[]> analyses = new ArrayList<>();
@@ -39,8 +42,11 @@ final class Sequencer {
   private Marks marks;
 
   private Sequencer(
-      Member member, Leader leader, int[] candidates, Arrivals.@Nullable Time arrival) {
-    this.arrival = arrival;
+      Member member,
+      Leader leader,
+      int[] candidates,
+      Function<WriteOp.Arrival, Arrivals.Time> times) {
+    this.times = times;
     this.member = member;
     this.leader = leader;
     this.candidates = candidates;
@@ -56,9 +62,13 @@ final class Sequencer {
    * logged and there is no receipt.
    */
   static @Nullable Receipt log(
-      Member member, Leader leader, int[] candidates, Part part, Arrivals.@Nullable Time arrival) {
+      Member member,
+      Leader leader,
+      int[] candidates,
+      Part part,
+      Function<WriteOp.Arrival, Arrivals.Time> times) {
     member.noteArrivals();
-    var sequencer = new Sequencer(member, leader, candidates, arrival);
+    var sequencer = new Sequencer(member, leader, candidates, times);
     var items = new ArrayList<Receipt.Item>();
     for (WriteOp op : part.ops()) {
       Receipt.Item item =
@@ -76,12 +86,21 @@ final class Sequencer {
     }
     var receipt = new Receipt(part.request(), List.copyOf(items));
     leader.append(sequencer.marks, sequencer.edits, receipt, sequencer.analyses);
-    if (arrival != null) {
-      long next = sequencer.marks.nextSeqNo(part.indexId());
-      member.arrivals.logged(
-          part.indexId(), member.group().epoch(), next, arrival, member.host.now());
-    }
+    sequencer.noteArrival(part);
     return receipt;
+  }
+
+  private void noteArrival(Part part) {
+    long next = marks.nextSeqNo(part.indexId());
+    part.ops().stream()
+        .map(WriteOp::arrival)
+        .filter(Objects::nonNull)
+        .max(Comparator.comparingLong(WriteOp.Arrival::nanos))
+        .map(times)
+        .ifPresent(
+            latest ->
+                member.arrivals.logged(
+                    part.indexId(), member.group().epoch(), next, latest, member.host.now()));
   }
 
   /** Returns null if the write has to wait. */
@@ -132,11 +151,10 @@ final class Sequencer {
 
   private boolean isLate(WriteOp op, @Nullable Listing before) {
     return before != null
-        && arrival != null
         && op.arrival() != null
         && op.arrival().yields()
         && !written.containsKey(op.id())
-        && member.arrivals.followed(before, arrival, member.host.now());
+        && member.arrivals.followed(before, times.apply(op.arrival()), member.host.now());
   }
 
   private static boolean isWordless(WriteOp op, @Nullable Listing before) {

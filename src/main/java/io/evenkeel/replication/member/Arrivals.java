@@ -69,7 +69,7 @@ public final class Arrivals {
     }
   }
 
-  /** Notes that one request wrote all of the index's versions since the last {@link #reached}. */
+  /** Notes the latest request that wrote any of the index's versions since {@link #reached}. */
   public void logged(long indexId, long term, long nextSeqNo, Time request, long nowNanos) {
     add(indexId, new Place(term, nextSeqNo), new Note(nowNanos, request));
   }

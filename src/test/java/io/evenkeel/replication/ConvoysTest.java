@@ -1,0 +1,83 @@
+package io.evenkeel.replication;
+
+import static io.evenkeel.replication.Rig.status;
+import static io.evenkeel.replication.Rig.written;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.runtime.Permit;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Single writes that wait for one id in one router. */
+class ConvoysTest {
+  private final Rig rig = new Rig();
+  private Permit.State impatient = Permit.State.HOLDS;
+
+  @BeforeEach
+  void slowDisks() {
+    rig.put("a", "first");
+    List.of(0, 1, 2).forEach(server -> rig.disk(server).syncTime(Duration.ofMillis(20)));
+  }
+
+  @Test
+  void theyShareTheirSyncsAndKeepTheirOrder() {
+    var edits = IntStream.range(0, 400).mapToObj(number -> edit("v" + number)).toList();
+    rig.run(1);
+
+    assertThat(edits).allMatch(CompletableFuture::isDone);
+    assertThat(edits.stream().map(edit -> written(edit.join()).version()))
+        .containsExactlyElementsOf(LongStream.rangeClosed(2, 401).boxed().toList());
+    assertThat(rig.get("a")).isEqualTo("v399");
+  }
+
+  @Test
+  void noneJoinsThoseThatABulkAlreadyFollows() {
+    var before = List.of(edit("one"), edit("two"));
+    var bulk = rig.router.write(List.of(rig.op("a", "three"), rig.op("b", "other")));
+
+    assertThat(written(rig.await(edit("four"))).version()).isEqualTo(5);
+    assertThat(before).allMatch(CompletableFuture::isDone);
+    assertThat(bulk).isDone();
+  }
+
+  @Test
+  void oneWhoseClientLeavesIsDroppedAndTheOthersAreNot() {
+    impatient = Permit.State.IN_DOUBT;
+    var first = edit("one");
+    var second = edit("two");
+    var givenUp = rig.router.write(List.of(rig.op("a", "given up")), () -> impatient);
+    var third = edit("three");
+    written(rig.await(first));
+    rig.run(0.5);
+    impatient = Permit.State.ENDED;
+
+    assertThat(status(rig.await(givenUp).getFirst())).isEqualTo(503);
+    assertThat(written(rig.await(second)).version()).isEqualTo(3);
+    assertThat(written(rig.await(third)).version()).isEqualTo(4);
+  }
+
+  @Test
+  void aWriteThatWasHeldUpDoesNotSlipInBehindALaterOne() {
+    WriteOp held = arrived(rig.op("a", "held up"));
+    rig.run(0.3);
+    var _ = rig.send(held);
+    WriteOp delete = WriteOp.delete(rig.indexId(), 1, "a", Condition.NONE);
+    var _ = rig.send(arrived(delete));
+
+    assertThat(rig.write(held)).isEqualTo(WriteErrors.LATE);
+    assertThat(rig.get("a")).isEqualTo("absent");
+  }
+
+  private WriteOp arrived(WriteOp op) {
+    return op.arrived(new WriteOp.Arrival(rig.nowNanos(rig.router), true));
+  }
+
+  private CompletableFuture<WriteResult> edit(String text) {
+    return rig.send(arrived(rig.op("a", text)));
+  }
+}

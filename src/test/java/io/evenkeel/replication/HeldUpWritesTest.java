@@ -1,0 +1,125 @@
+package io.evenkeel.replication;
+
+import static io.evenkeel.replication.Rig.written;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.evenkeel.runtime.Address;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Writes that are held up while a later request writes their id. No router sees a close. */
+class HeldUpWritesTest {
+  private final Rig rig = new Rig();
+
+  @BeforeEach
+  void store() {
+    Stream.of("a", "b").forEach(id -> written(write(rig.otherRouter, rig.op(id, "first"))));
+  }
+
+  @Test
+  void anEditThatACutHeldUpDoesNotUndoADelete() {
+    rig.world.holdBulk(new Address("router-0", 1), Duration.ofMillis(500));
+    var edit = rig.send(arrived(rig.router, rig.op("a", "edited")));
+    rig.run(0.3);
+    written(write(rig.otherRouter, delete("a")));
+
+    assertThat(rig.await(edit)).isEqualTo(WriteErrors.LATE);
+    assertThat(rig.get("a")).isEqualTo("absent");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeleteThatWaitedInItsRouterDoesNotUndoAnEdit(boolean sameRouter) {
+    WriteOp delete = arrived(rig.router, delete("a"));
+    rig.run(0.3);
+    written(write(sameRouter ? rig.router : rig.otherRouter, rig.op("a", "newer")));
+    rig.run(10);
+
+    assertThat(rig.write(delete)).isEqualTo(WriteErrors.LATE);
+    assertThat(rig.get("a")).isEqualTo("newer");
+    written(write(rig.router, delete("a")));
+  }
+
+  @Test
+  void aNewLeaderRefusesOnlyTheIdsThatWereWrittenMeanwhile() {
+    List<WriteOp> edits = arrivedEdits();
+    rig.run(0.3);
+    written(write(rig.otherRouter, delete("a")));
+    rig.kill(rig.leader());
+    rig.run(5);
+
+    assertOnlyTheFirstIsLate(edits);
+  }
+
+  @Test
+  void aRequestOlderThanTheLeadersMemoryStillUndoesNothing() {
+    WriteOp edit = arrived(rig.router, rig.op("a", "edited"));
+    rig.run(0.3);
+    written(write(rig.otherRouter, delete("a")));
+    rig.run(Timing.ARRIVAL_MEMORY / 1e9 + 1);
+    List<WriteOp> recent = List.of(arrived(rig.router, rig.op("b", "edited")));
+    rig.run(1);
+    written(write(rig.otherRouter, rig.op("c", "other")));
+
+    assertThat(rig.write(edit)).isEqualTo(WriteErrors.LATE);
+    written(rig.await(rig.router.write(recent)).getFirst());
+  }
+
+  @Test
+  void theRestOfABulkIsApplied() {
+    List<WriteOp> edits = arrivedEdits();
+    rig.run(0.3);
+    written(write(rig.otherRouter, delete("a")));
+
+    assertOnlyTheFirstIsLate(edits);
+  }
+
+  @Test
+  void writesThatWereAllHeldUpAreAppliedInTheOrderOfTheirArrival() {
+    WriteOp first = arrived(rig.otherRouter, rig.op("a", "one"));
+    rig.run(1);
+    WriteOp second = arrived(rig.router, rig.op("a", "two"));
+    rig.run(2);
+
+    written(rig.await(rig.otherRouter.write(List.of(first))).getFirst());
+    written(rig.write(second));
+    rig.run(2);
+    rig.await(rig.router.write(List.of(second, second))).forEach(Rig::written);
+  }
+
+  @Test
+  void writesThatRaceMayComeInEitherOrder() {
+    WriteOp edit = arrived(rig.router, rig.op("a", "edited"));
+    rig.run(0.1);
+    written(write(rig.otherRouter, delete("a")));
+
+    written(rig.write(edit));
+  }
+
+  private List<WriteOp> arrivedEdits() {
+    return Stream.of("a", "b").map(id -> arrived(rig.router, rig.op(id, "edited"))).toList();
+  }
+
+  private void assertOnlyTheFirstIsLate(List<WriteOp> edits) {
+    assertThat(rig.await(rig.router.write(edits)).getFirst()).isEqualTo(WriteErrors.LATE);
+    assertThat(rig.get("a")).isEqualTo("absent");
+    assertThat(rig.get("b")).isEqualTo("edited");
+  }
+
+  private WriteOp delete(String id) {
+    return WriteOp.delete(rig.indexId(), 1, id, Condition.NONE);
+  }
+
+  private WriteOp arrived(DocumentClient router, WriteOp op) {
+    return op.arrived(new WriteOp.Arrival(rig.nowNanos(router), true));
+  }
+
+  private WriteResult write(DocumentClient router, WriteOp op) {
+    return rig.await(router.write(List.of(arrived(router, op)))).getFirst();
+  }
+}
