@@ -27,7 +27,7 @@ class EditedScanTest {
     store = RecordStore.open(folder, "cluster");
     List<Entry> entries = new ArrayList<>();
     for (int position = 1; position <= 6; position++) {
-      entries.add(new Entry(at(position), MARKS, List.of(write("" + position)), null));
+      entries.add(entry(position));
     }
     var steps =
         new ArrayList<>(
@@ -38,10 +38,7 @@ class EditedScanTest {
                     entries.stream().limit(5).map(LiveEntry::unanalysed).toList())
                 .batch());
     steps.add(RecordStore.put(Keys.of(GROUP, Keys.LOG_START), RecordStore.POINT.encode(at(2))));
-    for (Entry entry : entries.subList(2, 6)) {
-      byte[] key = Keys.entry(GROUP, entry.position());
-      steps.add(new Disk.Step.Put(Disk.Table.LOG, key, RecordStore.ENTRY.encode(entry)));
-    }
+    entries.subList(2, 6).forEach(entry -> steps.add(logged(entry)));
     write(steps);
   }
 
@@ -54,6 +51,18 @@ class EditedScanTest {
   void itShowsWhatWasEditedSinceAPointAndWhatIsAskedFor() {
     assertThat(scanned(at(5))).isEmpty();
     assertThat(scanned(at(3), "1", "never written")).containsExactlyInAnyOrder("1", "4", "5");
+  }
+
+  /** A log that was trimmed to a point looks like one that a copy began there. */
+  @Test
+  void theOldestPointIsThatOfTheFirstEntryThatIsKept() {
+    assertThat(store.scanEdited(GROUP, INDEX, at(2), List.of())).isNull();
+
+    write(
+        List.of(
+            RecordStore.put(Keys.of(GROUP, Keys.LOG_START), RecordStore.POINT.encode(at(1))),
+            logged(entry(2))));
+    assertThat(scanned(at(2))).containsExactlyInAnyOrder("3", "4", "5");
   }
 
   @Test
@@ -116,6 +125,15 @@ class EditedScanTest {
     var done = new CompletableFuture<Void>();
     store.disk().write(steps, () -> done.complete(null));
     done.join();
+  }
+
+  private static Entry entry(int position) {
+    return new Entry(at(position), MARKS, List.of(write("" + position)), null);
+  }
+
+  private static Disk.Step logged(Entry entry) {
+    byte[] key = Keys.entry(GROUP, entry.position());
+    return new Disk.Step.Put(Disk.Table.LOG, key, RecordStore.ENTRY.encode(entry));
   }
 
   private static Edit write(String id) {

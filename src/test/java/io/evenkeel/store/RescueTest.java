@@ -9,6 +9,8 @@ import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Layout;
 import io.evenkeel.map.Lineage;
 import io.evenkeel.map.MapMerger;
+import io.evenkeel.runtime.Address;
+import io.evenkeel.sim.SimWorld;
 import io.evenkeel.testing.KnownBug;
 import io.evenkeel.wire.Hashes;
 import java.io.ByteArrayOutputStream;
@@ -266,6 +268,10 @@ class RescueTest {
       assertThat(spares(store, 0))
           .extracting(Listing::id, Listing::term)
           .containsOnly(tuple("late", 2L), tuple("logged", 1L));
+
+      goOnFrom(store, 0);
+      assertThat(ids(store, 0)).hasSize(LISTINGS + 2).contains("late", "logged");
+      assertThat(store.get(0, INDEX, Hashes.of("late"), "late").term()).isEqualTo(2);
     }
   }
 
@@ -295,6 +301,12 @@ class RescueTest {
           .filteredOn(listing -> listing.seqNo() == 1)
           .extracting(Listing::id)
           .containsExactly(edited);
+
+      for (int group : List.of(0, 1)) {
+        goOnFrom(store, group);
+        assertThat(ids(store, group)).hasSameElementsAs(IDS);
+      }
+      assertThat(store.get(0, INDEX, Hashes.of(edited), edited).seqNo()).isEqualTo(1);
     }
   }
 
@@ -355,6 +367,31 @@ class RescueTest {
           .hasSizeBetween(LISTINGS - 160, LISTINGS - 80)
           .allMatch(each -> IDS.contains(each.id()) && each.hash() == Hashes.of(each.id()));
     }
+  }
+
+  /** Mends the copy as the member does that goes on when no sound one is left. */
+  private static void goOnFrom(RecordStore store, int group) {
+    var unheard =
+        new GroupLog.Observer() {
+          @Override
+          public void applied(LogPoint point, List<Change> changes) {}
+
+          @Override
+          public void opened() {}
+
+          @Override
+          public void advanced() {}
+        };
+    GroupLog log = GroupLog.open(store, group, new SimWorld(1).boot(new Address("a", 1)), unheard);
+    var repair = new GroupRepair(store, group, log);
+    for (byte[] from = GroupRepair.FIRST_PAGE; from != null; ) {
+      GroupRepair.Page page = repair.page(log.last().position(), true, from, 50_000);
+      RecordStore.writeNow(store.disk(), repair.promote(page.listings()));
+      from = page.next();
+    }
+    RecordStore.writeNow(store.disk(), repair.giveUpTheRest(1));
+    assertThat(store.flaw(store.slot(group))).isEqualTo(Flaw.NONE);
+    assertThat(spares(store, group)).isEmpty();
   }
 
   private static Listing listing(String id, long term, long seqNo) {
