@@ -45,8 +45,8 @@ import java.util.concurrent.Executor;
 public final class PlacementService implements Placer, ChangeListener, AutoCloseable {
   private static final Duration WAITS_LOGGED_EVERY = Duration.ofSeconds(10);
 
-  /** An index keeps at most two of these threads busy, however slow its listings are. */
-  private static final int ANALYSTS = 8;
+  /** An index keeps at most three of these threads busy, however slow its listings are. */
+  private static final int ANALYSTS = 12;
 
   /** The parts of a server that placement works with. */
   public record Host(

@@ -51,6 +51,32 @@ class HealthTest {
     assertThat(Health.of(lost, 4).withZones(lost).status()).isEqualTo(Status.GREEN);
   }
 
+  @Test
+  void aHandoverStaysGreenForAsLongAsTheFormerMemberKeepsItsCopy() {
+    MapState state = handingOver(List.of(0, 1, 2), List.of(1, 2, 3));
+    Health copying = Health.of(state.map(), 4);
+    assertThat(copying.status()).isEqualTo(Status.GREEN);
+    assertThat(copying.problems()).anyMatch(each -> each.contains("up to date on server-3"));
+
+    state.apply(List.of(new Command.MarkServer(state.map().server(0).replica(), false)));
+    assertThat(Health.of(state.map(), 4).status()).isEqualTo(Status.YELLOW);
+  }
+
+  @Test
+  void aHandoverThatGivesAGroupAnotherZoneOrCopyIsYellowUntilItIsMade() {
+    ClusterMap widening = handingOver(List.of(0, 1, 3), List.of(0, 1, 2)).map();
+    assertThat(Health.of(widening, 4).withZones(widening).status()).isEqualTo(Status.YELLOW);
+
+    ClusterMap growing = handingOver(List.of(0, 1), List.of(1, 2, 3)).map();
+    assertThat(Health.of(growing, 4).status()).isEqualTo(Status.YELLOW);
+  }
+
+  private static MapState handingOver(List<Integer> from, List<Integer> to) {
+    var state = new MapState(3, MapState.Snapshot.of(layOut(4, from)));
+    state.apply(List.of(new Command.SetMembers(0, from, to)));
+    return state;
+  }
+
   private static ClusterMap layOut(int servers, List<Integer> members) {
     var state = new MapState(3);
     IntStream.range(0, servers).forEach(id -> state.apply(List.of(Layout.exampleServer(id))));

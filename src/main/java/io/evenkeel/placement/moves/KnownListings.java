@@ -7,6 +7,7 @@ import io.evenkeel.store.ListingId;
 import io.evenkeel.store.Owner;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,11 @@ public final class KnownListings {
   /** One version of a listing. */
   public record Known(ListingId id, long seqNo, Owner placed, long[] words, int bytes)
       implements Movable {
+    static Known of(Listing live, long[] words) {
+      int bytes = Objects.requireNonNull(live.source()).length;
+      return new Known(live.fullId(), live.seqNo(), live.owner(), words, bytes);
+    }
+
     @Override
     public int owner() {
       return placed.server();

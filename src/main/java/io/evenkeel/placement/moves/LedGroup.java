@@ -6,39 +6,57 @@ import io.evenkeel.map.IndexInfo;
 import io.evenkeel.placement.counts.Words;
 import io.evenkeel.placement.moves.KnownListings.Known;
 import io.evenkeel.placement.moves.Planner.Planned;
+import io.evenkeel.placement.moves.StoredListings.Stop;
 import io.evenkeel.replication.Placer;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.store.Listing;
-import io.evenkeel.store.RecordReader;
+import io.evenkeel.store.Owner;
 import io.evenkeel.wire.Hashes;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiPredicate;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One group that this server leads: it gives the planner the group's listings. */
 final class LedGroup {
-  /** How many stored listings one batch may analyse in its search, and how many it may read. */
-  private static final int MOST_ANALYSED = 600;
+  private static final Logger LOG = LoggerFactory.getLogger(LedGroup.class);
 
-  private static final int MOST_READ = 4_000;
+  /**
+   * After this long a learning gives what it has, and lets the index's other groups have a turn.
+   */
+  private static final long LONGEST_TURN_NANOS = Duration.ofMillis(250).toNanos();
 
   final KnownListings known;
   final Planner<Known> planner;
 
   private final int id;
   private final MoveDriver.Tools tools;
+  private final Turns turns;
+  private final Runnable onLearnt;
   private final Map<Long, Pass> levelling = new HashMap<>();
-  private final Cursor evacuation = new Cursor();
+  private final Map<Long, StoredListings> evacuation = new HashMap<>();
 
-  LedGroup(int id, MoveDriver.Tools tools, long knownBytes) {
+  /** The indexes that the evacuation has been through in its present round. */
+  private final Set<Long> swept = new HashSet<>();
+
+  /**
+   * Stored listings are learnt in those {@code turns}, and then {@code onLearnt} runs on the loop.
+   */
+  LedGroup(int id, MoveDriver.Tools tools, long knownBytes, Turns turns, Runnable onLearnt) {
     this.id = id;
-
     this.tools = tools;
+    this.turns = turns;
+    this.onLearnt = onLearnt;
     known = new KnownListings(knownBytes);
     planner = new Planner<>(tools.loads(), id, tools.loop().nowNanos());
   }
@@ -49,6 +67,7 @@ final class LedGroup {
     levelling.keySet().removeIf(map::hasDeleted);
 
     List<Integer> leaving = group.leavingOwners();
+    evacuation.keySet().removeIf(index -> leaving.isEmpty() || map.hasDeleted(index));
     boolean lost = leaving.stream().anyMatch(server -> !map.serves(server, group));
     boolean evacuates = Planner.evacuates(lost, candidates.length, group.members().size());
     var situation =
@@ -69,13 +88,26 @@ final class LedGroup {
     return batch;
   }
 
-  /** Reads and analyses these stored listings, as far as there is room to remember them. */
-  void learn(List<String> ids, IndexInfo index) {
+  /**
+   * Reads and analyses these stored listings, as far as there is time, and room to remember them.
+   */
+  List<Known> learn(List<String> ids, IndexInfo index, long mostNanos) {
+    var learnt = new ArrayList<Known>();
+    long start = tools.loop().nowNanos();
     long room = known.room();
-    for (int i = 0; i < ids.size() && room > 0; i++) {
-      Listing listing = tools.records().get(id, index.id(), Hashes.of(ids.get(i)), ids.get(i));
-      room -= listing == null || listing.deleted() ? 0 : learn(listing, index).words().length;
+    for (String each : ids) {
+      Listing listing = tools.records().get(id, index.id(), Hashes.of(each), each);
+      if (listing != null
+          && !listing.deleted()
+          && listing.mappingVersion() <= index.mappingVersion()) {
+        learnt.add(learn(listing, index));
+        room -= learnt.getLast().words().length;
+      }
+      if (room <= 0 || tools.loop().nowNanos() - start >= mostNanos) {
+        break;
+      }
     }
+    return learnt;
   }
 
   Known learn(Listing listing, IndexInfo index) {
@@ -85,27 +117,47 @@ final class LedGroup {
       Schema schema = Schema.parse(index.definition());
       words = Words.inTurn(listing, () -> schema.wordHashes(source, listing.mappingVersion()));
     }
-    var learnt =
-        new Known(listing.fullId(), listing.seqNo(), listing.owner(), words, source.length);
+    Known learnt = Known.of(listing, words);
     known.add(learnt);
     return learnt;
   }
 
+  /** Gives the first of them, and never fails. */
+  private CompletableFuture<Optional<Known>> learnElsewhere(List<String> ids, IndexInfo index) {
+    CompletableFuture<Optional<Known>> learnt =
+        turns
+            .take(index.id(), () -> learn(ids, index, LONGEST_TURN_NANOS).stream().findFirst())
+            .exceptionally(
+                failure -> {
+                  LOG.warn("Could not learn the words of listings to move; trying again", failure);
+                  return Optional.empty();
+                });
+    var _ = learnt.thenRunAsync(onLearnt, tools.loop());
+    return learnt;
+  }
+
+  private StoredListings stored(long indexId) {
+    return new StoredListings(tools.records(), id, indexId, known);
+  }
+
   /** How far the search has read the stored listings of one index. */
-  private final class Pass {
-    final Cursor cursor = new Cursor();
+  private static final class Pass {
+    final StoredListings stored;
 
     /** The evictions when it last began to read them, and when it had read all. */
     long evictionsAtStart;
 
     long evictionsWhenAllKnown = -1;
+
+    Pass(StoredListings stored) {
+      this.stored = stored;
+    }
   }
 
   /** The listings in memory, which are the likeliest cause of a new excess, and then the rest. */
   private final class Search implements Planner.Stock<Known> {
     private final List<IndexInfo> indexes;
     private final long settled;
-    private int analysed;
 
     Search(List<IndexInfo> indexes, long settled) {
       this.indexes = indexes;
@@ -131,24 +183,17 @@ final class LedGroup {
     }
 
     private void offerStored(IndexInfo index, IntPredicate wantedFrom, Predicate<Known> visitor) {
-      Pass pass = levelling.computeIfAbsent(index.id(), _ -> new Pass());
+      Pass pass = levelling.computeIfAbsent(index.id(), key -> new Pass(stored(key)));
       if (pass.evictionsWhenAllKnown == known.evictions()) {
         return;
       }
-      analysed = 0;
-      boolean ended =
-          pass.cursor.read(
-              List.of(index),
-              (listing, _) -> {
-                if (known.wordsOf(listing) != null) {
-                  return true;
-                }
-                Known learnt = learn(listing, index);
-                boolean offered = isFree(listing, settled) && wantedFrom.test(learnt.owner());
-                return (!offered || visitor.test(learnt))
-                    && ++analysed < MOST_ANALYSED / indexes.size();
-              });
-      if (ended) {
+      // Those that are known have been offered. The others are all learnt, to end the reading.
+      Stop stop =
+          pass.stored.offer(
+              listing -> known.wordsOf(listing) == null,
+              listing -> !isOffered(listing.placed(), wantedFrom, settled) || visitor.test(listing),
+              ids -> learnElsewhere(ids, index));
+      if (stop == Stop.END) {
         pass.evictionsWhenAllKnown = pass.evictionsAtStart;
         pass.evictionsAtStart = known.evictions();
       }
@@ -167,52 +212,30 @@ final class LedGroup {
 
     @Override
     public void offer(IntPredicate wantedFrom, Predicate<Known> visitor) {
-      evacuation.read(
-          map.indexes(),
-          (listing, index) ->
-              !(isFree(listing, settled) && wantedFrom.test(listing.owner().server()))
-                  || visitor.test(learn(listing, index)));
+      for (IndexInfo index : map.indexes()) {
+        if (!swept.contains(index.id())) {
+          Stop stop =
+              evacuation
+                  .computeIfAbsent(index.id(), LedGroup.this::stored)
+                  .offer(
+                      listing -> isOffered(listing.owner(), wantedFrom, settled),
+                      visitor,
+                      ids -> learnElsewhere(ids, index));
+          if (stop == Stop.ENOUGH) {
+            return;
+          }
+          if (stop == Stop.END) {
+            swept.add(index.id());
+          }
+        }
+      }
+      if (map.indexes().stream().map(IndexInfo::id).allMatch(swept::contains)) {
+        swept.clear();
+      }
     }
   }
 
-  private static boolean isFree(Listing listing, long settled) {
-    return listing.owner().generation() <= settled;
-  }
-
-  /** A place in the group's stored listings, which lie index after index. */
-  private final class Cursor {
-    private long indexId;
-    private long nextHash;
-
-    /** Goes on until the reader returns false, and says whether it came to the end. */
-    boolean read(List<IndexInfo> indexes, BiPredicate<Listing, IndexInfo> reader) {
-      for (IndexInfo index : indexes) {
-        if (index.id() > indexId) {
-          indexId = index.id();
-          nextHash = 0;
-        }
-        if (index.id() == indexId && !readToEnd(index, reader)) {
-          return false;
-        }
-      }
-      indexId = 0;
-      return true;
-    }
-
-    private boolean readToEnd(IndexInfo index, BiPredicate<Listing, IndexInfo> reader) {
-      try (RecordReader.Scan scan = tools.records().scanFrom(id, indexId, nextHash)) {
-        for (int read = 0; read < MOST_READ; read++) {
-          Listing listing = scan.next();
-          if (listing == null) {
-            return true;
-          }
-          nextHash = listing.hash() + 1;
-          if (!listing.deleted() && !reader.test(listing, index)) {
-            break;
-          }
-        }
-        return false;
-      }
-    }
+  private static boolean isOffered(Owner owner, IntPredicate wantedFrom, long settled) {
+    return owner.generation() <= settled && wantedFrom.test(owner.server());
   }
 }

@@ -1,7 +1,5 @@
 package io.evenkeel.placement.moves;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.evenkeel.index.Edition;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
@@ -56,7 +54,7 @@ public final class MoveDriver {
   /**
    * What all the groups of one server share.
    *
-   * @param analysts the threads that learn the words of the listings that writes replace
+   * @param analysts the threads that learn the words of stored listings
    * @param stuck hears of the words for which a leaving server's listings find no room
    * @param steers false under hash placement, where only a leaving server's listings move
    */
@@ -75,8 +73,10 @@ public final class MoveDriver {
   private final Map<Integer, Long> epochs = new HashMap<>();
   private final Set<Integer> moving = new HashSet<>();
 
-  /** By index, the last learning that was asked for. One index's take turns. */
-  private final Map<Long, CompletableFuture<Void>> learning = new ConcurrentHashMap<>();
+  /** Writes do not wait behind the listings that a search for moves has asked for. */
+  private final Turns forWrites;
+
+  private final Turns forMoves;
 
   /** The indexes of which a caller's thread is learning a listing. */
   private final Set<Long> learningHere = ConcurrentHashMap.newKeySet();
@@ -89,6 +89,8 @@ public final class MoveDriver {
   public MoveDriver(MapSource maps, Tools tools) {
     this.maps = maps;
     this.tools = tools;
+    forWrites = new Turns(tools.analysts());
+    forMoves = new Turns(tools.analysts());
   }
 
   /** Starts to move listings. Any thread may call it. */
@@ -137,23 +139,15 @@ public final class MoveDriver {
    * Learns the words of a listing, and of the stored ones with the ids that follow it in a request.
    * Any thread may ask.
    */
-  public CompletableFuture<Void> learn(
+  public CompletableFuture<?> learn(
       int group, IndexInfo index, Listing first, List<String> following) {
-    Runnable task =
+    return forWrites.take(
+        index.id(),
         () -> {
           LedGroup ledGroup = groupOf(group);
-          ledGroup.learn(first, index);
-          if (first.source() != null && first.source().length < ledGroup.known.room()) {
-            ledGroup.learn(following, index);
-          }
-        };
-    CompletableFuture<Void> learnt =
-        learning.compute(
-            index.id(),
-            (_, last) ->
-                (last == null ? completedFuture(null) : last.exceptionally(_ -> null))
-                    .thenRunAsync(task, tools.analysts()));
-    return learnt.whenComplete((_, _) -> learning.remove(index.id(), learnt));
+          boolean small = ledGroup.learn(first, index).bytes() < ledGroup.known.room();
+          return ledGroup.learn(small ? following : List.of(), index, Long.MAX_VALUE);
+        });
   }
 
   /**
@@ -207,7 +201,8 @@ public final class MoveDriver {
 
   private LedGroup groupOf(int group) {
     return led.computeIfAbsent(
-        group, _ -> new LedGroup(group, tools, KNOWN_BYTES / (led.size() + 1)));
+        group,
+        _ -> new LedGroup(group, tools, KNOWN_BYTES / (led.size() + 1), forMoves, this::planSoon));
   }
 
   private void plan() {

@@ -1,6 +1,5 @@
 package io.evenkeel.placement.moves;
 
-import static io.evenkeel.placement.rule.Leaders.SERVERS;
 import static io.evenkeel.placement.rule.Leaders.counts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,9 +18,9 @@ import io.evenkeel.store.Listing;
 import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.Owner;
 import io.evenkeel.store.RecordReader;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -37,13 +36,13 @@ class MoveDriverTest {
   private final LocalCoordinator maps = new LocalCoordinator(Layout.example(3, 1, 3, 1), loop);
   private final Queue<Runnable> analyses = new ArrayDeque<>();
   private final IndexInfo index = createIndex();
-  private final Listing stored =
-      new Listing(index.id(), 0, "a", SOURCE, 1, false, 1, 1, 1, Owner.of(0));
+  private final Listing stored = listing(0, "a");
+  private final List<Listing> listings = new ArrayList<>(List.of(stored));
   private final MoveDriver.Tools tools =
       new MoveDriver.Tools(
           loop,
           analyses::add,
-          new OneListing(),
+          new Records(),
           new Leaders(counts(9_000, 1), counts(5_000, 1), counts(5_000, 1)).loads,
           new Tickets(loop.calls(), loop, maps, 1),
           _ -> {},
@@ -73,24 +72,84 @@ class MoveDriverTest {
   }
 
   @Test
-  @KnownBug("slow-listings-hold-other-writes")
   void aListingThatMayMoveIsNotAnalysedOnTheThreadThatPlans() {
-    var group = new LedGroup(0, tools, 1 << 20);
+    LedGroup group = group(1 << 20);
 
-    var _ = group.plan(maps.current(), SERVERS, 0, 1);
-
+    assertThat(plan(group)).isEmpty();
+    assertThat(plan(group)).isEmpty();
     assertThat(group.known.wordsOf(stored)).as("before any other thread has run").isNull();
+
+    assertThat(analyses).hasSize(1);
+    analyses.remove().run();
+    assertThat(plan(group)).containsExactly("a");
   }
 
-  private final class OneListing implements RecordReader {
+  @Test
+  void norIsOneThatMustLeaveItsServer() {
+    LedGroup group = group(1 << 20);
+    dropServerZero();
+
+    assertThat(plan(group)).isEmpty();
+    assertThat(group.known.wordsOf(stored)).as("before any other thread has run").isNull();
+
+    runAnalyses();
+    assertThat(plan(group)).containsExactly("a");
+  }
+
+  @Test
+  void everyListingLeavesThoughThereIsNoRoomToRememberTwo() {
+    listings.addAll(List.of(listing(1, "b"), listing(2, "c")));
+    LedGroup group = group(100);
+    dropServerZero();
+
+    for (int batch = 0; batch < 10; batch++) {
+      List<String> moved = plan(group);
+      listings.removeIf(listing -> moved.contains(listing.id()));
+      runAnalyses();
+    }
+
+    assertThat(listings).isEmpty();
+  }
+
+  private Listing listing(long hash, String id) {
+    return new Listing(index.id(), hash, id, SOURCE, 1, false, 1, 1, 1, Owner.of(0));
+  }
+
+  private LedGroup group(long knownBytes) {
+    return new LedGroup(0, tools, knownBytes, new Turns(analyses::add), () -> {});
+  }
+
+  private void dropServerZero() {
+    maps.apply(new Command.SetMembers(0, maps.current().group(0).members(), List.of(1, 2)));
+  }
+
+  private void runAnalyses() {
+    while (!analyses.isEmpty()) {
+      analyses.remove().run();
+    }
+  }
+
+  /** The ids in the batch that is planned a second later. */
+  private List<String> plan(LedGroup group) {
+    world.runFor(Duration.ofSeconds(1));
+    int[] members =
+        maps.current().group(0).members().stream().mapToInt(id -> id).sorted().toArray();
+    return group.plan(maps.current(), members, 0, 1).stream()
+        .map(move -> move.listing().id().id())
+        .toList();
+  }
+
+  private final class Records implements RecordReader {
     @Override
     public Listing get(int group, long indexId, long hash, String id) {
-      return stored;
+      return listings.stream().filter(each -> each.id().equals(id)).findAny().orElseThrow();
     }
 
     @Override
     public Scan scanFrom(int group, long indexId, long firstHash) {
-      var left = new ArrayDeque<Listing>(firstHash == 0 ? List.of(stored) : List.of());
+      var left =
+          new ArrayDeque<Listing>(
+              listings.stream().filter(each -> each.hash() >= firstHash).toList());
       return new Scan() {
         @Override
         public LogPoint point() {
