@@ -1,4 +1,4 @@
-# Four tests had been loosened, or ran too few seeds
+# Tests had been loosened, or ran too few seeds
 
 Status: fixed
 Kind: test
@@ -16,3 +16,9 @@ for 1.9 to 4.8 s, while those in the other zone answered within 0.3 s. That cann
 
 **`WordCountsTest`** was loosened later, when counts left the heap: it asked for the unsteered words from a count of 24, where it had asked from 1. Only words of 24 or more were indexed for that question, and a lower count was taken for 24 without a word.
 No caller asks for less. The counts now go through every word if one does, and the test has its first assertion back, beside the one from 24.
+
+**`RescueTest`** had asked for a write behind a bad log record to be a listing, and was changed to accept a spare. Such a row cannot be a listing at once, since nothing shows that it is the newest.
+The test now goes on as a member does when no sound copy is left, and requires the listings, in their newest versions. So does the test of a store that cannot be opened. The system needed no change.
+
+**`EditedScanTest`** lost its scan from the very start of the log. That scan is refused on purpose: a copy or a repair starts the log afresh and may have changed any listing, and nothing stored tells that from a trimmed log.
+A refusal costs only a full check of the index. The test now asserts the refusal, and has the old assertion back for a log that is one entry longer.

@@ -1,6 +1,6 @@
 # Deleting many listings that are slow to analyse held up other indexes' writes
 
-Status: partly fixed
+Status: fixed
 Kind: crash or hang
 
 Found while testing the limits of analysis. Forty listings each took about 70,000,000 steps under `\S+@\S+`, which is about a second. While a delete by query removed them, a new listing
@@ -26,9 +26,17 @@ So counts can trail the log, which the bound had never had to allow for:
 
 It costs each edit, delete and move two changes of thread before it is counted. A new listing's path is the same as it was.
 
-## What is left
+## The planner
 
-The planner still analyses stored listings on its own thread, when it looks for some to move and does not have their words in memory. That takes a slow index which is uneven, or uneven totals, after a change of leader or in an index too large to remember.
-Other indexes' moves then wait, and so do writes that need one. `MoveDriverTest.aListingThatMayMoveIsNotAnalysedOnTheThreadThatPlans` is expected to fail. Having the search offer only known listings, while other threads learn the rest, should fix it, and was not tried.
+The planner went on analysing stored listings on its own thread, when it looked for some to move and did not have their words in memory. Other indexes' moves then waited, and so did writes that needed one.
 
-A recount also analyses on the counting thread the one batch of listings that is moving at that moment. Four slow indexes at once can take all the threads.
+`StoredListings` now stops at the first listing whose words are not at hand, and has the next 600 learnt on other threads: one for each index, in turns of 250 ms. That serves both levelling and the emptying of a leaving server.
+
+`MoveDriverTest.aListingThatMayMoveIsNotAnalysedOnTheThreadThatPlans` failed before. As a known bug it had only asserted that the words were unknown after a plan, which a planner that never looked at the listing would have passed.
+It now also requires the move, once the other thread has run. Two more tests have a leaving server, one of them with room to remember only one listing.
+
+It costs a group whose listings are not in memory one batch of delay, which is 20 ms to 0.5 s, and a second read of each listing.
+
+## What remains shared
+
+A recount analyses on the counting thread the one batch of listings that is moving at that moment, which is at most 1 MiB. Four slow indexes at once can take all the threads.

@@ -32,10 +32,10 @@ public record Health(
     /** Some share cannot be answered, or some group refuses writes. */
     RED,
     /**
-     * Everything can be read and written, but some group lacks a member or some server is filling.
+     * Everything can be read and written, but some group lacks a copy or some server is filling.
      */
     YELLOW,
-    /** Every group has all its members in sync. */
+    /** Every group has as many copies in sync as it has members, in as many zones. */
     GREEN;
 
     public boolean atLeast(Status other) {
@@ -70,14 +70,25 @@ public record Health(
     }
     describeServers(map, problems);
     describeWork(map, problems);
-    boolean allWhole = whole.size() == map.groups().size();
+    boolean allCopies = map.groups().stream().allMatch(group -> hasAllCopies(map, group));
     return new Health(
-        !unwritable.isEmpty() ? Status.RED : allWhole ? Status.GREEN : Status.YELLOW,
+        !unwritable.isEmpty() ? Status.RED : allCopies ? Status.GREEN : Status.YELLOW,
         problems,
         map.groups().size(),
         whole.size(),
         unwritable.size(),
         unreadable.size());
+  }
+
+  /**
+   * A former member's copy counts while it stays in sync for its successor. Handovers come a few at
+   * a time, so otherwise green would come and go between them.
+   */
+  private static boolean hasAllCopies(ClusterMap map, Group group) {
+    List<Integer> serving = map.serving(group);
+    return map.machinesOf(serving) >= group.members().size()
+        && group.members().size() > 1
+        && zonesOf(map, serving) >= zonesOf(map, group.members());
   }
 
   /** This health, but no better than yellow while a server of the map is filling. */

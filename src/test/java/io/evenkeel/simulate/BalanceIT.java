@@ -56,10 +56,17 @@ class BalanceIT {
       real.local().startAll();
       await(() -> cluster.balance().path("filling").toString().contains("server-3"));
       assertThat(cluster.status().path("health").asText()).isEqualTo("yellow");
-      await(() -> cluster.status().path("health").asText().equals("green"));
+      await(() -> real.send("GET", "/_cluster/health?wait_for_status=green&timeout=5s", "").ok());
       assertThat(cluster.balance().path("filling")).isEmpty();
       assertThat(cluster.status().at("/servers/3/listings").asInt())
           .isGreaterThan((LISTINGS - 300) / 6);
+      // It is full before it has all its groups, and the last handovers must not end the green.
+      await(
+          () -> {
+            JsonNode health = cluster.get("/_cluster/health");
+            assertThat(health.path("status").asText()).as("%s", health).isEqualTo("green");
+            return health.path("problems").isEmpty();
+          });
 
       // One group has three of the four servers, so its listings cannot be within 1.3x.
       int groups = cluster.status().at("/groups/total").asInt();
@@ -73,7 +80,7 @@ class BalanceIT {
       writes.writeAll(ofOneGroup, "cornered");
       JsonNode health = cluster.get("/_cluster/health");
       assertThat(health.path("unlevelable_words").toString()).contains("cornered");
-      assertThat(health.path("status").asText()).isEqualTo("green");
+      assertThat(health.path("status").asText()).as("%s", health).isEqualTo("green");
       assertThat(cluster.balance().path("waited").asLong()).isPositive();
 
       writes.deleteAll(ofOneGroup);
