@@ -10,11 +10,19 @@ Kind: wrong answer
 **Cause.** The [rescue](three-bad-bytes.md) takes every row that passes a checksum, also replaced ones, and relies on a newer tombstone to overrule them. An earlier release's files hold old rows that have none.
 
 **Fix.** A store that this release has not opened before has all its files rewritten at the start, which drops those rows. A row in the store notes that it is done.
-Skipping the rows that RocksDB knows to be absent was considered, but does nothing for a store that cannot be opened.
 
-**Still open.** A store that is damaged before that rewrite ends is rescued with its old rows. So is one whose member was so far behind at the upgrade that it still had the deleted listings.
-They count only if the group has no sound copy and its holders are declared lost. Nothing in such a file tells a forgotten deletion from a lost key, and dropping the rows would lose live listings.
+A store that is damaged before that rewrite ends still has the old rows. Its rescue makes a tombstone for each row whose id it can prove absent (`Absences`), and the other members take that as they take any spare.
+If RocksDB opens the store, the proof is a read of the key. If only the manifest is lost, `KeyReplay` works out the last step of each key from the tables and logs, and checks their number against the group's state.
+A count alone was rejected: a missing table with as many new ids as forgotten ones would have turned live listings into tombstones.
 
-**Test.** `RescueTest.aListingThatAnEarlierReleaseDeletedIsNotRescued`. `norIsItFromAStoreThatWasDamagedBeforeTheUpgrade` is expected to fail.
+**Still open.** Two cases, both only when the group has no sound copy and its holders are declared lost.
+
+- Every member that has the old row has also lost a table of keys, or the block that would hold the key. No fix is possible. A store in which A is live and B was deleted can differ from one in which B is live and A was deleted
+  only in that table, so dropping the row can lose a live listing.
+- A member was so far behind at the upgrade that it has the listing as live, and no other member has a row to make a tombstone from. A fix would need each damaged copy to record where its holes lie. It was not tried.
+
+**Test.** In `RescueTest`: `aListingThatAnEarlierReleaseDeletedIsNotRescued` and the three after it. Their set-up also lowers the group's count, as a real deletion does, and a tombstone among the spares counts as deleted.
+`aForgottenListingIsNotRescuedEvenIfTheTableOfKeysIsLost` is expected to fail.
 
 **Cost.** The first start after the upgrade rewrites the record store, about a quarter at a time, and needs that much spare disk. The store has one more row.
+A rescue with no manifest, in a cluster that an earlier release made, reads the files a third time and takes about 40 bytes of heap for each listing.

@@ -41,6 +41,11 @@ public record Lineage(long founding, List<Deleted> deleted) {
         .orElse(0);
   }
 
+  /** Whether a release that drew no founding may have made the cluster. */
+  public boolean mayBeOfAnEarlierRelease() {
+    return founding == 0 || equals(LOST);
+  }
+
   Lineage upgradedAt(long version) {
     return with(List.of(new Deleted(version, Deleted.UNRECORDED)));
   }

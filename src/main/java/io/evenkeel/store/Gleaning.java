@@ -25,6 +25,9 @@ final class Gleaning {
   private final List<byte[]> stamps = new ArrayList<>();
   private final Map<Integer, GroupState> states = new TreeMap<>();
 
+  /** By group, the slot that had that state. */
+  private final Map<Integer, Integer> slots = new HashMap<>();
+
   /** By group and then by epoch, the first position at which that epoch was seen. */
   private final Map<Integer, NavigableMap<Long, Long>> epochs = new HashMap<>();
 
@@ -59,6 +62,17 @@ final class Gleaning {
     return states.getOrDefault(group, UNKNOWN);
   }
 
+  /** What the keys in the files prove of each group's newest state. It reads every file again. */
+  Map<Integer, Absences> absences() throws IOException {
+    var absences = new HashMap<Integer, Absences>();
+    KeyReplay keys = KeyReplay.of(folder);
+    if (keys != null) {
+      slots.forEach(
+          (group, slot) -> absences.compute(group, (_, _) -> keys.absences(slot, state(group))));
+    }
+    return absences;
+  }
+
   private void read(Consumer<Disk.Row> reader) throws IOException {
     RocksScraps.read(
         folder,
@@ -68,7 +82,8 @@ final class Gleaning {
           } catch (MalformedException _) {
             // It is of an earlier format, or is what the store was condemned for.
           }
-        });
+        },
+        RocksScraps.Steps.IGNORED);
   }
 
   private void survey(Disk.Row row) {
@@ -85,6 +100,7 @@ final class Gleaning {
       saw(groupOf(key), state.applied());
       if (state.applied().compareTo(state(groupOf(key)).applied()) > 0) {
         states.put(groupOf(key), state);
+        slots.put(groupOf(key), Keys.slotOf(key));
       }
     } else if (isListing(key)) {
       states.putIfAbsent(groupOf(key), UNKNOWN);
@@ -101,13 +117,16 @@ final class Gleaning {
   }
 
   /** Reads every file again, and keeps what it has of those groups. */
-  void keep(Map<Integer, Spares> byGroup) throws IOException {
+  void keep(Map<Integer, Spares> byGroup, Map<Integer, Absences> absences) throws IOException {
     read(
         row -> {
           List<Listing> listings = listingsIn(row);
           Spares spares = listings.isEmpty() ? null : byGroup.get(groupOf(row.key()));
           if (spares != null) {
-            found.computeIfAbsent(spares, _ -> new ArrayList<>()).addAll(listings);
+            Absences known = absences.get(groupOf(row.key()));
+            found
+                .computeIfAbsent(spares, _ -> new ArrayList<>())
+                .addAll(known == null ? listings : listings.stream().map(known::correct).toList());
             foundBytes += row.value().length;
           }
           if (foundBytes >= BATCH_BYTES) {

@@ -55,6 +55,12 @@ public record Listing(
         owner);
   }
 
+  /** What stands in for this version's deletion, when the real tombstone has been forgotten. */
+  Listing asTombstone() {
+    return new Listing(
+        indexId, hash, id, null, version + 1, external, seqNo, term, mappingVersion, owner);
+  }
+
   public Listing withOwner(Owner newOwner) {
     return new Listing(
         indexId, hash, id, source, version, external, seqNo, term, mappingVersion, newOwner);

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,23 +62,32 @@ public final class RecordStore implements RecordReader, AutoCloseable {
 
   /** Opens or creates a real store in the folder. Of a damaged one it keeps what can be read. */
   public static RecordStore open(Path folder, String clusterId) {
+    return open(folder, clusterId, RocksDisk::purge);
+  }
+
+  /**
+   * A store of an earlier release is purged first, since a rescue can take an old row for a listing
+   * if its tombstone has been forgotten. One with no room for that is of more use unpurged.
+   */
+  static RecordStore open(Path folder, String clusterId, @Nullable Predicate<RocksDisk> purge) {
     RocksDisk disk = RocksDisk.open(folder);
     try {
       boolean isNew = disk.get(Disk.Table.RECORDS, Keys.STAMP) == null;
       Rescue.into(disk, folder, clusterId);
       var store = new RecordStore(disk, clusterId);
-      if (disk.get(Disk.Table.RECORDS, Keys.PURGED) == null) {
-        if (!isNew) {
-          // A rescue would take an old row for a listing, if its tombstone has been forgotten.
-          disk.purge();
-        }
-        writeNow(disk, List.of(put(Keys.PURGED, new byte[0])));
+      if (purge == null || disk.get(Disk.Table.RECORDS, Keys.PURGED) != null) {
+        return store;
       }
-      return store;
+      if (isNew || purge.test(disk)) {
+        writeNow(disk, List.of(put(Keys.PURGED, new byte[0])));
+        return store;
+      }
     } catch (StoreException e) {
       disk.close();
       throw e;
     }
+    disk.close();
+    return open(folder, clusterId, null);
   }
 
   private void check(ByteReader stamp, String clusterId) {

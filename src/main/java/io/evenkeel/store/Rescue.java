@@ -32,6 +32,7 @@ final class Rescue {
   private final Disk disk;
   private final List<Disk.Step> batch = new ArrayList<>();
   private final Map<Integer, Spares> flawed = new HashMap<>();
+  private final Map<Integer, Absences> absences = new HashMap<>();
   private long batchBytes;
   private long listings;
   private long position;
@@ -95,14 +96,19 @@ final class Rescue {
     }
     flush();
     if (!flawed.isEmpty()) {
-      gleaning.keep(flawed);
+      gleaning.keep(flawed, kept.map().lineage().mayBeOfAnEarlierRelease() ? absences() : Map.of());
     }
     batch.add(RecordStore.put(Keys.STAMP, stamp));
     flush();
   }
 
+  private Map<Integer, Absences> absences() throws IOException {
+    return remains == null ? gleaning.absences() : absences;
+  }
+
   private boolean wasDropped(int group) {
     return remains != null
+        && !remains.doubted()
         && remains.lacks(Keys.of(group, Keys.STATE))
         && remains.lacks(Keys.of(Keys.besides(group), Keys.STATE));
   }
@@ -161,6 +167,13 @@ final class Rescue {
             Keys.of(slot, Keys.RECEIPT),
             Keys.of(slot, Keys.RECEIPT + 1),
             row -> add(List.of(RecordStore.put(row.key(), row.value())), row));
+    if (remains.lacks(Keys.of(slot, Keys.FLAW)) && (!allRead || listings == state.size())) {
+      absences.put(
+          Keys.groupIn(slot),
+          new Absences(
+              state,
+              each -> remains.lacks(Keys.listing(slot, each.indexId(), each.hash(), each.id()))));
+    }
     byte[] earlier = remains.get(Keys.of(slot, Keys.FLAW));
     boolean wasDoubted = earlier != null && RecordStore.FLAW.decode(earlier) == Flaw.DOUBTED;
     if (!copyUnapplied(remains, slot, state) || remains.doubted() || wasDoubted) {

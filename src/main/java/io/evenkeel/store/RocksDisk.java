@@ -19,12 +19,16 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The disk of a real server: one RocksDB, in a folder of its own. */
 public final class RocksDisk implements Disk {
   private interface Reading<T extends @Nullable Object> {
     T read() throws RocksDBException;
   }
+
+  private static final Logger LOG = LoggerFactory.getLogger(RocksDisk.class);
 
   private final RocksFolder folder;
   private final SyncMark mark;
@@ -149,12 +153,19 @@ public final class RocksDisk implements Disk {
     throw readFailed(cause);
   }
 
-  /** Blocks until no file has a row that was replaced or deleted. */
-  void purge() {
+  /**
+   * Blocks until no file has a row that was replaced or deleted. If it fails, which is most likely
+   * a write's fault, it returns false and the store must be opened again.
+   */
+  boolean purge() {
     try {
       janitor.purge();
+      return true;
     } catch (RocksDBException e) {
-      throw readFailed(e);
+      LOG.warn(
+          "The record store is used as it is, and rewritten at a later start: {}",
+          failed(e).getMessage());
+      return false;
     }
   }
 

@@ -133,6 +133,15 @@ record RocksFolder(Path path) {
         manifestNumber(), db.getLiveFiles(/* flushMemtable= */ false).manifestFileSize);
   }
 
+  boolean hasSoundManifest() throws IOException {
+    try (var mark = new SyncMark(path)) {
+      checkManifest(mark);
+      return Files.exists(path.resolve(CURRENT));
+    } catch (RocksDBException _) {
+      return false;
+    }
+  }
+
   private void checkManifest(SyncMark mark) throws IOException, RocksDBException {
     if (Files.exists(path.resolve(CURRENT))) {
       long number = manifestNumber();

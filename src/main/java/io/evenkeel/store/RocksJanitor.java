@@ -1,9 +1,12 @@
 package io.evenkeel.store;
 
 import io.evenkeel.runtime.Background;
+import java.io.File;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -160,10 +163,18 @@ final class RocksJanitor implements AutoCloseable {
     return db.getLongProperty(records, "rocksdb.live-blob-file-size");
   }
 
-  /** Takes a quarter of the files and one more, which bounds the spare disk that it needs. */
+  /** Takes a quarter of the bytes, or else one file, which bounds the spare disk that it needs. */
   private void rewriteOldestBlobs() throws RocksDBException {
-    long files = db.getLongProperty(records, "rocksdb.num-blob-files");
-    collect(Math.min(1, 0.25 + 1.0 / files));
+    long[] sizes =
+        blobFiles().stream()
+            .sorted(
+                Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
+            .mapToLong(name -> new File(db.getName(), name).length())
+            .toArray();
+    Arrays.parallelPrefix(sizes, Long::sum);
+    long files = Arrays.stream(sizes).filter(sum -> sum <= sizes[sizes.length - 1] / 4).count();
+    // RocksDB multiplies this by the number of files, and rounds down.
+    collect(Math.min(1, (Math.max(1, files) + 0.5) / sizes.length));
     compactWhole(records);
     collect(0);
   }

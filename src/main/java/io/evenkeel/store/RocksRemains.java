@@ -29,6 +29,7 @@ final class RocksRemains implements AutoCloseable {
   private final RocksSettings settings;
   private final RocksTables tables = new RocksTables(new ArrayList<>());
   private final RocksDB db;
+  private final boolean condemned;
   private final boolean doubted;
 
   /** Throws if the files that say what the store consists of are damaged. */
@@ -45,7 +46,8 @@ final class RocksRemains implements AutoCloseable {
         settings.close();
         throw e;
       }
-      doubted = folder.isCondemned() || db.getLatestSequenceNumber() < synced;
+      condemned = folder.isCondemned();
+      doubted = condemned || db.getLatestSequenceNumber() < synced;
     }
   }
 
@@ -63,10 +65,10 @@ final class RocksRemains implements AutoCloseable {
     }
   }
 
-  /** Whether the record is known to be absent. */
+  /** Whether the record is known to be absent, as of the last write that can be read. */
   boolean lacks(byte[] key) {
     try {
-      return !doubted && db.get(tables.of(Disk.Table.RECORDS), key) == null;
+      return !condemned && db.get(tables.of(Disk.Table.RECORDS), key) == null;
     } catch (RocksDBException _) {
       return false;
     }

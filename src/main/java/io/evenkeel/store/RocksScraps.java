@@ -20,16 +20,23 @@ import org.slf4j.LoggerFactory;
 final class RocksScraps {
   private static final Logger LOG = LoggerFactory.getLogger(RocksScraps.class);
 
+  /** Told of each put and delete of one key in a table or a log, wherever its value is. */
+  interface Steps {
+    Steps IGNORED = (_, _, _) -> {};
+
+    void step(byte[] key, long sequence, boolean put);
+  }
+
   private RocksScraps() {}
 
-  static void read(RocksFolder folder, Consumer<Disk.Row> rows) throws IOException {
+  static void read(RocksFolder folder, Consumer<Disk.Row> rows, Steps steps) throws IOException {
     for (Path file : folder.files()) {
       String name = file.getFileName().toString();
       try (Arena arena = Arena.ofConfined()) {
         if (name.endsWith(".log")) {
-          RocksLogFile.soundWrites(contents(file, arena), batch -> readBatch(batch, rows));
+          RocksLogFile.soundWrites(contents(file, arena), batch -> readBatch(batch, rows, steps));
         } else if (name.endsWith(".sst")) {
-          TableFile.soundRows(contents(file, arena), rows);
+          TableFile.soundRows(contents(file, arena), rows, steps);
         } else if (name.endsWith(".blob")) {
           BlobFile.soundRows(contents(file, arena), rows);
         }
@@ -52,15 +59,19 @@ final class RocksScraps {
    * A batch is a sequence number, a count, and steps. A step is a tag, the table if it is not the
    * first, and one or two strings of bytes.
    */
-  private static void readBatch(ByteBuffer batch, Consumer<Disk.Row> rows) {
+  private static void readBatch(ByteBuffer batch, Consumer<Disk.Row> rows, Steps steps) {
     try {
-      var _ = take(batch, Long.BYTES + Integer.BYTES);
-      while (batch.hasRemaining()) {
+      long sequence = batch.order(LITTLE_ENDIAN).getLong();
+      var _ = batch.getInt();
+      for (; batch.hasRemaining(); sequence++) {
         int tag = batch.get();
         if (tag == 4 || tag == 5 || tag == 14) {
           var _ = length(batch);
         }
         byte[] key = take(batch, length(batch));
+        if (tag == 0 || tag == 1) {
+          steps.step(key, sequence, tag == 1);
+        }
         if (tag == 1 || tag == 5) {
           rows.accept(new Disk.Row(key, take(batch, length(batch))));
         } else if (tag == 14 || tag == 15) {

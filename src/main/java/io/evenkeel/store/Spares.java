@@ -9,13 +9,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The versions of listings that a flawed copy has come by without proof that they are the newest.
  * They are kept apart from its listings, and count only once it {@linkplain GroupRepair#promote
- * gives up} on proof. Tombstones are never forgotten, so the newest version that any copy can read
- * is right unless a newer one is lost everywhere.
+ * gives up} on proof. Tombstones are never forgotten, or are {@linkplain Absences made again}, so
+ * the newest version that any copy can read is right unless a newer one is lost everywhere.
  */
 record Spares(Disk disk, int slot) {
   private static final Comparator<Listing> BY_AGE =
       Comparator.comparingLong(Listing::term)
           .thenComparingLong(Listing::seqNo)
+          .thenComparing(Listing::deleted)
           .thenComparingLong(listing -> listing.owner().generation());
 
   static boolean isNewer(Listing listing, @Nullable Listing than) {

@@ -26,7 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableFile {
   private static final int KEY_SUFFIX_BYTES = 8;
+  private static final byte DELETION = 0;
   private static final byte PLAIN_VALUE = 1;
+  private static final byte BLOB_VALUE = 0x11;
 
   /** The bits above these are flags. */
   private static final int COUNT_MASK = (1 << 28) - 1;
@@ -34,15 +36,28 @@ final class TableFile {
   /** Far longer than any key of this store. */
   private static final int MOST_KEY_BYTES = 1 << 14;
 
+  /** Its rows' keys still have their suffixes. */
   private record Block(List<Disk.Row> rows, int salt, int end) {}
 
   private TableFile() {}
 
   /** Leaves out the rows whose values are in blob files. */
-  static void soundRows(ByteBuffer file, Consumer<Disk.Row> rows) {
+  static void soundRows(ByteBuffer file, Consumer<Disk.Row> rows, RocksScraps.Steps steps) {
     var blocksBySalt = new HashMap<Integer, Integer>();
     walk(file, block -> blocksBySalt.merge(block.salt, 1, Integer::sum) > 1);
-    walk(file, block -> read(block, blocksBySalt, rows));
+    walk(file, block -> read(block, blocksBySalt, entry -> give(entry, rows, steps)));
+  }
+
+  private static void give(Disk.Row entry, Consumer<Disk.Row> rows, RocksScraps.Steps steps) {
+    byte[] key = Arrays.copyOf(entry.key(), entry.key().length - KEY_SUFFIX_BYTES);
+    long suffix = ByteBuffer.wrap(entry.key()).order(LITTLE_ENDIAN).getLong(key.length);
+    byte type = (byte) suffix;
+    if (type == PLAIN_VALUE) {
+      rows.accept(new Disk.Row(key, entry.value()));
+    }
+    if (type == PLAIN_VALUE || type == BLOB_VALUE || type == DELETION) {
+      steps.step(key, suffix >>> Byte.SIZE, type != DELETION);
+    }
   }
 
   private static boolean read(
@@ -94,10 +109,7 @@ final class TableFile {
       key = Arrays.copyOf(key, shared + own);
       in.get(key, shared, own);
       byte[] value = RocksScraps.take(in, valueBytes);
-      int typeAt = key.length - KEY_SUFFIX_BYTES;
-      if (key[typeAt] == PLAIN_VALUE) {
-        rows.add(new Disk.Row(Arrays.copyOf(key, typeAt), value));
-      }
+      rows.add(new Disk.Row(key, value));
     }
     return rows;
   }

@@ -14,6 +14,7 @@ import io.evenkeel.sim.SimWorld;
 import io.evenkeel.testing.KnownBug;
 import io.evenkeel.wire.Hashes;
 import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -34,6 +35,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 /** What a new store gets back from a damaged one. */
 class RescueTest {
@@ -313,11 +317,15 @@ class RescueTest {
   /** Leaves the store as an earlier release does that has forgotten the first id's tombstone. */
   private void forgetADeletion() {
     String id = IDS.getFirst();
+    var oneLess =
+        new GroupState(
+            new LogPoint(1, 11), STATE.marks(), 0, Map.of(INDEX, Map.of(0, LISTINGS - 1L)));
     try (RecordStore store = open()) {
       RecordStore.writeNow(
           store.disk(),
           List.of(
               RecordStore.delete(Keys.listing(0, INDEX, Hashes.of(id), id)),
+              RecordStore.put(Keys.of(0, Keys.STATE), RecordStore.STATE.encode(oneLess)),
               RecordStore.delete(Keys.PURGED),
               RecordStore.stamp(Migration.COMPATIBLE, "ours", new byte[0])));
     }
@@ -326,10 +334,12 @@ class RescueTest {
   private void assertOnlyTheOthersAreRescued() throws IOException {
     Files.delete(folder.resolve("CURRENT"));
     try (RecordStore store = open()) {
-      assertThat(spares(store, 0))
-          .extracting(Listing::id)
-          .hasSameElementsAs(IDS.subList(1, LISTINGS));
+      assertThat(liveSpares(store)).hasSameElementsAs(IDS.subList(1, LISTINGS));
     }
+  }
+
+  private static List<String> liveSpares(RecordStore store) {
+    return spares(store, 0).stream().filter(each -> !each.deleted()).map(Listing::id).toList();
   }
 
   @Test
@@ -341,11 +351,91 @@ class RescueTest {
   }
 
   @Test
-  @KnownBug("upgraded-store-revives-deleted")
   void norIsItFromAStoreThatWasDamagedBeforeTheUpgrade() throws IOException {
     forgetADeletion();
 
     assertOnlyTheOthersAreRescued();
+  }
+
+  /** Leaves the first id's row in its blob file, and no trace of it in the one table. */
+  private void compactAForgottenDeletion() throws RocksDBException {
+    forgetADeletion();
+    var tables = new ArrayList<ColumnFamilyHandle>();
+    try (var settings = new RocksSettings(true);
+        RocksDB db =
+            RocksDB.open(settings.database(), folder.toString(), settings.tables(), tables)) {
+      db.compactRange();
+      tables.forEach(ColumnFamilyHandle::close);
+    }
+  }
+
+  @Test
+  void norWhenItsKeyHasBeenCompactedAway() throws Exception {
+    compactAForgottenDeletion();
+
+    assertOnlyTheOthersAreRescued();
+  }
+
+  @Test
+  void aCopyWithHolesOverrulesOtherCopiesOfAForgottenListing() throws Exception {
+    compactAForgottenDeletion();
+    flipAfter(file(".blob"), IDS.get(1), 100);
+    new RocksFolder(folder).markDamaged("by a test", false);
+
+    try (RecordStore store = open()) {
+      assertThat(store.flaw(0)).isEqualTo(Flaw.HOLES);
+      Listing tombstone = spares(store, 0).getFirst();
+      assertThat(spares(store, 0)).extracting(Listing::id).containsExactly(IDS.getFirst());
+      assertThat(Spares.newest(List.of(listing(IDS.getFirst(), 1, 0), tombstone)))
+          .allMatch(Listing::deleted);
+      assertThat(Spares.newest(List.of(tombstone, listing(IDS.getFirst(), 1, LISTINGS))))
+          .noneMatch(Listing::deleted);
+    }
+  }
+
+  @Test
+  void aListingWhoseTableIsMissingIsNotTakenForDeleted() throws IOException {
+    forgetADeletion();
+    Files.delete(file(".sst"));
+    Files.delete(folder.resolve("CURRENT"));
+
+    try (RecordStore store = open()) {
+      assertThat(liveSpares(store)).containsAll(IDS.subList(1, LISTINGS));
+    }
+  }
+
+  @Test
+  @KnownBug("upgraded-store-revives-deleted")
+  void aForgottenListingIsNotRescuedEvenIfTheTableOfKeysIsLost() throws Exception {
+    compactAForgottenDeletion();
+    Files.delete(file(".sst"));
+
+    assertOnlyTheOthersAreRescued();
+  }
+
+  @Test
+  void aStoreThatCannotBeRewrittenIsUsedAsItIs() throws IOException {
+    forgetADeletion();
+    for (int start = 0; start < 3; start++) {
+      try (RecordStore store = RecordStore.open(folder, "ours", this::purgeWithNoNewBlobFile)) {
+        assertThat(ids(store, 0)).hasSize(LISTINGS - 1);
+        assertThat(store.disk().get(Disk.Table.RECORDS, Keys.PURGED)).isNull();
+        RecordStore.writeNow(store.disk(), List.of(RecordStore.mark(0, Flaw.NONE)));
+      }
+    }
+    assertThat(parent.resolve("records.damaged-1")).doesNotExist();
+  }
+
+  /** Folders take the names that the next files would have. */
+  private boolean purgeWithNoNewBlobFile(RocksDisk disk) {
+    List<File> blockers =
+        IntStream.range(0, 500)
+            .mapToObj(number -> folder.resolve("%06d.blob".formatted(number)).toFile())
+            .filter(File::mkdir)
+            .toList();
+    boolean purged = disk.purge();
+    assertThat(blockers).allMatch(File::delete);
+    return purged;
   }
 
   @Test

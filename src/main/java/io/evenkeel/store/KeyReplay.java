@@ -1,0 +1,94 @@
+package io.evenkeel.store;
+
+import com.carrotsearch.hppc.LongLongHashMap;
+import com.carrotsearch.hppc.cursors.LongLongCursor;
+import io.evenkeel.wire.Hashes;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
+
+/**
+ * Works out which listings a store had, when RocksDB cannot open it for want of a manifest. Nothing
+ * then says whether a file is missing too, so a group's keys count only if they are as many as its
+ * state says.
+ */
+final class KeyReplay implements RocksScraps.Steps {
+  private record Range(int slot, long indexId) {}
+
+  /** By a key's hash, twice the sequence number of its last step, and one more if that is a put. */
+  private final Map<Range, LongLongHashMap> lastSteps = new HashMap<>();
+
+  private final Set<Integer> onceFlawed = new HashSet<>();
+
+  private KeyReplay() {}
+
+  /** Null unless the manifest alone is damaged. */
+  static @Nullable KeyReplay of(RocksFolder folder) throws IOException {
+    if (folder.isCondemned()
+        || folder.hasSoundManifest()
+        || !folder.files().stream().allMatch(KeyReplay::hasAllItsKeys)) {
+      return null;
+    }
+    var replay = new KeyReplay();
+    RocksScraps.read(folder, _ -> {}, replay);
+    return replay;
+  }
+
+  private static boolean hasAllItsKeys(Path file) {
+    try (var options = new Options();
+        var table = new SstFileReader(options)) {
+      if (file.toString().endsWith(".log")) {
+        new RocksLogFile(file).check(0);
+      } else if (file.toString().endsWith(".sst")) {
+        table.open(file.toString());
+        table.verifyChecksum();
+      }
+      return true;
+    } catch (IOException | RocksDBException _) {
+      return false;
+    }
+  }
+
+  @Override
+  public void step(byte[] key, long sequence, boolean put) {
+    if (Keys.isOfKind(key, Keys.LISTING)) {
+      LongLongHashMap steps =
+          lastSteps.computeIfAbsent(
+              new Range(Keys.slotOf(key), Keys.number(key, 0)), _ -> new LongLongHashMap());
+      long hash = Hashes.of(key, 0, key.length);
+      steps.put(hash, Math.max(steps.get(hash), 2 * sequence + (put ? 1 : 0)));
+    } else if (put && Keys.isOfKind(key, Keys.FLAW)) {
+      onceFlawed.add(Keys.slotOf(key));
+    }
+  }
+
+  /** Null if the slot's keys may not be those of that state. */
+  @Nullable Absences absences(int slot, GroupState state) {
+    long keys = state.shares().keySet().stream().mapToLong(id -> count(new Range(slot, id))).sum();
+    if (onceFlawed.contains(slot) || keys != state.size()) {
+      return null;
+    }
+    return new Absences(
+        state,
+        listing -> {
+          byte[] key = Keys.listing(slot, listing.indexId(), listing.hash(), listing.id());
+          LongLongHashMap steps = lastSteps.get(new Range(slot, listing.indexId()));
+          return steps == null || steps.get(Hashes.of(key, 0, key.length)) % 2 == 0;
+        });
+  }
+
+  private long count(Range range) {
+    long count = 0;
+    for (LongLongCursor last : lastSteps.getOrDefault(range, new LongLongHashMap())) {
+      count += last.value % 2;
+    }
+    return count;
+  }
+}
