@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.evenkeel.map.Command;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.MemoryDisk;
+import io.evenkeel.wire.Hashes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -160,6 +161,43 @@ class MendingTest {
     rig.settle();
 
     assertThat(ids).filteredOn(id -> rig.get(id).startsWith(id)).hasSize(returns ? 99 : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soIsADamagedHolderThatHasTheLastCopyOfASoundGroup(boolean asMembers) {
+    var rig = new Rig(3, 2, 1);
+    List<String> ids = rig.load("id", 100);
+    String damaged =
+        ids.stream().filter(id -> rig.map().groupOf(Hashes.of(id)).id() == 0).findFirst().get();
+    rig.run(1);
+    ALL.forEach(rig::kill);
+    damage(rig, 2, damaged);
+    for (int server : List.of(0, 1)) {
+      rig.coordinator.apply(new Command.MarkServer(rig.server(server).self(), false));
+      rig.coordinator.apply(new Command.DeclareLost(server));
+    }
+    List.of(2, 3).forEach(rig::start);
+    setMembers(rig, 0, 2, 3);
+    rig.run(20); // Group 0 is pooled, and group 1 runs on server 2 alone.
+    rig.kill(2);
+    rig.coordinator.apply(new Command.MarkServer(rig.server(2).self(), false));
+    rig.coordinator.apply(new Command.DeclareLost(2));
+    rig.start(4);
+    setMembers(rig, 1, asMembers ? 3 : 4);
+    rig.run(30);
+
+    rig.disks.put(5, rig.disk(2));
+    rig.startAs(5, "server-2");
+    List.of(0, 1).forEach(group -> setMembers(rig, group, 3, 5));
+    rig.settle();
+
+    assertThat(ids).filteredOn(id -> !rig.get(id).startsWith(id)).containsExactly(damaged);
+  }
+
+  private static void setMembers(Rig rig, int group, Integer... members) {
+    rig.coordinator.apply(
+        new Command.SetMembers(group, rig.map().group(group).members(), List.of(members)));
   }
 
   @Test

@@ -49,19 +49,19 @@ public final class Recovery {
   private long endedEpoch;
   private long endedNanos;
 
-  public Recovery(Member member) {
+  public Recovery(Member member, Unpooled unpooled) {
     this.member = member;
     host = member.host;
     mending = new Mending(member);
-    unpooled = new Unpooled(member);
+    this.unpooled = unpooled;
     startedNanos = host.now();
     ineligibleNanos = host.now();
     reportedNanos = host.now() - Timing.HEARTBEAT;
   }
 
   /** Answers for a server that has nothing of the group. */
-  public static void reportNothing(Host host, LogReport asked) {
-    if (asked.wantsAnswer()) {
+  public static void reportNothing(Host host, Unpooled unpooled, LogReport asked) {
+    if (asked.wantsAnswer() && !unpooled.holdsUp(host.map.group(asked.group()))) {
       LogPoint none = LogPoint.ORIGIN;
       host.send(
           asked.from().server(),
@@ -72,7 +72,7 @@ public final class Recovery {
   public void receive(LogReport report) {
     if (report.from().server() < host.map.servers().size() && !host.ended(report.from())) {
       heard.put(report.from().server(), new Heard(report, host.now()));
-      unpooled.heard(report);
+      unpooled.heard(member.group(), report);
     }
   }
 
@@ -82,7 +82,7 @@ public final class Recovery {
         || !group.inSync().stream().allMatch(host::ended)
         || !(group.involves(host.self.server()) || holdersAreLost(group))) {
       if (!host.map.serving(group).isEmpty()) {
-        unpooled.clear();
+        unpooled.clear(group);
       } else if (member.log().flaw() != Flaw.NONE && !host.ended(host.self)) {
         report(group); // It could be declared lost before the holder that is still awaited.
       }
@@ -90,7 +90,7 @@ public final class Recovery {
       ineligibleNanos = host.now();
       return;
     }
-    if (holdersAreLost(group) && unpooled.anyIsAway()) {
+    if (unpooled.holdsUp(group)) {
       ineligibleNanos = host.now();
       return; // Every other server awaits this one's report, and so waits too.
     }

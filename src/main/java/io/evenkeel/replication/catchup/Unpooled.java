@@ -2,71 +2,82 @@ package io.evenkeel.replication.catchup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.evenkeel.map.Group;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.replication.PeerMessage.LogReport;
 import io.evenkeel.replication.member.Host;
-import io.evenkeel.replication.member.Member;
 import io.evenkeel.store.Flaw;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The holders that have reported a flawed copy whose listings this member has yet to pool. One that
- * is declared lost too early still has its disk, so the group waits for it to start again. If it
- * never will, the operator says so by restarting this server.
+ * The holders that have reported a flawed copy of a group that is down. An operator declares such a
+ * server lost to let that group go on, though it still has its disk. So any of its groups, sound
+ * ones too, waits for it to start again unless this server has pooled its copy. If it never will,
+ * the operator says so by restarting this server.
  */
-final class Unpooled {
+public final class Unpooled {
   private static final Logger LOG = LoggerFactory.getLogger(Unpooled.class);
 
-  private final Member member;
-  private final Host host;
-  private final Set<Integer> reported = new TreeSet<>();
-  private final Set<Integer> pooled = new TreeSet<>();
-  private List<String> warnedOf = List.of();
+  private record Copy(int group, int server) {}
 
-  Unpooled(Member member) {
-    this.member = member;
-    host = member.host;
+  private final Host host;
+  private final Set<Copy> flawed = new HashSet<>();
+  private final Set<Copy> pooled = new HashSet<>();
+  private final Map<Integer, List<String>> warnedOf = new HashMap<>();
+
+  public Unpooled(Host host) {
+    this.host = host;
   }
 
-  void heard(LogReport report) {
+  void heard(Group group, LogReport report) {
     int server = report.from().server();
-    if (report.flaw() != Flaw.NONE && member.group().holders().contains(server)) {
-      reported.add(server);
+    if (report.flaw() != Flaw.NONE && group.holders().contains(server)) {
+      flawed.add(new Copy(group.id(), server));
     }
   }
 
   void pooled(Collection<LogReport> sources) {
-    sources.forEach(each -> pooled.add(each.from().server()));
+    sources.forEach(each -> pooled.add(new Copy(each.group(), each.from().server())));
   }
 
-  void clear() {
-    reported.clear();
-    pooled.clear();
-    warnedOf = List.of();
+  /** The group is running. A holder that is away may still have the last copy of another. */
+  void clear(Group group) {
+    flawed.removeIf(each -> each.group == group.id() && !isAway(each.server));
+    pooled.removeIf(each -> each.group == group.id());
   }
 
-  /** Whether one was declared lost, and no server of its name has joined since. */
-  boolean anyIsAway() {
+  /** Whether all the group's holders are lost, and it must wait for one even so. */
+  boolean holdsUp(Group group) {
     List<String> away =
-        reported.stream()
-            .filter(server -> !pooled.contains(server))
+        Stream.concat(group.holders().stream(), group.inSyncServers().stream())
+            .distinct()
+            .filter(server -> host.map.holdersLeft(group).isEmpty() && isAway(server))
+            .filter(server -> flawed.stream().anyMatch(each -> each.server == server))
+            .filter(server -> !pooled.contains(new Copy(group.id(), server)))
             .map(host::name)
-            .filter(
-                name -> requireNonNull(host.map.serverNamed(name)).state() == ServerInfo.State.GONE)
             .toList();
-    if (!away.isEmpty() && !away.equals(warnedOf)) {
+    if (away.isEmpty()) {
+      warnedOf.remove(group.id());
+    } else if (!away.equals(warnedOf.put(group.id(), away))) {
       LOG.error(
-          "Group {} waits for {}, declared lost before its damaged copy was read. Start it again on"
-              + " the same disk, or restart this server to go on without that copy",
-          member.id,
+          "Group {} waits for {}, declared lost before its copy was read. Start it again on the"
+              + " same disk, or restart this server to go on without that copy",
+          group.id(),
           away);
     }
-    warnedOf = away;
     return !away.isEmpty();
+  }
+
+  /** Whether it was declared lost, and no server of its name has joined since. */
+  private boolean isAway(int server) {
+    return requireNonNull(host.map.serverNamed(host.name(server))).state() == ServerInfo.State.GONE;
   }
 }

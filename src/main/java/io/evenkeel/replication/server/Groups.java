@@ -8,6 +8,7 @@ import io.evenkeel.replication.PeerMessage.LogReport;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.catchup.CopyBudget;
 import io.evenkeel.replication.catchup.Recovery;
+import io.evenkeel.replication.catchup.Unpooled;
 import io.evenkeel.replication.log.Leader;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
@@ -34,6 +35,7 @@ final class Groups {
 
   private final Host host;
   private final CopyBudget copies;
+  private final Unpooled unpooled;
   private final KeptMap kept;
 
   // These two have the same keys, and any thread may read them.
@@ -51,6 +53,7 @@ final class Groups {
   Groups(Host host) {
     this.host = host;
     copies = new CopyBudget(host.loop, host.parts.limits().copyBytesPerSecond());
+    unpooled = new Unpooled(host);
     kept = new KeptMap(host.store);
     indexWatch = new StallWatch(host.loop, Timing.INDEX_STALL);
     roundNanos = host.now();
@@ -80,7 +83,7 @@ final class Groups {
     if (held != null) {
       held.receive(message);
     } else if (message instanceof LogReport report && host.map.laidOut()) {
-      Recovery.reportNothing(host, report);
+      Recovery.reportNothing(host, unpooled, report);
     }
   }
 
@@ -104,7 +107,7 @@ final class Groups {
     for (Group group : changed) {
       boolean stored = unopened.remove(group.id());
       if (!members.containsKey(group.id()) && (stored || group.involves(host.self.server()))) {
-        var opened = new Roles(host, copies, group, stored);
+        var opened = new Roles(host, copies, unpooled, group, stored);
         roles.put(group.id(), opened);
         members.put(group.id(), opened.member);
       }

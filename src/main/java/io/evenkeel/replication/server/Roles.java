@@ -14,6 +14,7 @@ import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.catchup.CopyBudget;
 import io.evenkeel.replication.catchup.CopyReceiver;
 import io.evenkeel.replication.catchup.Recovery;
+import io.evenkeel.replication.catchup.Unpooled;
 import io.evenkeel.replication.log.Follower;
 import io.evenkeel.replication.log.Leader;
 import io.evenkeel.replication.member.Evictions;
@@ -51,13 +52,13 @@ final class Roles {
   private Follower follower;
   private boolean closed;
 
-  Roles(Host host, CopyBudget copies, Group group, boolean stored) {
+  Roles(Host host, CopyBudget copies, Unpooled unpooled, Group group, boolean stored) {
     this.host = host;
     this.copies = copies;
     member = new Member(host, group, stored, advance);
     syncs = new StallWatch(host.loop, Timing.STALL);
     evictions = new Evictions(member, peer -> leader != null && leader.waitsFor(peer));
-    recovery = new Recovery(member);
+    recovery = new Recovery(member, unpooled);
     discard = new Discard(member);
     follower = new Follower(member);
     copy = new CopyReceiver(member, this::copied);
