@@ -1,5 +1,6 @@
 package io.evenkeel.load;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
@@ -13,7 +14,7 @@ import java.util.Set;
 
 /**
  * Respells text in number, date and boolean fields as the cluster expects it. A value that it
- * cannot read is left alone, for the cluster to accept or refuse.
+ * cannot read is left alone, for the cluster to accept or refuse, unless the cluster would misread it.
  */
 record Converter(Map<String, Field> fields, DateOrder dateOrder) {
   static final Set<String> WHOLE_NUMBERS = Set.of("long", "integer", "short", "byte");
@@ -23,6 +24,15 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder) {
 
   record Field(String type, DecimalMark mark) {}
 
+  /** A value that the cluster would take, as something that it is unlikely to mean. */
+  static final class Misread extends Exception {
+    private static final long serialVersionUID = 1;
+
+    Misread(String reason) {
+      super(reason, null, false, false);
+    }
+  }
+
   static boolean converts(String type) {
     return isNumber(type) || OTHERS.contains(type);
   }
@@ -31,19 +41,19 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder) {
     return WHOLE_NUMBERS.contains(type) || FRACTIONS.contains(type);
   }
 
-  void convert(ObjectNode listing) {
+  void convert(ObjectNode listing) throws Misread {
     if (!fields.isEmpty()) {
       convertFields("", listing);
     }
   }
 
-  private void convertFields(String prefix, ObjectNode object) {
+  private void convertFields(String prefix, ObjectNode object) throws Misread {
     for (Map.Entry<String, JsonNode> field : object.properties()) {
       field.setValue(convert(prefix + field.getKey(), field.getValue()));
     }
   }
 
-  private JsonNode convert(String path, JsonNode value) {
+  private JsonNode convert(String path, JsonNode value) throws Misread {
     Field field = fields.get(path);
     String type = field == null ? "" : field.type();
     if (value instanceof ObjectNode object) {
@@ -54,25 +64,25 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder) {
       }
     } else if (value.isNumber() && type.equals("date")) {
       // The cluster reads any number as milliseconds.
-      NumericDate kind = NumericDate.of(value.decimalValue());
+      NumericDate kind = kindOf(path, value.decimalValue());
       if (kind != null && kind != NumericDate.MILLISECONDS) {
         return TextNode.valueOf(kind.toIso(value.decimalValue()));
       }
     } else if (value.isTextual() && field != null && converts(type)) {
       if (value.textValue().length() <= Values.SHORT) {
-        return respell(field, value.textValue().strip());
+        return respell(path, field, value.textValue().strip());
       }
     }
     return type.equals("geo_point") && Values.isNowhere(value) ? NullNode.instance : value;
   }
 
-  private JsonNode respell(Field field, String text) {
+  private JsonNode respell(String path, Field field, String text) throws Misread {
     if (Values.isPlaceholder(text)) {
       return NullNode.instance;
     }
     Object value =
         switch (field.type()) {
-          case "date" -> date(text);
+          case "date" -> date(path, text);
           case "boolean" -> Values.asBoolean(text);
           default -> isNumber(field.type()) ? field.mark().parse(text) : null;
         };
@@ -84,7 +94,7 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder) {
     };
   }
 
-  private String date(String text) {
+  private String date(String path, String text) throws Misread {
     String iso = dateOrder.toIso(text);
     if (iso == null) { // Only the other order can read it, so it is not ambiguous.
       iso = (dateOrder == DateOrder.DMY ? DateOrder.MDY : DateOrder.DMY).toIso(text);
@@ -93,7 +103,17 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder) {
       return iso;
     }
     BigDecimal number = DecimalMark.parseEither(text);
-    NumericDate kind = number == null ? null : NumericDate.of(number);
+    NumericDate kind = number == null ? null : kindOf(path, number);
     return number == null || kind == null ? text : kind.toIso(number);
+  }
+
+  private static @Nullable NumericDate kindOf(String path, BigDecimal number) throws Misread {
+    NumericDate kind = NumericDate.of(number);
+    if (kind == null && !NumericDate.needsNoReading(number)) {
+      throw new Misread(
+          "%s in %s is no likely date; write it in ISO 8601, or give the field a format with --definition"
+              .formatted(Quote.of(number.toString()), Quote.of(path)));
+    }
+    return kind;
   }
 }

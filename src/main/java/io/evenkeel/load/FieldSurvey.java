@@ -113,8 +113,11 @@ final class FieldSurvey {
     boolean isShort = text.length() <= Values.SHORT;
     if (!respelled && isShort && storedNumericDate == null) {
       BigDecimal number = DecimalMark.POINT.parse(text);
-      NumericDate kind = number == null ? null : NumericDate.of(number);
-      storedNumericDate = kind == null || kind == NumericDate.MILLISECONDS ? null : example;
+      boolean misread =
+          number != null
+              && NumericDate.of(number) != NumericDate.MILLISECONDS
+              && !NumericDate.needsNoReading(number);
+      storedNumericDate = misread ? example : null;
     }
     amounts += isShort && Values.isAmount(text) ? 1 : 0;
     booleans.add(
@@ -230,7 +233,7 @@ final class FieldSurvey {
     return Optional.ofNullable(numericDate);
   }
 
-  /** The first number in a hit that is a likely date only in days or seconds. */
+  /** The first number in a hit that is no likely date in milliseconds. */
   Optional<Example> storedNumericDate() {
     return Optional.ofNullable(storedNumericDate);
   }

@@ -1,5 +1,9 @@
 package io.evenkeel.load;
 
+import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import java.math.BigDecimal;
+import io.evenkeel.client.Json;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.wire.Hashes;
@@ -89,7 +93,7 @@ final class Ids {
 
   /** Returns null if the row should have an id, and has none. Call it in the file's order. */
   @Nullable Id assign(Row.Listing row, @Nullable JsonNode stated, byte[] source) {
-    String id = stated != null && isId(stated) ? stated.asText() : null;
+    String id = stated != null && isId(stated) ? byValue(stated).asText() : null;
     if (named ? field == null : row.id() != null) {
       return id == null ? null : new Id(id, false);
     }
@@ -97,9 +101,28 @@ final class Ids {
       Matcher whole = WHOLE_FLOAT.matcher(id);
       return new Id(whole.matches() ? whole.group(1) : id, !named);
     }
-    return named
-        ? null
-        : new Id(ofContent.takeFirst(Long.toHexString(Hashes.of(source, 0, source.length))), false);
+    if (named) {
+      return null;
+    }
+    byte[] content = row.stored() == null ? Json.bytes(byValue(row.fields())) : source;
+    return new Id(
+        ofContent.takeFirst(Long.toHexString(Hashes.of(content, 0, content.length))), false);
+  }
+
+  /** A copy with each decimal in one spelling, so that 1e3 and 1E+3 give the same id. */
+  private static JsonNode byValue(JsonNode value) {
+    return switch (value) {
+      case ObjectNode object -> {
+        ObjectNode copy = object.objectNode();
+        object.forEachEntry((name, inner) -> copy.set(name, byValue(inner)));
+        yield copy;
+      }
+      case ArrayNode array -> array.arrayNode().addAll(array.valueStream().map(Ids::byValue).toList());
+      case DecimalNode number ->
+          DecimalNode.valueOf(
+              new BigDecimal(number.decimalValue().unscaledValue(), number.decimalValue().scale()));
+      default -> value;
+    };
   }
 
   private static JsonNode find(ObjectNode fields, String path) {

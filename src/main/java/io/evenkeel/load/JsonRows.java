@@ -1,5 +1,6 @@
 package io.evenkeel.load;
 
+import io.evenkeel.runtime.SpelledDecimals;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
@@ -42,17 +43,24 @@ final class JsonRows {
 
   private JsonRows(Reader source, long skipped, Consumer<Row> sink) throws IOException {
     text = new Verbatim(source);
-    parser = EXACT.createParser(text);
+    parser = new SpelledDecimals(EXACT.createParser(text));
     this.skipped = skipped;
     this.sink = sink;
   }
 
-  /** JSON that is known to be well formed, with every digit of its numbers. */
+  /** JSON that is known to be well formed, with its numbers as they are written. */
   static JsonNode parse(byte[] json) {
     try {
-      return EXACT.readTree(json);
+      return object(json);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** One object, with its numbers as they are written. */
+  static ObjectNode object(byte[] json) throws IOException {
+    try (JsonParser spelled = new SpelledDecimals(EXACT.createParser(json))) {
+      return EXACT.readValue(spelled, ObjectNode.class);
     }
   }
 
@@ -142,9 +150,9 @@ final class JsonRows {
     };
   }
 
-  private static Row parseLine(long line, String json) {
-    try {
-      return row(line, ONE_VALUE.readTree(json), () -> json);
+  private static Row parseLine(long line, String json) throws IOException {
+    try (JsonParser spelled = new SpelledDecimals(ONE_VALUE.createParser(json))) {
+      return row(line, ONE_VALUE.readTree(spelled), () -> json);
     } catch (JacksonException e) {
       return new Row.Unreadable(line, "not JSON: " + cause(e));
     } catch (NumberFormatException e) {

@@ -303,7 +303,7 @@ public final class LoadCommand implements Callable<Integer> {
           : Json.object();
     }
     try {
-      return JsonRows.EXACT.readValue(Files.readAllBytes(definitionFile), ObjectNode.class);
+      return JsonRows.object(Files.readAllBytes(definitionFile));
     } catch (JacksonException e) {
       throw new CommandException(definitionFile + " is not a JSON object.", e);
     }

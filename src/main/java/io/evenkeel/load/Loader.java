@@ -1,5 +1,6 @@
 package io.evenkeel.load;
 
+import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -55,7 +56,13 @@ final class Loader implements Consumer<Row> {
 
   private void load(Row.Listing row) {
     JsonNode stated = ids.stated(row);
-    byte[] source = sourceOf(row);
+    byte[] source;
+    try {
+      source = sourceOf(row);
+    } catch (Converter.Misread e) {
+      tally.refuse(row.line(), requireNonNull(e.getMessage()));
+      return;
+    }
     Ids.Id id = ids.assign(row, stated, source);
     Row.Version version = row.version();
     if (id == null) {
@@ -70,7 +77,7 @@ final class Loader implements Consumer<Row> {
     }
   }
 
-  private byte[] sourceOf(Row.Listing row) {
+  private byte[] sourceOf(Row.Listing row) throws Converter.Misread {
     if (row.stored() != null) {
       return row.stored().getBytes(UTF_8);
     }

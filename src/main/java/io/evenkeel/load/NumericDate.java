@@ -52,6 +52,11 @@ enum NumericDate {
     return null;
   }
 
+  /** Whether it is a year, or 0, which is the same instant in seconds as in milliseconds. */
+  static boolean needsNoReading(BigDecimal number) {
+    return number.toString().matches("0|(19|20)\\d\\d");
+  }
+
   private static @Nullable String compact(BigDecimal number) {
     try {
       return LocalDate.parse(number.toPlainString(), DateTimeFormatter.BASIC_ISO_DATE).toString();

@@ -1,5 +1,7 @@
 package io.evenkeel.load;
 
+import io.evenkeel.wire.Hashes;
+import io.evenkeel.client.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -235,16 +237,45 @@ class InferenceTest {
         .containsExactly(entry("_updated", "date"));
   }
 
-  @Test
-  @KnownBug("load-misreads-odd-numbers")
-  void twelveDigitsInADateFieldAreNotPassedOnAsMilliseconds() throws IOException {
-    assertThat(asDates("Cook,202401311830\n").getFirst()).doesNotContain("'202401311830'");
+  @ParameterizedTest
+  @ValueSource(strings = {"202401311830", "20240131183000", "20240230", "19791231", "202401"})
+  void aNumberThatIsNoLikelyDateIsNotPassedOnAsMilliseconds(String number) throws IOException {
+    var asDate = new FieldPlan.Choices(Map.of("closes", "date"), null, null);
+    String row = "{\"closes\":" + number + "}";
+    byte[] hit = ("{\"_id\":1,\"_source\":" + row + "}").getBytes(UTF_8);
+
+    assertThat(asDates("Cook," + number + "\n").getFirst()).contains(number, "no likely date");
+    assertThat(Sample.read(folder, row.getBytes(UTF_8), asDate).rows().getFirst())
+        .contains(number, "no likely date");
+    assertThatThrownBy(() -> Sample.read(folder, hit, asDate)).hasMessageContaining("milliseconds");
   }
 
   @Test
-  @KnownBug("load-misreads-odd-numbers")
-  void aDecimalKeepsItsSpelling() throws IOException {
-    assertThat(Sample.read(folder, "{\"k\": 0.0000001}").rows().getFirst()).contains("0.0000001");
+  void aYearAndAZeroAreLeftToTheCluster() throws IOException {
+    assertThat(asDates("Cook,2024\nCook,0\n"))
+        .containsExactly(
+            "2: {'title':'Cook','closes':'2024'}", "3: {'title':'Cook','closes':'0'}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.0000001", "1e3", "-0.0"})
+  void aDecimalKeepsItsSpelling(String number) throws IOException {
+    String row = "{\"k\":" + number + "}";
+
+    for (String file : List.of(row, "[\n" + row + "]")) {
+      assertThat(Sample.read(folder, file).rows().getFirst()).endsWith("{'k':" + number + "}");
+    }
+    assertThat(Json.bytes(JsonRows.parse(row.getBytes(UTF_8)))).asString(UTF_8).isEqualTo(row);
+  }
+
+  @Test
+  void anIdFromContentDoesNotDependOnTheSpellingOfADecimal() throws IOException {
+    byte[] source = "{\"k\":[1e-07]}".getBytes(UTF_8);
+    byte[] usual = "{\"k\":[1E-7]}".getBytes(UTF_8);
+    var row = new Row.Listing(1, JsonRows.object(source), null);
+
+    assertThat(Ids.guessed(List.of()).assign(row, null, source))
+        .isEqualTo(new Ids.Id(Long.toHexString(Hashes.of(usual, 0, usual.length)), false));
   }
 
   private List<String> asDates(String cells) throws IOException {

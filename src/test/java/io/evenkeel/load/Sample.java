@@ -47,7 +47,11 @@ record Sample(List<String> rows, Map<String, String> types, String shown) {
 
   private static Stream<String> result(Row row, Converter converter) {
     if (row instanceof Row.Listing listing) {
-      converter.convert(listing.fields());
+      try {
+        converter.convert(listing.fields());
+      } catch (Converter.Misread e) {
+        return Stream.of(listing.line() + ": " + e.getMessage());
+      }
       return Stream.of(listing.line() + ": " + listing.fields().toString().replace('"', '\''));
     }
     return row instanceof Row.Unreadable bad

@@ -1,5 +1,6 @@
 package io.evenkeel.schema.json;
 
+import io.evenkeel.runtime.SpelledDecimals;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;

@@ -1,4 +1,4 @@
-package io.evenkeel.schema.json;
+package io.evenkeel.runtime;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.util.JsonParserDelegate;
@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 
 /** Gives decimals that print as they were written, which is the term of a keyword that gets one. */
-final class SpelledDecimals extends JsonParserDelegate {
+public final class SpelledDecimals extends JsonParserDelegate {
   private static final class Spelled extends BigDecimal {
     private static final long serialVersionUID = 1;
 
@@ -23,7 +23,7 @@ final class SpelledDecimals extends JsonParserDelegate {
     }
   }
 
-  SpelledDecimals(JsonParser parser) {
+  public SpelledDecimals(JsonParser parser) {
     super(parser);
   }
 
