@@ -51,7 +51,11 @@ final class Analysis {
           searched.edition() == edition.number()
               ? Stage.SEARCHED
               : next != null && next.edition() == edition.number() ? Stage.BUILT : Stage.ENDED;
-      schema = stage == Stage.SEARCHED ? searched : stage == Stage.BUILT ? next : schema;
+      Schema own = stage == Stage.SEARCHED ? searched : stage == Stage.BUILT ? next : schema;
+      if (schema == null && own != null) {
+        own.analyzers().awaitBuilt(); // No group is ready yet, so no write waits for this.
+      }
+      schema = own;
     }
     index = newest;
     return newest != null && schema != null;

@@ -302,7 +302,7 @@ public final class Schema {
 
   /** Checks a listing, and throws a 400 that names the cause if it cannot be indexed. */
   public Checked check(byte[] source) {
-    Checked checked = Budget.run(Budget.For.LISTING, () -> checkKnownFields(source));
+    Checked checked = within(Budget.For.LISTING, () -> checkKnownFields(source));
     JsonNode newFields = checked.newFields;
     if (newFields == null) {
       checkFitsNext(source);
@@ -430,7 +430,7 @@ public final class Schema {
 
   private <S extends ValueSink> S read(
       byte[] source, int version, boolean strict, Budget.For purpose, Supplier<S> sinks) {
-    return Budget.run(
+    return within(
         purpose,
         () -> {
           S sink = sinks.get();
@@ -438,6 +438,12 @@ public final class Schema {
               .read(root, parseSource(source));
           return sink;
         });
+  }
+
+  /** It waits for the analyzers first, so as to hold no turn that other indexes' listings need. */
+  private <T> T within(Budget.For purpose, Supplier<T> work) {
+    analyzers.awaitBuilt();
+    return Budget.run(purpose, work);
   }
 
   /** It is called within the budget's work, so that whoever waits for a turn holds no tree. */

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.evenkeel.client.Request;
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -13,7 +12,6 @@ import org.junit.jupiter.api.Test;
 /** A definition that only an earlier release could have stored, as a restore sends it. */
 class HugeDefinitionIT {
   @Test
-  @KnownBug(value = "restored-definition-stops-all-writes", sometimes = true)
   void itsRestoreRefusesNoWriteToAnotherIndex() {
     String rules = each(1200, rule -> "'" + each(30, word -> "w" + rule + "x" + word) + "'");
     String definition =

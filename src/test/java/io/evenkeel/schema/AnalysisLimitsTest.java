@@ -1,5 +1,6 @@
 package io.evenkeel.schema;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -157,6 +158,39 @@ class AnalysisLimitsTest {
 
     assertRefused(() -> Schema.define(body), "cannot use");
     assertThatCode(() -> Schema.defineRestored(body)).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1200})
+  void aDefinitionThatIsSlowToBuildIsBuiltByItsFirstUserAndReadsTheSame(int rules) {
+    String synonyms =
+        IntStream.range(0, rules)
+            .mapToObj(
+                rule ->
+                    IntStream.range(0, 30)
+                        .mapToObj(word -> "r" + rule + "w" + word)
+                        .collect(joining(",", "'", "'")))
+            .collect(joining(","));
+    Schema schema =
+        analysing(
+            """
+            'filter':{'it':{'type':'synonym_graph','synonyms':[%s]}},
+            'analyzer':{'own':{'tokenizer':'standard','filter':'it'},'alias':{'type':'jobs'}}"""
+                .formatted(synonyms));
+    var waits = new AtomicInteger();
+    Runnable query =
+        () ->
+            new SearchParser("jobs", schema, new NoStatistics(), 0)
+                .beforeEachAutomaton(waits::incrementAndGet)
+                .search(bytes("{'query':{'match':{'text':'nurse'}}}"), Map.of());
+
+    query.run();
+    query.run();
+
+    assertThat(waits).as("parses that left their network thread").hasValue(rules == 1 ? 0 : 1);
+    assertThat(schema.check(listing("r0w0")).words()).hasSize(31).contains(schema.keyOf("r0w29"));
+    assertThat(schema.analyzers().searchAnalyzer("alias"))
+        .isSameAs(schema.analyzers().searchAnalyzer("jobs"));
   }
 
   @Test

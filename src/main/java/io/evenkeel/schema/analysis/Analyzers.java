@@ -1,5 +1,7 @@
 package io.evenkeel.schema.analysis;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.LongSupplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -60,51 +62,65 @@ public final class Analyzers {
   private final int mostFilters;
   private final Map<String, Analyzer> analyzers = new ConcurrentHashMap<>(BUILT_IN);
   private final Map<String, Analyzer> normalizers = new HashMap<>(Map.of("lowercase", LOWERCASE));
-  private long bytes;
+  private LongSupplier bytes = () -> 0;
 
   private Analyzers(JsonNode settings, int mostFilters) {
     this.settings = settings;
     this.mostFilters = mostFilters;
   }
 
-  /** Those of a stored definition's {@code analysis} settings, which must not be changed later. */
+  /**
+   * Those of a stored definition's {@code analysis} settings, which must not be changed later. It
+   * is quick: those that are slow to build are built by whoever first uses them.
+   */
   public static Analyzers of(JsonNode settings) {
     return IN_USE.get(
         settings.toString(),
         _ -> {
-          Analyzers built = stored(settings);
-          return SpareAnalyzers.takeRoom(built) ? built : built.standIns();
+          try {
+            Analyzers built = Budget.run(Budget.For.LIGHT_DEFINITION, () -> stored(settings));
+            return SpareAnalyzers.takeRoom(built) ? built : standIns(settings);
+          } catch (Budget.Exceeded _) {
+            return standIns(settings);
+          }
         });
   }
 
   private static Analyzers stored(JsonNode settings) {
-    return Budget.run(
-        Budget.For.STORED_DEFINITION, () -> new Analyzers(settings, Integer.MAX_VALUE).buildAll());
+    return new Analyzers(settings, Integer.MAX_VALUE).buildAll();
   }
 
-  /** The same analyzers, in a form that does not keep them on the heap. */
-  private Analyzers standIns() {
-    var light = new Analyzers(settings, mostFilters);
-    var spare = new SpareAnalyzers(this, light::builtAgain);
-    light.bytes = bytes;
-    analyzers.forEach(
-        (name, own) ->
-            light.analyzers.put(
-                name,
-                BUILT_IN.containsValue(own) ? own : spare.standIn(all -> all.analyzer(name))));
-    for (String name : normalizers.keySet()) {
-      light.normalizers.put(name, spare.standIn(all -> all.normalizer(name)));
+  /** The same analyzers, in a form that neither builds them nor keeps them on the heap. */
+  private static Analyzers standIns(JsonNode settings) {
+    var spare =
+        new SpareAnalyzers(
+            () -> Budget.runAside(Budget.For.STORED_DEFINITION, () -> stored(settings)));
+    var light = new Analyzers(settings, Integer.MAX_VALUE);
+    light.bytes = spare::weigh;
+    var all = new Options(settings, "analysis", ERROR);
+    for (String name : all.object("analyzer").remaining()) {
+      Analyzer plain = withoutOptions(settings.path("analyzer").path(name).path("type").asText());
+      light.analyzers.put(name, plain != null ? plain : spare.standIn(own -> own.analyzer(name)));
+    }
+    for (String name : all.object("normalizer").remaining()) {
+      light.normalizers.put(name, spare.standIn(own -> own.normalizer(name)));
     }
     return light;
   }
 
-  private Analyzers builtAgain() {
-    return stored(settings);
+  /** The built-in analyzer that a definition of this type always is, if there is one. */
+  private static @Nullable Analyzer withoutOptions(String type) {
+    return type.equals("standard") || type.equals("stop") ? null : BUILT_IN.get(type);
   }
 
-  /** About how much of the heap they take once built. Every node counts the same. */
+  /** Blocks until they have been built once, which can take many seconds. */
+  public void awaitBuilt() {
+    var _ = bytes();
+  }
+
+  /** About how much of the heap they take. Every node counts the same. Blocks until built. */
   public long bytes() {
-    return bytes;
+    return bytes.getAsLong();
   }
 
   /** Throws a 400 if new settings have a mistake, or are past a limit. */
@@ -144,7 +160,8 @@ public final class Analyzers {
       normalizers.put(name, build("normalizer", name, this::defineNormalizer));
     }
     all.finish();
-    bytes = Budget.current().heldBytes();
+    long held = Budget.current().heldBytes();
+    bytes = () -> held;
     return this;
   }
 

@@ -31,6 +31,8 @@ public final class Budget {
     /** An earlier release may have stored it, so only what would end this process is refused. */
     RESTORED_DEFINITION(
         "restored definition", 100_000_000_000L, Runtime.getRuntime().maxMemory() >> 22, 16),
+    /** A stored one that any thread may build, since that takes some tens of milliseconds. */
+    LIGHT_DEFINITION("definition", 500_000, 1, 512),
     /** It has been built before, and its index cannot be opened without it. */
     STORED_DEFINITION("definition", Long.MAX_VALUE, Integer.MAX_VALUE, 512);
 
@@ -50,6 +52,11 @@ public final class Budget {
       pastBytes = limited + mebibytes + " MiB of terms and added text";
       pastStack =
           limited + stackMebibytes + " MiB of stack; let a pattern repeat a [class], not a (group)";
+    }
+
+    /** Other work may need it built, and must not fail or wait for that. */
+    private boolean isNeeded() {
+      return this == LIGHT_DEFINITION || this == STORED_DEFINITION;
     }
 
     private boolean isStored() {
@@ -114,7 +121,7 @@ public final class Budget {
     stepsLeft = purpose.steps;
     bytesLeft = purpose.bytes;
     bytesAllowed =
-        purpose == For.STORED_DEFINITION ? Long.MAX_VALUE : ALLOWED_BYTES.orElse(Long.MAX_VALUE);
+        purpose.isNeeded() ? Long.MAX_VALUE : ALLOWED_BYTES.orElse(Long.MAX_VALUE);
     heededBelowSteps = purpose.steps - SLOW_STEPS;
   }
 
@@ -128,7 +135,7 @@ public final class Budget {
    */
   public static <T> T run(For purpose, Runnable whenSlow, Supplier<T> work) {
     // Work that has a turn may need a stored definition, which must not wait for another.
-    boolean takesTurns = purpose != For.STORED_DEFINITION;
+    boolean takesTurns = !purpose.isNeeded();
     var first = new Budget(purpose, whenSlow);
     first.bytesWithoutTurn = takesTurns ? SMALL_BYTES : Long.MAX_VALUE;
     try {
@@ -158,6 +165,16 @@ public final class Budget {
     } catch (Disallowed _) {
       return null;
     }
+  }
+
+  /** Does work that takes long on a thread of its own, so that it keeps no carrier from virtual threads. */
+  static <T> T runAside(For purpose, Supplier<T> work) {
+    return runDeep(new Budget(purpose, () -> {}), work);
+  }
+
+  /** Says that the current work is about to wait, which may end it. */
+  static void beforeWaiting() {
+    current().whenSlow.run();
   }
 
   private static <T> T runDeep(Budget budget, Supplier<T> work) {

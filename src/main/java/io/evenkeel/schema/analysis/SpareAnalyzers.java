@@ -10,8 +10,9 @@ import org.apache.lucene.analysis.DelegatingAnalyzerWrapper;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A stored definition's analyzers that do not fit in the part of the heap which all definitions
- * share. The collector may take them, and they are then built again at their next use. Thread-safe.
+ * A stored definition's analyzers that are slow to build, or do not fit in the part of the heap
+ * which all definitions share. They are built at their first use. If they have no room, the
+ * collector may take them, and they are built again at their next. Thread-safe.
  */
 final class SpareAnalyzers {
   /** Analyzers that weigh no more than this need no room. */
@@ -26,11 +27,18 @@ final class SpareAnalyzers {
   private static final Object REBUILDING = new Object();
 
   private final Supplier<Analyzers> build;
-  private volatile Supplier<@Nullable Analyzers> held;
+  private volatile Supplier<@Nullable Analyzers> held = () -> null;
 
-  SpareAnalyzers(Analyzers built, Supplier<Analyzers> build) {
+  /** Negative until they have been built. */
+  private volatile long bytes = -1;
+
+  SpareAnalyzers(Supplier<Analyzers> build) {
     this.build = build;
-    held = new SoftReference<>(built)::get;
+  }
+
+  /** Blocks until they have been built once, and gives their {@link Analyzers#bytes}. */
+  long weigh() {
+    return bytes < 0 ? rebuild().bytes() : bytes;
   }
 
   /** Takes room for them until they are collected. Returns false if there is not enough. */
@@ -57,6 +65,7 @@ final class SpareAnalyzers {
   }
 
   private Analyzers rebuild() {
+    Budget.beforeWaiting();
     synchronized (REBUILDING) {
       Analyzers meanwhile = held.get();
       if (meanwhile != null) {
@@ -64,6 +73,7 @@ final class SpareAnalyzers {
       }
       Analyzers built = build.get();
       held = takeRoom(built) ? () -> built : new SoftReference<>(built)::get;
+      bytes = built.bytes();
       return built;
     }
   }
