@@ -1,6 +1,5 @@
 package io.evenkeel.load;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
@@ -11,10 +10,12 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.math.BigDecimal;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Respells text in number, date and boolean fields as the cluster expects it. A value that it
- * cannot read is left alone, for the cluster to accept or refuse, unless the cluster would misread it.
+ * cannot read is left alone, for the cluster to accept or refuse, unless the cluster would misread
+ * it.
  */
 record Converter(Map<String, Field> fields, DateOrder dateOrder) {
   static final Set<String> WHOLE_NUMBERS = Set.of("long", "integer", "short", "byte");

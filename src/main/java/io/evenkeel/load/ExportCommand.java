@@ -18,6 +18,10 @@ import java.io.StringReader;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
@@ -55,12 +59,28 @@ public final class ExportCommand implements Callable<Integer> {
       throw new CommandException(path + " exists; --overwrite replaces a plain file.");
     }
     try (ClusterClient client = cluster.connect()) {
-      DurableFiles.write(path, file -> export(client, file), overwrite);
+      DurableFiles.Content content = file -> export(client, file);
+      if (overwrite && Files.exists(path)) {
+        replace(path.toRealPath(), content);
+      } else {
+        DurableFiles.write(path, content, overwrite);
+      }
     } catch (FileAlreadyExistsException e) {
       throw new CommandException(path + " was made meanwhile; --overwrite replaces it.", e);
     }
     System.out.printf("Exported %,d listings to %s.%n", listings, path);
     return 0;
+  }
+
+  /** The draft is never open to more users than the file, which keeps its mode. */
+  private static void replace(Path file, DurableFiles.Content content) throws IOException {
+    Set<PosixFilePermission> mode = Files.getPosixFilePermissions(file);
+    var draft = EnumSet.of(PosixFilePermission.OWNER_READ, PosixFilePermission.OWNER_WRITE);
+    draft.addAll(mode);
+    DurableFiles.write(file, content, true, PosixFilePermissions.asFileAttribute(draft));
+    if (!Files.getPosixFilePermissions(file).equals(mode)) {
+      Files.setPosixFilePermissions(file, mode);
+    }
   }
 
   /** An alias may be switched meanwhile, so the index is asked for by its own name. */

@@ -1,12 +1,12 @@
 package io.evenkeel.load;
 
-import com.fasterxml.jackson.databind.node.DecimalNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import java.math.BigDecimal;
-import io.evenkeel.client.Json;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.evenkeel.client.Json;
 import io.evenkeel.wire.Hashes;
+import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -117,7 +117,8 @@ final class Ids {
         object.forEachEntry((name, inner) -> copy.set(name, byValue(inner)));
         yield copy;
       }
-      case ArrayNode array -> array.arrayNode().addAll(array.valueStream().map(Ids::byValue).toList());
+      case ArrayNode array ->
+          array.arrayNode().addAll(array.valueStream().map(Ids::byValue).toList());
       case DecimalNode number ->
           DecimalNode.valueOf(
               new BigDecimal(number.decimalValue().unscaledValue(), number.decimalValue().scale()));

@@ -1,6 +1,5 @@
 package io.evenkeel.load;
 
-import io.evenkeel.runtime.SpelledDecimals;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
@@ -13,6 +12,7 @@ import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.client.CommandException;
 import io.evenkeel.client.Json;
+import io.evenkeel.runtime.SpelledDecimals;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;

@@ -48,6 +48,7 @@ import org.jspecify.annotations.Nullable;
  * @param beforeAutomaton runs before each pattern or fuzzy term is built, and when analysis is
  *     slow. Nothing else can take long for a short body. What it throws ends the parsing
  * @param beside those of all the indexes that are searched together, if there are several
+ * @param aliases the index's other names, which are read only for a query on {@code _index}
  */
 public record SearchParser(
     String index,
@@ -55,7 +56,8 @@ public record SearchParser(
     TermStatistics statistics,
     long nowMillis,
     Runnable beforeAutomaton,
-    List<Schema> beside) {
+    List<Schema> beside,
+    Iterable<String> aliases) {
   /** The most that {@code from + size} may be. */
   public static final int MAX_WINDOW = 10_000;
 
@@ -92,16 +94,20 @@ public record SearchParser(
 
   /** A parser that builds automata without a pause. */
   public SearchParser(String index, Schema schema, TermStatistics statistics, long nowMillis) {
-    this(index, schema, statistics, nowMillis, () -> {}, List.of());
+    this(index, schema, statistics, nowMillis, () -> {}, List.of(), schema.aliasNames());
   }
 
   /** This parser, for a search of several indexes. */
   public SearchParser among(List<Schema> all) {
-    return new SearchParser(index, schema, statistics, nowMillis, beforeAutomaton, all);
+    return new SearchParser(index, schema, statistics, nowMillis, beforeAutomaton, all, aliases);
   }
 
   public SearchParser beforeEachAutomaton(Runnable action) {
-    return new SearchParser(index, schema, statistics, nowMillis, action, beside);
+    return new SearchParser(index, schema, statistics, nowMillis, action, beside, aliases);
+  }
+
+  public SearchParser withAliases(Iterable<String> names) {
+    return new SearchParser(index, schema, statistics, nowMillis, beforeAutomaton, beside, names);
   }
 
   /** Reads the body of {@code _search}, which may be empty. URL parameters override it. */
@@ -140,7 +146,7 @@ public record SearchParser(
   }
 
   private ParseContext newContext() {
-    return new ParseContext(index, schema, statistics, nowMillis, beforeAutomaton, beside);
+    return new ParseContext(index, schema, statistics, nowMillis, beforeAutomaton, beside, aliases);
   }
 
   private SearchRequest search(

@@ -8,10 +8,11 @@ import io.evenkeel.query.plan.Plan;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.schema.Schema;
-import io.evenkeel.statistics.Combinations;
+import io.evenkeel.statistics.KeptNotes;
 import io.evenkeel.statistics.Statistics;
 import io.evenkeel.statistics.StatisticsClient;
 import io.evenkeel.statistics.StatisticsClients;
+import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.Hashes;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,10 @@ public final class Pins {
   /** The statistics of each of some indexes, and the mark that stands for them all. */
   public record Pinned(List<Statistics> statistics, int mark) {}
 
+  /** Each index's own mark. */
+  record Combination(List<Integer> marks) {}
+
+  private static final Codec<Combination> COMBINATIONS = Codec.of(Combination.class);
   private static final int MARKS = (1 << Statistics.VERSION_BITS) - 1;
 
   private static final LoadingCache<Schema, Integer> READINGS =
@@ -35,6 +40,10 @@ public final class Pins {
 
   Pins(StatisticsClients statistics) {
     this.statistics = statistics;
+  }
+
+  public KeptNotes notes() {
+    return statistics.notes();
   }
 
   /** A number that changes with the way in which an index reads queries. */
@@ -86,7 +95,6 @@ public final class Pins {
   /** The weights for a search of several indexes. Their mark is a hash of each one's own. */
   public CompletableFuture<Pinned> find(List<IndexInfo> indexes, Plan plan) {
     int wanted = Cursors.markIn(plan);
-    Combinations combinations = statistics.combinations();
     List<Long> ids = indexes.stream().map(IndexInfo::id).toList();
     return Futures.all(indexes.stream().map(this::newest).toList())
         .thenCompose(
@@ -97,21 +105,19 @@ public final class Pins {
                       .toList();
               int mark = 1 + Math.floorMod(Hashes.of(marks.toString()), MARKS);
               return wanted == 0 || wanted == mark
-                  ? combinations
-                      .remember(new Combinations.Key(mark, ids), marks)
+                  ? notes()
+                      .remember(mark + " of " + ids, COMBINATIONS.encode(new Combination(marks)))
                       .thenApply(_ -> new Pinned(newest, mark))
-                  : combinations
-                      .find(new Combinations.Key(wanted, ids))
-                      .thenCompose(earlier -> findEach(indexes, earlier))
+                  : notes()
+                      .find(wanted + " of " + ids)
+                      .thenApply(note -> COMBINATIONS.decode(note.orElseThrow(Pins::expired)))
+                      .thenCompose(earlier -> findEach(indexes, earlier.marks))
                       .thenApply(found -> new Pinned(found, wanted));
             });
   }
 
   private CompletableFuture<List<Statistics>> findEach(
       List<IndexInfo> indexes, List<Integer> marks) {
-    if (marks.isEmpty()) {
-      throw expired();
-    }
     return Futures.all(
         IntStream.range(0, marks.size())
             .mapToObj(i -> find(indexes.get(i), marks.get(i)))

@@ -89,8 +89,8 @@ final class Shapes {
           new AggPlan.Histogram(field.apply(a.field()), a.rounding(), a.keys(), a.missing(), subs);
       case AggPlan.Ranges a -> new AggPlan.Ranges(field.apply(a.field()), a.ranges(), subs);
       case AggPlan.Global _ -> new AggPlan.Global(subs);
-      case AggPlan.Nested a -> new AggPlan.Nested(a.paths(), subs);
-      case AggPlan.Holders a -> new AggPlan.Holders(a.levels(), subs);
+      // Each gives one bucket, and both lead to no object where a path is unmapped.
+      case AggPlan.Nested _, AggPlan.Holders _ -> new AggPlan.Nested(List.of(), subs);
     };
   }
 

@@ -135,7 +135,7 @@ public final class Publisher {
                           each, _ -> new Publisher(each, loop, calls, tree, maps)));
           return byEdition;
         };
-    Combinations.serve(calls);
+    KeptNotes.serve(calls);
     calls.serve(
         Fetch.class,
         loop,

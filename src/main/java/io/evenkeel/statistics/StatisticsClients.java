@@ -16,12 +16,12 @@ public final class StatisticsClients {
   private final Map<Edition, StatisticsClient> byEdition = new ConcurrentHashMap<>();
   private final Function<Edition, StatisticsClient> start;
   private final MapSource maps;
-  private final Combinations combinations;
+  private final KeptNotes notes;
 
   /** A new version is unpacked on the executor, which takes too long for the loop. */
   public StatisticsClients(Loop loop, Calls calls, MapSource maps, Executor unpacking) {
     this.maps = maps;
-    combinations = new Combinations(calls, maps);
+    notes = new KeptNotes(loop, calls, maps);
     start = id -> new StatisticsClient(id, loop, calls, maps, unpacking);
     maps.subscribe(
         loop,
@@ -35,8 +35,8 @@ public final class StatisticsClients {
     return byEdition.computeIfAbsent(edition, start);
   }
 
-  public Combinations combinations() {
-    return combinations;
+  public KeptNotes notes() {
+    return notes;
   }
 
   /** As {@link StatisticsClient#refresh}, for every index. */

@@ -14,6 +14,7 @@ import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
 import io.evenkeel.testing.SmallHeap;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -47,6 +48,64 @@ class CostlySearchTest {
     SmallHeap.assertRuns(256, NoTime.class, search);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"one phrase", "many phrases", "synonyms"})
+  void phrasesWithSlopKeepWithinASmallHeap(String kind) throws IOException {
+    SmallHeap.assertRuns(96, LongPhrases.class, kind);
+  }
+
+  static final class LongPhrases {
+    private static final Schema SCHEMA =
+        Schema.parse(
+            Schema.define(
+                bytes(
+                    """
+                    {'settings':{'analysis':{
+                      'filter':{'same':{'type':'synonym_graph','synonyms':['rn, registered nurse']}},
+                      'analyzer':{'same':{'tokenizer':'standard','filter':'same'}}}},
+                     'mappings':{'properties':{
+                      'text':{'type':'text','analyzer':'standard','search_analyzer':'same'}}}}
+                    """)));
+
+    private LongPhrases() {}
+
+    public static void main(String[] args) {
+      switch (args[0]) {
+        case "one phrase" -> {
+          assertThat(search(phrase("a a a")).total()).isOne();
+          assertThatThrownBy(() -> search(phrase("a ".repeat(1000))))
+              .hasMessageContaining("positions of their words");
+        }
+        case "many phrases" -> {
+          String all = String.join(",", Collections.nCopies(300, phrase("a b")));
+          assertThat(search("{'bool':{'must':[" + all + "]}}").total()).isOne();
+        }
+        default ->
+            assertThatThrownBy(() -> search(phrase(("rn " + "a ".repeat(200)).repeat(15))))
+                .hasMessageContaining("1024 clauses");
+      }
+    }
+
+    private static String phrase(String words) {
+      return "{'match_phrase':{'text':{'query':'" + words + "','slop':1}}}";
+    }
+
+    private static Partial search(String query) {
+      var parser = new SearchParser("jobs", SCHEMA, new NoStatistics(), 0);
+      Plan plan = parser.search(bytes("{'query':" + query + "}"), Map.of()).plan();
+      return searchOne(SCHEMA, "{'text':'" + "a ".repeat(200_000) + "b'}", plan);
+    }
+  }
+
+  private static Partial searchOne(Schema schema, String source, Plan plan) {
+    var listing = new Listing(1, 0, "id", bytes(source), 1, false, 0, 1, 0, Owner.of(0));
+    return SmallIndex.search(SmallIndex.deltas(schema, List.of(listing)), plan);
+  }
+
+  private static byte[] bytes(String json) {
+    return json.replace('\'', '"').getBytes(UTF_8);
+  }
+
   /** Allows no CPU time at all, so a search fails as soon as it has looked at the clock twice. */
   static final class NoTime {
     private static final Schema SCHEMA =
@@ -71,16 +130,10 @@ class CostlySearchTest {
 
     private static Partial search(Plan plan, int values) {
       String numbers = IntStream.range(0, values).mapToObj(String::valueOf).collect(joining(","));
-      byte[] source =
-          bytes(
-              "{'text':'%s y z','n':[%s],'tag':[%2$s],'at':[%3$s'1,1']}"
-                  .formatted("a b ".repeat(values), numbers, "'1,1',".repeat(values)));
-      var listing = new Listing(1, 0, "id", source, 1, false, 0, 1, 0, Owner.of(0));
-      return SmallIndex.search(SmallIndex.deltas(SCHEMA, List.of(listing)), plan);
-    }
-
-    private static byte[] bytes(String json) {
-      return json.replace('\'', '"').getBytes(UTF_8);
+      String source =
+          "{'text':'%s y z','n':[%s],'tag':[%2$s],'at':[%3$s'1,1']}"
+              .formatted("a b ".repeat(values), numbers, "'1,1',".repeat(values));
+      return searchOne(SCHEMA, source, plan);
     }
   }
 }

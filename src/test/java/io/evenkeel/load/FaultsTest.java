@@ -10,6 +10,7 @@ import io.evenkeel.testing.StubServer.Reply;
 import io.evenkeel.testing.Syncs;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -142,6 +143,20 @@ class FaultsTest {
     List<Path> synced = Syncs.during(() -> export(folder.resolve("backup"), () -> {}));
 
     assertThat(synced).hasSize(2).endsWith(folder);
+  }
+
+  @Test
+  void anExportReplacesWhatALinkLeadsToAndKeepsItsMode() throws Exception {
+    Path backup = Files.writeString(folder.resolve("backup"), "older");
+    var mode = PosixFilePermissions.fromString("r--rw----");
+    Files.setPosixFilePermissions(backup, mode);
+    Path link = Files.createSymbolicLink(folder.resolve("latest"), backup);
+
+    export(link, () -> {});
+
+    assertThat(link).isSymbolicLink();
+    assertThat(Files.readAllLines(backup)).hasSize(3);
+    assertThat(Files.getPosixFilePermissions(backup)).isEqualTo(mode);
   }
 
   private Integer export(Path file, Runnable meanwhile) throws Exception {

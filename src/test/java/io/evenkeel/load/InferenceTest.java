@@ -1,14 +1,13 @@
 package io.evenkeel.load;
 
-import io.evenkeel.wire.Hashes;
-import io.evenkeel.client.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.entry;
 
-import io.evenkeel.testing.KnownBug;
+import io.evenkeel.client.Json;
+import io.evenkeel.wire.Hashes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -253,8 +252,7 @@ class InferenceTest {
   @Test
   void aYearAndAZeroAreLeftToTheCluster() throws IOException {
     assertThat(asDates("Cook,2024\nCook,0\n"))
-        .containsExactly(
-            "2: {'title':'Cook','closes':'2024'}", "3: {'title':'Cook','closes':'0'}");
+        .containsExactly("2: {'title':'Cook','closes':'2024'}", "3: {'title':'Cook','closes':'0'}");
   }
 
   @ParameterizedTest

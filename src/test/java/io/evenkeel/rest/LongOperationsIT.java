@@ -9,7 +9,6 @@ import io.evenkeel.client.Request;
 import io.evenkeel.client.Response;
 import io.evenkeel.local.NodeFolder;
 import io.evenkeel.local.Wait;
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import java.io.IOException;
 import java.net.Socket;
@@ -146,7 +145,6 @@ class LongOperationsIT {
   }
 
   @Test
-  @KnownBug("long-scroll-id-in-a-url")
   void theIdOfALargeSearchsScrollFitsInAUrl() {
     var random = new Random(1);
     String ids =
@@ -157,6 +155,38 @@ class LongOperationsIT {
     String id = send("POST", "/jobs/_search?scroll=1m", search).get("_scroll_id").asText();
 
     assertThat(id.length()).as("the longest request line").isLessThan(16 << 10);
+    assertThat(restOfScroll(id)).hasSize(LISTINGS - 10).doesNotHaveDuplicates();
+  }
+
+  private static List<String> restOfScroll(String id) {
+    var found = new ArrayList<String>();
+    JsonNode page = send("GET", "/_search/scroll/" + id, "");
+    while (!page.at("/hits/hits").isEmpty()) {
+      found.addAll(page.findValuesAsText("_id"));
+      page = send("GET", "/_search/scroll/" + page.get("_scroll_id").asText(), "");
+    }
+    return found;
+  }
+
+  @Test
+  void anAliasInAQueryKeepsItsMeaningFromPageToPage() {
+    send("PUT", "/jobs/_alias/open", "");
+    String search = "{'query': {'term': {'_index': 'open'}}}";
+    String id = send("POST", "/jobs/_search?scroll=1m", search).get("_scroll_id").asText();
+    String unaliased =
+        "{'query': {'bool': {'should': [{'term': {'n': 1}}, {'bool': {'must_not': {'term': {'_index': 'open'}}}}]}}}";
+    int others = LISTINGS * 2 / 3;
+    String task =
+        "/_tasks/"
+            + send("POST", "/jobs/_delete_by_query" + SLOWLY + "10&refresh", unaliased)
+                .get("task")
+                .asText();
+
+    send("DELETE", "/jobs/_alias/open", "");
+    send("GET", task + "?wait_for_completion", "");
+
+    assertThat(count("*")).isEqualTo(others);
+    assertThat(restOfScroll(id)).hasSizeBetween(others - 10, others);
   }
 
   private static double bestScore(String search) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.client.Request;
 import io.evenkeel.local.Wait;
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import java.io.IOException;
 import java.time.Duration;
@@ -256,13 +255,27 @@ class SeveralIndexesIT {
         .contains("mapped differently");
   }
 
-  @Test
-  @KnownBug("nested-facet-over-an-index-without-it")
-  void aNestedFacetMayNameAPathThatOneIndexLacks() {
-    send("PUT", "/new", "{'mappings': {'properties': {'shifts': {'type': 'nested'}}}}");
-    String search = "{\"aggs\": {\"a\": {\"nested\": {\"path\": \"shifts\"}}}}";
+  @ParameterizedTest
+  @ValueSource(strings = {"old,shifts", "all-shifts,old"})
+  void aNestedFacetOrSortMayNameAPathThatOneIndexLacks(String names) {
+    String nested = names.replaceAll(",?old,?", "");
+    String facets =
+        "{'size': 0, 'aggs': {'s': {'nested': {'path': 'shifts'}, 'aggs': {'h': {'terms': {'field': 'shifts.hours', 'min_doc_count': 0}, 'aggs': {'jobs': {'reverse_nested': {}}}}}}}}";
+    String sort =
+        "{'size': 1, 'sort': {'shifts.hours': {'unmapped_type': 'long', 'nested': {'path': 'shifts'}}}}";
+    send("PUT", "/" + nested, "{'mappings': {'properties': {'shifts': {'type': 'nested'}}}}");
+    try {
+      send("PUT", "/" + nested + "/_doc/x?refresh", "{'shifts': [{'hours': 8}, {'hours': 8}]}");
 
-    assertThat(cluster.send("POST", "/old,new/_search", search).status()).isEqualTo(200);
+      assertThat(send("POST", "/" + names + "/_search", facets).get("aggregations"))
+          .isEqualTo(send("POST", "/" + nested + "/_search", facets).get("aggregations"))
+          .asString()
+          .contains("\"key\":8,\"doc_count\":2,\"jobs\":{\"doc_count\":1}");
+      assertThat(send("POST", "/" + names + "/_search", sort).findValuesAsText("_id"))
+          .containsExactly("x");
+    } finally {
+      send("DELETE", "/" + nested, "");
+    }
   }
 
   /** The servers' counts of a word, which follow the log a moment behind. */

@@ -1,10 +1,8 @@
 package io.evenkeel.schema;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.query.SearchParser;
@@ -17,10 +15,12 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -146,18 +146,21 @@ class AnalysisLimitsTest {
   }
 
   /** A restore creates the index from the definition that the export has. */
-  @Test
-  void aDefinitionThatAnEarlierReleaseStoredCanBeCreatedAgain() {
-    String filters = String.join(",", Collections.nCopies(51, "'lowercase'"));
+  @ParameterizedTest
+  @CsvSource({"51, x, 50 filters", "1, \\\\b{g}x, cannot use"})
+  void aDefinitionThatAnEarlierReleaseStoredCanBeCreatedAgain(
+      int count, String pattern, String limit) {
+    String filters = String.join(",", Collections.nCopies(count, "'lowercase'"));
     byte[] body =
         bytes(
             """
-            {'settings':{'analysis':{'char_filter':{'it':{'type':'pattern_replace','pattern':'\\\\b{g}x'}},
-              'analyzer':{'own':{'tokenizer':'standard','char_filter':'it','filter':[%s]}}}}}"""
-                .formatted(filters));
+            {'settings':{'analysis':{'char_filter':{'it':{'type':'pattern_replace','pattern':'%s'}},
+              'analyzer':{'default':{'tokenizer':'standard','char_filter':'it','filter':[%s]}}}}}"""
+                .formatted(pattern, filters));
 
-    assertRefused(() -> Schema.define(body), "cannot use");
-    assertThatCode(() -> Schema.defineRestored(body)).doesNotThrowAnyException();
+    assertRefused(() -> Schema.define(body), limit);
+    Schema restored = Schema.parse(Schema.defineRestored(body));
+    assertThat(restored.check(listing("NURxSE")).words()).contains(restored.keyOf("nurse"));
   }
 
   @ParameterizedTest

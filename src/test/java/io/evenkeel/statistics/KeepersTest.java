@@ -16,6 +16,7 @@ import io.evenkeel.sim.SimWorld;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What becomes of a small index's statistics when one of four servers is away. */
 class KeepersTest {
   private static final int SERVERS = 4;
+  private static final byte[] NOTE = {1, 2};
 
   private final SimWorld world = new SimWorld(1);
   private final LocalCoordinator maps =
@@ -82,6 +84,51 @@ class KeepersTest {
     world.runFor(Duration.ofSeconds(3));
 
     assertThat(router.newest().version()).isEqualTo(before);
+  }
+
+  @Test
+  void aNoteThatNoKeeperTookIsToldAtItsNextUse() {
+    KeptNotes notes = newRoutersNotes();
+    world.filter((from, _, _) -> from.host().startsWith("router"));
+    assertThat(awaited(notes.remember("key", NOTE))).isFalse();
+    world.filter((_, _, _) -> false);
+
+    assertThat(awaited(notes.remember("key", NOTE))).isTrue();
+    assertThat(awaited(newRoutersNotes().find("key"))).contains(NOTE);
+  }
+
+  @Test
+  void aNoteInUseOutlivesEveryKeeper() {
+    KeptNotes notes = newRoutersNotes();
+    for (int server = 0; server < SERVERS; server++) {
+      awaited(notes.remember("key", NOTE));
+      boot(server);
+    }
+
+    assertThat(awaited(newRoutersNotes().find("key"))).contains(NOTE);
+    assertThat(awaited(newRoutersNotes().find("other"))).isEmpty();
+  }
+
+  @Test
+  void theNotesThatWereUsedLongestAgoMakeRoom() {
+    KeptNotes notes = newRoutersNotes();
+    for (int number = 0; number < 40; number++) {
+      awaited(notes.remember("large" + number, new byte[1 << 20]));
+      assertThat(awaited(newRoutersNotes().find("large0"))).isPresent();
+    }
+
+    assertThat(awaited(notes.find("large1"))).isEmpty();
+    assertThat(awaited(newRoutersNotes().find("large39"))).isPresent();
+  }
+
+  private <T> T awaited(CompletableFuture<T> result) {
+    world.runFor(Duration.ofSeconds(4));
+    return result.resultNow();
+  }
+
+  private KeptNotes newRoutersNotes() {
+    SimNode node = world.boot(new Address("router-" + routers++, 1));
+    return new KeptNotes(node, node.calls(), maps);
   }
 
   private void boot(int server) {

@@ -44,6 +44,10 @@ public final class Delta {
   private Role[] roles = {};
   private long[] rows = {};
   private int size;
+
+  /** About what its rooms take once their fields have come. */
+  private long promisedBytes;
+
   private final Weight weight;
 
   public Delta() {
@@ -113,21 +117,22 @@ public final class Delta {
   public Delta nextAsLarge() {
     var next = new Delta();
     terms.forEach((name, field) -> next.rooms.put(name, field.room()));
+    next.promisedBytes = weight.heapBytes();
     return next;
   }
 
-  /** Whether it holds more room than its listings need. */
+  /** Whether it holds, or is about to take, more room than its listings need. */
   public boolean isRoomy() {
-    return size > 0 && !rooms.isEmpty();
+    return !rooms.isEmpty();
   }
 
   public int size() {
     return size;
   }
 
-  /** How much of the heap it takes, with the room that it has yet to fill. */
+  /** How much of the heap it takes, with the room that it has yet to take or fill. */
   public long heapBytes() {
-    return size == 0 ? 0 : weight.heapBytes();
+    return Math.max(promisedBytes, size == 0 ? 0 : weight.heapBytes());
   }
 
   /** Whether some slot has the id, whose hash is given. */

@@ -2,7 +2,6 @@ package io.evenkeel.index.lucene;
 
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.TermField;
-import java.util.function.IntConsumer;
 import org.apache.lucene.index.BaseTermsEnum;
 import org.apache.lucene.index.ImpactsEnum;
 import org.apache.lucene.index.OrdTermState;
@@ -19,12 +18,12 @@ import org.jspecify.annotations.Nullable;
 final class FieldTerms extends Terms {
   private final TermField field;
   private final Postings.Buffer buffer;
-  private final IntConsumer spend;
+  private final Meter meter;
 
-  FieldTerms(TermField field, Postings.Buffer buffer, IntConsumer spend) {
+  FieldTerms(TermField field, Postings.Buffer buffer, Meter meter) {
     this.field = field;
     this.buffer = buffer;
-    this.spend = spend;
+    this.meter = meter;
   }
 
   @Override
@@ -129,7 +128,7 @@ final class FieldTerms extends Terms {
 
     @Override
     public void seekExact(long ord) {
-      spend.accept(1);
+      meter.spend(1);
       rank = (int) Math.min(ord, field.size());
       if (rank < field.size()) {
         number = field.numberAt(rank);
@@ -166,10 +165,10 @@ final class FieldTerms extends Terms {
 
     @Override
     public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) {
-      spend.accept(1 + docFreq() / Long.SIZE);
+      meter.spend(1 + docFreq() / Long.SIZE);
       return reuse instanceof TermPostings known
           ? known.over(field, number, buffer)
-          : new TermPostings(field, number, buffer, spend);
+          : new TermPostings(field, number, buffer, meter);
     }
 
     @Override

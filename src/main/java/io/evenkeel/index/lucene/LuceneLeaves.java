@@ -20,21 +20,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one search's queries on terms that the kernel has no clause for. */
 public final class LuceneLeaves {
-  private final IntConsumer spend;
+  private final Meter meter;
 
   /** A query may hold an automaton, which is dear to build, so all segments share it. */
   private final IdentityHashMap<Node, Query> matching = new IdentityHashMap<>();
 
   /** {@code spend} hears of work as it is done, in steps of about 50 ns, and may throw. */
   public LuceneLeaves(IntConsumer spend) {
-    this.spend = spend;
+    meter = new Meter(spend);
   }
 
   /** Passes on the number of each term that fits a pattern, a range or a list. */
   public void expand(Node leaf, TermField field, Postings.Buffer buffer, IntConsumer numbers) {
     var query = (MultiTermQuery) matching.computeIfAbsent(leaf, LuceneQueries::matching);
     try {
-      TermsEnum terms = query.getTermsEnum(new FieldTerms(field, buffer, spend));
+      TermsEnum terms = query.getTermsEnum(new FieldTerms(field, buffer, meter));
       while (terms.next() != null) {
         numbers.accept((int) ((OrdTermState) terms.termState()).ord);
       }
@@ -45,7 +45,7 @@ public final class LuceneLeaves {
 
   /** Null if nothing matches. Its documents are the segment's slots, dead ones included. */
   public @Nullable Scorer scorer(Node leaf, Segment segment, boolean scored) {
-    var searcher = new IndexSearcher(new SegmentReader(segment, spend));
+    var searcher = new IndexSearcher(new SegmentReader(segment, meter));
     searcher.setQueryCache(null);
     Query query =
         scored ? LuceneQueries.of(leaf) : matching.computeIfAbsent(leaf, LuceneQueries::matching);

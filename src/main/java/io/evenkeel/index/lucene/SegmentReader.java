@@ -3,7 +3,6 @@ package io.evenkeel.index.lucene;
 import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Segment;
 import io.evenkeel.index.segment.TermField;
-import java.util.function.IntConsumer;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.ByteVectorValues;
 import org.apache.lucene.index.DocValuesSkipper;
@@ -31,18 +30,18 @@ final class SegmentReader extends LeafReader {
       new LeafMetaData(Version.LATEST.major, Version.LATEST, null, false);
 
   private final Segment segment;
-  private final IntConsumer spend;
+  private final Meter meter;
   private final Postings.Buffer buffer = new Postings.Buffer();
 
-  SegmentReader(Segment segment, IntConsumer spend) {
+  SegmentReader(Segment segment, Meter meter) {
     this.segment = segment;
-    this.spend = spend;
+    this.meter = meter;
   }
 
   @Override
   public @Nullable Terms terms(String name) {
     TermField field = segment.terms(name);
-    return field == null || field.size() == 0 ? null : new FieldTerms(field, buffer, spend);
+    return field == null || field.size() == 0 ? null : new FieldTerms(field, buffer, meter);
   }
 
   @Override

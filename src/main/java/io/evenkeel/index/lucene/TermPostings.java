@@ -5,7 +5,6 @@ import io.evenkeel.index.segment.Postings;
 import io.evenkeel.index.segment.Slots;
 import io.evenkeel.index.segment.TermField;
 import io.evenkeel.schema.PositionsOnly;
-import java.util.function.IntConsumer;
 
 /** One term's postings, for Lucene. */
 final class TermPostings extends PositionsOnly {
@@ -13,7 +12,7 @@ final class TermPostings extends PositionsOnly {
   private final IntArrayList found = new IntArrayList();
   private final int[] asked = new int[1];
   private final int[] answer = new int[1];
-  private final IntConsumer spend;
+  private final Meter meter;
   private TermField field;
   private Postings.Buffer buffer;
   private Postings postings;
@@ -21,9 +20,10 @@ final class TermPostings extends PositionsOnly {
   private long summary;
   private int slot;
   private int nextPosition;
+  private int mostFound;
 
-  TermPostings(TermField field, int number, Postings.Buffer buffer, IntConsumer spend) {
-    this.spend = spend;
+  TermPostings(TermField field, int number, Postings.Buffer buffer, Meter meter) {
+    this.meter = meter;
     this.field = field;
     this.buffer = buffer;
     postings = field.postings(number, buffer);
@@ -93,10 +93,13 @@ final class TermPostings extends PositionsOnly {
 
   @Override
   public int nextPosition() {
-    spend.accept(1);
+    meter.spend(1);
     if (nextPosition == 0) {
+      int frequency = freq();
+      meter.holdPositions(Math.max(0, frequency - mostFound));
+      mostFound = Math.max(mostFound, frequency);
       found.elementsCount = 0;
-      field.positions(slot, postings.number(), freq(), found);
+      field.positions(slot, postings.number(), frequency, found);
     }
     return found.get(nextPosition++);
   }

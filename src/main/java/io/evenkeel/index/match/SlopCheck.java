@@ -21,6 +21,8 @@ final class SlopCheck extends Filter {
   /** The counter reads around every occurrence of a word, so it suits only tight phrases. */
   private static final int MOST_REACH = 30;
 
+  private static final int MOST_KEPT_POSITIONS = 256;
+
   /** A word, and a cursor over the places where it would have the phrase start in one listing. */
   private static final class Word {
     private final PostingsClause term;
@@ -122,6 +124,7 @@ final class SlopCheck extends Filter {
       if (counter == null || frequencies[i] == PhraseIndex.NearCounter.UNSURE) {
         frequencies[i] = frequency(slot);
         norms[i] = field.norm(slot);
+        dropLongLists();
       }
       scratch.budget.spendOnText(norms[i]);
       float score = Bm25.score(phrase.weight(), frequencies[i], byNorm[norms[i] & 0xFF]);
@@ -132,6 +135,15 @@ final class SlopCheck extends Filter {
     scores.add(slots, scoreBits, scored ? kept : 0);
     scratch.ints.release(mark);
     return kept;
+  }
+
+  /** Otherwise each word of each phrase would keep room for its longest listing. */
+  private void dropLongLists() {
+    for (Word word : words) {
+      if (word.found.size() > MOST_KEPT_POSITIONS) {
+        word.found.release();
+      }
+    }
   }
 
   /**

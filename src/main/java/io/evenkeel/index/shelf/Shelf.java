@@ -152,6 +152,9 @@ public final class Shelf implements AutoCloseable {
   /** Adds a listing whose id has no live slot. If folding is far behind, it waits for that. */
   public void add(int group, Listing listing, AnalysedListing values, long nowNanos)
       throws IOException {
+    if (delta.size() == 0 && delta.isRoomy() && room.isTooLarge()) {
+      begin(new Delta());
+    }
     delta.add(group, listing, values);
     changesSinceRate++;
     room.hold(sealedBytes + delta.heapBytes());
@@ -226,9 +229,13 @@ public final class Shelf implements AutoCloseable {
   private void seal(boolean full, long nowNanos) {
     pouring = full;
     sealed.add(open());
-    delta = delta.fullness() >= 1 ? delta.nextAsLarge() : new Delta();
-    open = new Held(LiveSegment.of(delta.view()));
     openSinceNanos = nowNanos;
+    begin(delta.fullness() >= 1 ? delta.nextAsLarge() : new Delta());
+  }
+
+  private void begin(Delta next) {
+    delta = next;
+    open = new Held(LiveSegment.of(delta.view()));
     weighDeltas();
   }
 

@@ -67,15 +67,14 @@ final class TermsAggregation implements Aggregation {
     int limit = Math.max(size, options.integer("shard_size", usual, 1, 2 * MAX_SIZE));
     plan = new AggPlan.Terms(field.name(), field.isNumeric(), limit, order, subs.plans());
     everyKey =
-        minCount > 0 ? -1 : parser.hide(firstKeys(emptyFirst ? limit : size, parser.context()));
+        minCount > 0 ? -1 : parser.hide(firstKeys(emptyFirst ? limit : size, parser.context().nestedAbove(options.text("field"))));
   }
 
-  private AggPlan firstKeys(int count, ParseContext context) {
+  private AggPlan firstKeys(int count, List<String> paths) {
     var order =
         plan.order() == AggPlan.Order.KEY_DESCENDING ? plan.order() : AggPlan.Order.KEY_ASCENDING;
     List<AggPlan> keys =
         List.of(chosen(new AggPlan.Terms(plan.field(), plan.numeric(), count, order, List.of())));
-    List<String> paths = context.schema().nestedAbove(plan.field());
     return new AggPlan.Global(paths.isEmpty() ? keys : List.of(new AggPlan.Nested(paths, keys)));
   }
 

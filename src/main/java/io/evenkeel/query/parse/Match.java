@@ -15,7 +15,9 @@ import java.util.List;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.QueryBuilder;
 import org.jspecify.annotations.Nullable;
@@ -170,6 +172,29 @@ final class Match {
     var builder =
         new QueryBuilder(requireNonNull(analyzerOf(field))) {
           private boolean severalWordSynonyms;
+          private int terms;
+
+          // Each way through a graph repeats the terms, so they are counted as they are made.
+          private void count(int more) {
+            terms += more;
+            if (terms > ParseContext.MAX_CLAUSES) {
+              throw ParseContext.tooManyClauses();
+            }
+          }
+
+          @Override
+          protected Query newTermQuery(Term term, float boost) {
+            count(1);
+            return super.newTermQuery(term, boost);
+          }
+
+          @Override
+          protected Query analyzePhrase(String name, TokenStream words, int phraseSlop)
+              throws IOException {
+            Query phrase = super.analyzePhrase(name, words, phraseSlop);
+            count(phrase instanceof PhraseQuery plain ? plain.getTerms().length : 1);
+            return phrase;
+          }
 
           @Override
           protected Query analyzeGraphBoolean(String name, TokenStream graph, Occur occur)

@@ -38,6 +38,7 @@ public final class ParseContext {
   private final String index;
   private final Schema schema;
   private final List<Schema> beside;
+  private final Iterable<String> aliases;
   private final AutomatonBudget automata;
   private final Weights weights;
   private final Nesting nesting;
@@ -52,7 +53,9 @@ public final class ParseContext {
       TermStatistics statistics,
       long nowMillis,
       Runnable beforeAutomaton,
-      List<Schema> beside) {
+      List<Schema> beside,
+      Iterable<String> aliases) {
+    this.aliases = aliases;
     this.beside = beside;
     this.automata = new AutomatonBudget(beforeAutomaton);
     this.index = index;
@@ -124,7 +127,7 @@ public final class ParseContext {
    */
   Node inIndex(List<String> patterns) {
     List<String> names = new ArrayList<>(List.of(index));
-    schema.aliasNames().forEach(names::add);
+    aliases.forEach(names::add);
     return patterns.stream().map(Glob::new).anyMatch(glob -> names.stream().anyMatch(glob::matches))
         ? Node.ALL
         : Node.NONE;
@@ -158,6 +161,15 @@ public final class ParseContext {
             .filter(type -> !(type instanceof FieldType.Text))
             .findFirst()
             .orElse(null);
+  }
+
+  /** The nested objects above a field, in the index that gives it its {@link #aggregated} type. */
+  public List<String> nestedAbove(String path) {
+    return Stream.concat(Stream.of(schema), beside.stream())
+        .filter(each -> each.field(path) != null)
+        .findFirst()
+        .map(each -> each.nestedAbove(path))
+        .orElse(List.of());
   }
 
   /** The name to give servers for a field. An unmapped one may hold another type by then. */

@@ -9,17 +9,19 @@ import io.evenkeel.schema.Mapped;
 import io.evenkeel.schema.json.Options;
 import io.evenkeel.schema.json.StrictJson;
 import io.evenkeel.schema.json.Surrogates;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.queryparser.classic.ParseException;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.util.QueryBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code query_string} query. Lucene parses it, and this spells it in the query language. */
@@ -169,10 +171,20 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   }
 
   private static boolean hasTerms(Mapped.Leaf field, String text) {
-    return !(field.type() instanceof FieldType.Text type)
-        || new QueryBuilder(type.searchAnalyzer())
-                .createBooleanQuery(field.path(), Surrogates.mended(text))
-            != null;
+    if (!(field.type() instanceof FieldType.Text type)) {
+      return true;
+    }
+    try (TokenStream words = type.searchAnalyzer().tokenStream("", Surrogates.mended(text))) {
+      words.reset();
+      boolean any = false;
+      while (words.incrementToken()) {
+        any = true;
+      }
+      words.end();
+      return any;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private Query range(String field, ObjectNode bounds) {

@@ -94,11 +94,13 @@ public final class SortParser {
       default -> {
         boolean useMax = options.choice("mode", descending ? Mode.MAX : Mode.MIN) == Mode.MAX;
         JsonNode nested = nestedOption(options);
+        boolean byDistance = name.equals("_geo_distance");
         SortField sort =
-            name.equals("_geo_distance")
+            byDistance
                 ? distance(options, descending, useMax)
                 : mapped(name, options, descending, useMax);
-        yield nested == null
+        // An unmapped field has no value in any object, and its path may be unmapped too.
+        yield nested == null || (!byDistance && context.schema().field(name) == null)
             ? sort
             : new SortField(
                 NestedSort.of(context, nested, sort.key()), sort.writer(), sort.reader());

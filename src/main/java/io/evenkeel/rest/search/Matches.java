@@ -12,7 +12,9 @@ import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.schema.json.Surrogates;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.statistics.Statistics;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -22,13 +24,37 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nowMillis what {@code now} stands for on every page
  * @param parameters the URL parameters that the search's parser reads
+ * @param aliases what a query on {@code _index} takes for the index's on every page
  */
 record Matches(
     Searcher searcher,
     OpenIndex index,
     long nowMillis,
     ObjectNode body,
-    Map<String, String> parameters) {
+    Map<String, String> parameters,
+    Iterable<String> aliases) {
+
+  /** With the aliases that the index has at the first page. */
+  Matches(
+      Searcher searcher,
+      OpenIndex index,
+      long nowMillis,
+      ObjectNode body,
+      Map<String, String> parameters) {
+    this(searcher, index, nowMillis, body, parameters, index.schema().aliasNames());
+  }
+
+  /** The aliases if the search asks for them, and otherwise none. */
+  List<String> aliasesAskedFor() {
+    var asked = new TreeSet<String>();
+    Iterable<String> noted =
+        () -> {
+          aliases.forEach(asked::add);
+          return aliases.iterator();
+        };
+    var _ = new Matches(searcher, index, nowMillis, body, parameters, noted).check();
+    return List.copyOf(asked);
+  }
 
   /** Parses the search without running it, and throws its 400 if it has one. */
   SearchRequest check() {
@@ -37,6 +63,7 @@ record Matches(
 
   SearchRequest parse(TermStatistics statistics) {
     return new SearchParser(index.name(), index.schema(), statistics, nowMillis)
+        .withAliases(aliases)
         .search(Surrogates.escaped(body.toString()).getBytes(UTF_8), parameters);
   }
 
@@ -75,6 +102,11 @@ record Matches(
   private CompletableFuture<SearchResult> search(
       OpenIndex asKnown, byte[] bytes, @Nullable Statistics fixed) {
     return searcher.search(
-        asKnown, nowMillis, fixed, null, parser -> parser.search(bytes, parameters), Runnable::run);
+        asKnown,
+        nowMillis,
+        fixed,
+        null,
+        parser -> parser.withAliases(aliases).search(bytes, parameters),
+        Runnable::run);
   }
 }

@@ -12,20 +12,24 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that a scroll's next page needs. The client holds it, so any router can serve that page, and
- * can serve it again. It grants nothing that the client could not ask for in a search.
+ * All that a scroll's next page needs. The client holds it, but for a {@linkplain ScrollIds large
+ * search}, so any router can serve that page, and can serve it again. It grants nothing that the
+ * client could not ask for in a search.
  *
  * @param edition the index's, at the first page
  * @param reading the index's {@link Pins#reading}, at the first page
  * @param weights the {@link Extract} that every page is weighed by, or null if no term's weight
  *     matters
  * @param body the search, with a sort that ends in the id
+ * @param aliases the index's at the first page, if the search asks for them
  * @param shownSorts how many of its sort fields the client asked for
  * @param total that of the first page
  * @param after the last hit's sort values, as JSON
@@ -39,6 +43,7 @@ record ScrollId(
     long nowMillis,
     String body,
     Map<String, String> parameters,
+    List<String> aliases,
     int shownSorts,
     long total,
     @Nullable String after) {
@@ -46,6 +51,10 @@ record ScrollId(
 
   /** Room for the longest search, however badly it compresses. */
   static final int MAX_BYTES = 2 * SearchParser.MAX_BODY_BYTES;
+
+  ScrollId {
+    parameters = new TreeMap<>(parameters); // One search always has the same bytes.
+  }
 
   ScrollId next(long newTotal, @Nullable String newAfter) {
     return new ScrollId(
@@ -57,9 +66,15 @@ record ScrollId(
         nowMillis,
         body,
         parameters,
+        aliases,
         shownSorts,
         newTotal,
         newAfter);
+  }
+
+  /** Only what {@link #next} changes. */
+  ScrollId place() {
+    return new ScrollId("", 0, 0, 0, null, 0, "", Map.of(), List.of(), 0, total, after);
   }
 
   @Nullable Statistics statistics() {

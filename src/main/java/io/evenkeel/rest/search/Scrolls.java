@@ -103,6 +103,7 @@ public record Scrolls(Searcher searcher) {
             matches.nowMillis(),
             later,
             parameters,
+            matches.aliasesAskedFor(),
             sort.size(),
             0,
             null);
@@ -172,7 +173,7 @@ public record Scrolls(Searcher searcher) {
     if (text == null) {
       throw Invalid.request("scrollId is missing");
     }
-    ScrollId id = ScrollId.decode(text);
+    ScrollId id = ids().read(text);
     request.memory().add((long) Searches.PARSED_BYTES_PER_BYTE * id.body().length());
     var matches =
         new Matches(
@@ -180,7 +181,8 @@ public record Scrolls(Searcher searcher) {
             indexOf(id),
             id.nowMillis(),
             parse(id.body()),
-            id.parameters());
+            id.parameters(),
+            id.aliases());
     JsonNode after = id.after() == null ? null : parse(id.after()).get("sort");
     Searches.reserved(request, matches.check());
     SearchResult page = matches.page(after, id.statistics());
@@ -207,9 +209,13 @@ public record Scrolls(Searcher searcher) {
     return Pins.lost("the index [" + id.index() + "] of this scroll has been " + how);
   }
 
-  private static RestResponse answer(RestRequest request, ScrollId id, SearchResult page) {
+  private ScrollIds ids() {
+    return new ScrollIds(searcher.service().pins().notes());
+  }
+
+  private RestResponse answer(RestRequest request, ScrollId id, SearchResult page) {
     Answer.Style style = Answer.Style.of(request.params());
-    String nextId = (page.page().isEmpty() ? id : id.next(id.total(), cursor(page))).encode();
+    String nextId = ids().spell(page.page().isEmpty() ? id : id.next(id.total(), cursor(page)));
     var answer =
         new Answer(id.index(), page, new Answer.Scrolled(id.total(), id.shownSorts()), List.of());
     request.memory().add(answer.sourceBytes());

@@ -120,8 +120,7 @@ public final class Budget {
     this.whenSlow = whenSlow;
     stepsLeft = purpose.steps;
     bytesLeft = purpose.bytes;
-    bytesAllowed =
-        purpose.isNeeded() ? Long.MAX_VALUE : ALLOWED_BYTES.orElse(Long.MAX_VALUE);
+    bytesAllowed = purpose.isNeeded() ? Long.MAX_VALUE : ALLOWED_BYTES.orElse(Long.MAX_VALUE);
     heededBelowSteps = purpose.steps - SLOW_STEPS;
   }
 
@@ -167,7 +166,10 @@ public final class Budget {
     }
   }
 
-  /** Does work that takes long on a thread of its own, so that it keeps no carrier from virtual threads. */
+  /**
+   * Does work that takes long on a thread of its own, so that it keeps no carrier from virtual
+   * threads.
+   */
   static <T> T runAside(For purpose, Supplier<T> work) {
     return runDeep(new Budget(purpose, () -> {}), work);
   }

@@ -1,6 +1,5 @@
 package io.evenkeel.schema.json;
 
-import io.evenkeel.runtime.SpelledDecimals;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -11,6 +10,7 @@ import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.SpelledDecimals;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

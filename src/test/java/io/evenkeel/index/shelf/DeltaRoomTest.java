@@ -1,6 +1,7 @@
 package io.evenkeel.index.shelf;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.index.segment.LiveSegment;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,6 +65,20 @@ class DeltaRoomTest {
     assertThat(small.segments()).hasSize(1);
   }
 
+  @Test
+  void aDeltaTakesNoRoomAheadThatItHasNotBeenGiven() throws IOException {
+    String words = IntStream.range(0, 300_000).mapToObj(n -> "w" + n).collect(joining(" "));
+    Shelf shelf = open();
+    add(shelf, 0, words);
+
+    add(shelf, 1);
+
+    assertThat(shelf.deltas().mapToInt(LiveSegment::liveCount).sum())
+        .as("a delta that had outgrown the room would have been folded")
+        .isOne();
+    assertThat(deltaBytes()).isLessThan(ROOM_BYTES);
+  }
+
   private Shelf open() throws IOException {
     Path path = folder.resolve("shelf" + shelves.size());
     shelves.add(new Shelf(path, FoldPolicy.of(true, 0), () -> {}, 0, room));
@@ -70,8 +86,12 @@ class DeltaRoomTest {
   }
 
   private static void add(Shelf shelf, int number) throws IOException {
+    add(shelf, number, "nurse a%d b%<d c%<d".formatted(number));
+  }
+
+  private static void add(Shelf shelf, int number, String title) throws IOException {
     String id = "id" + number;
-    byte[] source = "{\"title\": \"nurse a%d b%<d c%<d\"}".formatted(number).getBytes(UTF_8);
+    byte[] source = "{\"title\": \"%s\"}".formatted(title).getBytes(UTF_8);
     var listing = new Listing(1, Hashes.of(id), id, source, 1, false, number, 1, 1, Owner.of(0));
     shelf.add(0, listing, SCHEMA.analyse(source, Integer.MAX_VALUE), 0);
   }

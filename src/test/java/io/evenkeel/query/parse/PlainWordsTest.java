@@ -43,7 +43,8 @@ class PlainWordsTest {
                       .mapToObj(WORDS::get)
                       .collect(Collectors.joining(" ")));
       var kind = random.nextBoolean() ? Match.Kind.WORDS : Match.Kind.PHRASE;
-      var context = new ParseContext("jobs", schema, new NoStatistics(), 0, () -> {}, List.of());
+      var context =
+          new ParseContext("jobs", schema, new NoStatistics(), 0, () -> {}, List.of(), List.of());
       var match = new Match(context, kind, ParseContext.options(json, "match"), false);
       var leaves = new TextLeaves(context, "title", Fuzziness.fixed(0, 0, true), 2);
 
