@@ -1,14 +1,17 @@
-# `load` misreads a few odd numbers
+# `load` misread a few odd numbers
 
-Status: open
+Status: fixed
 Kind: wrong answer
 
 **Found by** a tester of the fixes to search answers.
 
-**How it shows.** With exit code 0, `202401311830` in a date field becomes a day in 1976, and `20240230` one in 1970. A keyword `0.0000001` is stored as `1E-7`, so a term query misses it.
+**How it showed.** With exit code 0, `202401311830` in a date field became a day in 1976, and `20240230` one in 1970. A keyword `0.0000001` was stored as `1E-7`, so a term query missed it.
 
-**Cause.** A number that fits none of `NumericDate`'s ranges is passed on, and the cluster reads milliseconds. Only the router's parser keeps a decimal's spelling.
+**Cause.** A number that fitted none of `NumericDate`'s ranges was passed on, and the cluster read milliseconds. Only the router's parser kept a decimal's spelling.
 
-**Fixes left to try.** Report such a row, and read rows through `SpelledDecimals`. None was tried.
+**Fix.** Such a row is reported, unless the number is a year or 0. In hits it stops `--type date`, as seconds do. Rows and definitions are read through `SpelledDecimals`.
+An id is still made from a decimal's value, so a feed that an earlier release loaded is replaced and not doubled.
 
-**Test.** `InferenceTest.twelveDigitsInADateFieldAreNotPassedOnAsMilliseconds` and `aDecimalKeepsItsSpelling`, marked as a known bug.
+**Tests.** `InferenceTest.aNumberThatIsNoLikelyDateIsNotPassedOnAsMilliseconds` and the three after it.
+
+**Cost.** Milliseconds before 1979 or after 2099 need a `format` in `--definition`.

@@ -1,14 +1,14 @@
-# A nested facet is refused if one of several indexes lacks the path
+# A nested facet or sort was refused if one of several indexes lacked the path
 
-Status: open
+Status: fixed
 Kind: other
 
-**Found by** a tester of the fixes to search answers.
+**Found by** a tester of the fixes to search answers. A tester of the clients noted the sort.
 
-**How it shows.** It is a 400, "mapped differently". OpenSearch answers it.
+**How it showed.** It was a 400, "mapped differently". OpenSearch answers it.
 
-**Cause.** Probably that `Shapes` blanks fields' names but keeps a nested aggregation's paths.
+**Cause.** `Shapes` blanked fields' names but kept a nested aggregation's paths. The hidden plan of `min_doc_count: 0` had a level fewer where the field was unmapped. A sort looked its path up even for an unmapped field.
 
-**Fixes left to try.** Compare the depth alone. None was tried.
+**Fix.** `nested` and `reverse_nested` have one shape. The hidden plan takes its levels from the index that has the field. A sort by an unmapped field ignores `nested`.
 
-**Test.** `SeveralIndexesIT.aNestedFacetMayNameAPathThatOneIndexLacks`, marked as a known bug.
+**Test.** `SeveralIndexesIT.aNestedFacetOrSortMayNameAPathThatOneIndexLacks`.

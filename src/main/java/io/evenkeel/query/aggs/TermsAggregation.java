@@ -67,7 +67,12 @@ final class TermsAggregation implements Aggregation {
     int limit = Math.max(size, options.integer("shard_size", usual, 1, 2 * MAX_SIZE));
     plan = new AggPlan.Terms(field.name(), field.isNumeric(), limit, order, subs.plans());
     everyKey =
-        minCount > 0 ? -1 : parser.hide(firstKeys(emptyFirst ? limit : size, parser.context().nestedAbove(options.text("field"))));
+        minCount > 0
+            ? -1
+            : parser.hide(
+                firstKeys(
+                    emptyFirst ? limit : size,
+                    parser.context().nestedAbove(options.text("field"))));
   }
 
   private AggPlan firstKeys(int count, List<String> paths) {
