@@ -11,6 +11,6 @@ Kind: other
 
 **Fix.** `Https` makes one handshake in memory before the router listens. That works for any kind of key.
 
-**Test.** `MismatchedKeyTest`.
+**Test.** `HttpsTest`.
 
 **Cost.** Milliseconds at each start.

@@ -14,6 +14,8 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
+import io.netty.handler.ssl.SslHandler;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -319,6 +321,15 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private void stopChecks() {
     if (checks != null) {
       checks.cancel(false);
+    }
+  }
+
+  /** A client may end its TLS session long before its TCP connection. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslCloseCompletionEvent && context.channel().isActive()) {
+      // From below the TLS handler, which would first wait for the client to read.
+      context.pipeline().context(SslHandler.class).close();
     }
   }
 
