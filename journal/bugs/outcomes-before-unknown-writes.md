@@ -13,7 +13,7 @@ Kind: lost data
 **Fix.** `DocumentClient.settle` has groups commit an empty part, after the router's own abandoned writes to them have ended. An update that ends without a write,
 for whatever reason, settles its group and starts again. A write by query or reindex settles every group and refreshes, and is a 503 if either fails anywhere.
 
-**Test.** `UnloggedOutcomesTest`, and `GivenUpWritesTest.settlingFailsWhileAWriteIsLoggedButNotCommitted`. No test holds back a refresh alone.
+**Test.** `UnloggedOutcomesTest`, and `GivenUpWritesTest.settlingFailsWhileAWriteIsLoggedButNotCommitted`.
 
 **Cost.** Such an update takes a sync and a second read, and fails when a write would. A write by query takes a sync of every group, and does nothing while
 any group refuses writes.

@@ -1,10 +1,16 @@
 package io.evenkeel.rest;
 
+import io.evenkeel.map.Group;
 import io.evenkeel.replication.DocumentClient;
+import io.evenkeel.replication.WriteResult;
+import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Permit;
 import io.evenkeel.search.SearchService;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** Makes acknowledged writes searchable, and brings the scoring statistics up to date with them. */
 public record Refresher(
@@ -17,6 +23,25 @@ public record Refresher(
   /** The writes to these ids. */
   public CompletableFuture<Shards> ids(Collection<String> ids) {
     return finish(documents.awaitSearchable(ids));
+  }
+
+  /**
+   * Makes every earlier write searchable, or sure never to be applied. Blocks, and throws if it
+   * cannot.
+   */
+  public void showEarlierWrites(long indexId, Permit permit) {
+    Map<Integer, List<String>> allIds =
+        coordination.map().groups().stream().collect(Collectors.toMap(Group::id, _ -> List.of()));
+    // The indexes share each group's log, so one will do for all.
+    Map<Integer, WriteResult.Failed> unsettled = documents.settle(indexId, allIds, permit).join();
+    if (!unsettled.isEmpty()) {
+      throw unsettled.values().iterator().next().toException();
+    }
+    List<String> missing = documents.refreshAll().join();
+    if (!missing.isEmpty()) {
+      throw ApiException.unanswered(
+          missing + " did not confirm that earlier writes are searchable");
+    }
   }
 
   private CompletableFuture<Shards> finish(CompletableFuture<List<String>> missing) {

@@ -8,11 +8,8 @@ import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
 import io.evenkeel.index.Recheck;
-import io.evenkeel.map.Group;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.plan.Plan;
-import io.evenkeel.replication.DocumentClient;
-import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Refresher;
 import io.evenkeel.rest.Shards;
@@ -38,7 +35,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -155,7 +151,7 @@ public final class ByQuery implements Operation {
     String doing = "";
     try {
       if (!sources.isEmpty()) {
-        showEarlierWrites(task);
+        refresher.showEarlierWrites(sources.getFirst().index().id(), permit(task));
       }
       for (Matches matches : sources) {
         doing = matches.index().name();
@@ -176,25 +172,6 @@ public final class ByQuery implements Operation {
       }
     }
     return tally.result().toString();
-  }
-
-  /** Makes every earlier write searchable, or sure never to be applied. Throws if it cannot. */
-  private void showEarlierWrites(Task task) {
-    DocumentClient documents = refresher.documents();
-    Map<Integer, List<String>> allIds =
-        refresher.coordination().map().groups().stream()
-            .collect(Collectors.toMap(Group::id, _ -> List.of()));
-    // The indexes share each group's log, so one will do for all.
-    Map<Integer, WriteResult.Failed> unsettled =
-        documents.settle(sources.getFirst().index().id(), allIds, permit(task)).join();
-    if (!unsettled.isEmpty()) {
-      throw unsettled.values().iterator().next().toException();
-    }
-    List<String> missing = documents.refreshAll().join();
-    if (!missing.isEmpty()) {
-      throw ApiException.unanswered(
-          missing + " did not confirm that earlier writes are searchable");
-    }
   }
 
   private Permit permit(Task task) {

@@ -18,6 +18,7 @@ import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.Coordination;
+import io.evenkeel.rest.Refresher;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.MemoryBudget;
@@ -44,6 +45,7 @@ final class PlayedCluster {
   private final Function<WriteOp, WriteResult> writes;
   private final Function<String, ReadResult> reads;
   private Supplier<Map<Integer, WriteResult.Failed>> settling = Map::of;
+  private List<String> unrefreshed = List.of();
   private boolean coordinated = true;
   private int unansweredChanges;
 
@@ -145,10 +147,19 @@ final class PlayedCluster {
         memory.new Claim());
   }
 
+  /** Prepares a write by query, while these servers confirm no refresh. */
+  void showEarlierWrites(String name, String... silent) {
+    unrefreshed = List.of(silent);
+    new Refresher(documents(), null, coordination())
+        .showEarlierWrites(index(name).id(), Permit.ALWAYS);
+  }
+
   private Indexes indexes() {
-    return new Indexes(
-        new Coordination(null, maps, (command, _) -> submit(command), null, null),
-        InstantSource.system());
+    return new Indexes(coordination(), InstantSource.system());
+  }
+
+  private Coordination coordination() {
+    return new Coordination(null, maps, (command, _) -> submit(command), null, null);
   }
 
   private CompletableFuture<io.evenkeel.map.Outcome> submit(Command command) {
@@ -171,6 +182,7 @@ final class PlayedCluster {
     return switch (method) {
       case "write" -> ((List<?>) arguments[0]).stream().map(op -> admit((WriteOp) op)).toList();
       case "settle" -> settling.get();
+      case "refreshAll" -> unrefreshed;
       default -> ((List<?>) arguments[1]).stream().map(id -> reads.apply((String) id)).toList();
     };
   }

@@ -2,6 +2,7 @@ package io.evenkeel.rest.document;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.ReadResult;
@@ -50,6 +51,17 @@ class UnloggedOutcomesTest {
 
     assertThat(reopen().status()).isEqualTo(503);
     assertThat(sent).isEmpty();
+  }
+
+  @Test
+  void aWriteByQueryDoesNotStartWhileEarlierWritesMayBeUnsearchable() {
+    cluster.showEarlierWrites("jobs");
+
+    assertThatThrownBy(() -> cluster.showEarlierWrites("jobs", "server-1"))
+        .hasMessageContaining("[server-1] did not confirm");
+    cluster.onSettling(() -> Map.of(0, WriteErrors.unavailable("too few replicas")));
+    assertThatThrownBy(() -> cluster.showEarlierWrites("jobs"))
+        .hasMessageContaining("too few replicas");
   }
 
   @Test
