@@ -2,6 +2,7 @@ package io.evenkeel.statistics;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.ServerInfo;
+import io.evenkeel.tree.Succession;
 import java.util.List;
 
 /** The servers that keep published versions: the root, and those that would be the root next. */
@@ -12,6 +13,6 @@ final class Keepers {
 
   /** The root is first. */
   static List<ServerInfo> of(ClusterMap map) {
-    return map.servers().stream().filter(ServerInfo::live).limit(COUNT).toList();
+    return Succession.first(COUNT, map);
   }
 }

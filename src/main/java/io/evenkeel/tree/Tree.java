@@ -1,5 +1,6 @@
 package io.evenkeel.tree;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.map.MapSource;
@@ -31,8 +32,8 @@ public final class Tree {
   private static final int FAN_IN = 16;
   private static final Logger LOG = LoggerFactory.getLogger(Tree.class);
 
-  /** Asks the server {@code first} to answer for the ids from its own up to {@code last}. */
-  record Descend(Message question, int first, int last, long budgetMillis)
+  /** Asks the server {@code head} to answer for the ids from {@code first} up to {@code last}. */
+  record Descend(Message question, int head, int first, int last, long budgetMillis)
       implements Request<Reply> {
     @Override
     public boolean bulky() {
@@ -40,7 +41,7 @@ public final class Tree {
     }
   }
 
-  /** Asks a server to pass that on to {@code first}, which the sender cannot reach. */
+  /** Asks a server to pass that on to {@code head}, which the sender cannot reach. */
   record Detour(Descend descend) implements Request<Reply> {
     @Override
     public boolean bulky() {
@@ -124,7 +125,7 @@ public final class Tree {
 
   /** The server that does once-per-cluster duties. For a moment, two may think that they are it. */
   public @Nullable ServerInfo root() {
-    return maps.current().servers().stream().filter(ServerInfo::live).findFirst().orElse(null);
+    return headOf(maps.current().servers());
   }
 
   public boolean isRoot() {
@@ -137,18 +138,31 @@ public final class Tree {
     if (subtree.isEmpty()) {
       return completedFuture(new Reply(null, List.of()));
     }
-    ServerInfo head = subtree.getFirst();
-    if (!head.live()) {
-      return askRest(question, subtree, budgetMillis);
-    }
+    return subtree.getFirst().live()
+        ? ask(question, subtree, requireNonNull(headOf(subtree)), budgetMillis)
+        : askRest(question, subtree, budgetMillis);
+  }
+
+  private @Nullable ServerInfo headOf(List<ServerInfo> subtree) {
+    return Succession.first(1, subtree, maps.current()).stream().findFirst().orElse(null);
+  }
+
+  private CompletableFuture<Reply> ask(
+      Message question, List<ServerInfo> subtree, ServerInfo head, long budgetMillis) {
+    ServerInfo first = subtree.getFirst();
     // Each level leaves the next less time, so that a late leaf costs only its own answer.
-    var descend = new Descend(question, head.id(), subtree.getLast().id(), budgetMillis * 3 / 4);
+    var descend =
+        new Descend(question, head.id(), first.id(), subtree.getLast().id(), budgetMillis * 3 / 4);
     return call(head, descend, budgetMillis)
         .exceptionallyCompose(
-            failure ->
-                failedAtOnce(failure)
-                    ? askRest(question, subtree, budgetMillis)
-                    : completedFuture(allMissing(subtree)));
+            failure -> {
+              if (!failedAtOnce(failure)) {
+                return completedFuture(allMissing(subtree));
+              }
+              return head.equals(first)
+                  ? askRest(question, subtree, budgetMillis)
+                  : ask(question, subtree, first, budgetMillis);
+            });
   }
 
   /**
@@ -157,7 +171,7 @@ public final class Tree {
    */
   private CompletableFuture<Reply> askBelow(
       Message question, List<ServerInfo> subtree, long budgetMillis) {
-    ServerInfo head = subtree.stream().filter(ServerInfo::live).findFirst().orElse(null);
+    ServerInfo head = headOf(subtree);
     ServerInfo between = head != null && unreached.contains(head.address()) ? goBetween() : null;
     if (head == null || between == null) {
       return ask(question, subtree, budgetMillis);
@@ -165,7 +179,11 @@ public final class Tree {
     var _ = call(head, new Knock(), budgetMillis);
     var descend =
         new Descend(
-            question, subtree.getFirst().id(), subtree.getLast().id(), budgetMillis * 7 / 8);
+            question,
+            head.id(),
+            subtree.getFirst().id(),
+            subtree.getLast().id(),
+            budgetMillis * 7 / 8);
     return call(between, new Detour(descend), budgetMillis)
         .exceptionallyCompose(
             failure ->
@@ -238,7 +256,10 @@ public final class Tree {
       throw new IllegalStateException("this node does not answer that question");
     }
     List<CompletableFuture<Reply>> parts = new ArrayList<>();
-    List<ServerInfo> below = serversBetween(descend.first + 1, descend.last);
+    for (ServerInfo passedOver : serversBetween(descend.first, descend.head - 1)) {
+      parts.add(askBelow(descend.question, List.of(passedOver), descend.budgetMillis));
+    }
+    List<ServerInfo> below = serversBetween(descend.head + 1, descend.last);
     int size = Math.ceilDiv(below.size(), FAN_IN);
     for (int from = 0; from < below.size(); from += size) {
       parts.add(
@@ -262,7 +283,7 @@ public final class Tree {
             failure -> {
               LOG.debug(
                   "No answer here to {}", descend.question.getClass().getSimpleName(), failure);
-              return new Reply(null, List.of(descend.first));
+              return new Reply(null, List.of(descend.head));
             });
   }
 

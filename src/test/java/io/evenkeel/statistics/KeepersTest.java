@@ -7,8 +7,10 @@ import io.evenkeel.index.Edition;
 import io.evenkeel.index.ServedListings;
 import io.evenkeel.index.SmallIndex;
 import io.evenkeel.map.Command;
+import io.evenkeel.map.Group;
 import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
+import io.evenkeel.map.Replica;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.sim.SimNode;
@@ -17,6 +19,7 @@ import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
+import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,7 +42,7 @@ class KeepersTest {
 
   @BeforeEach
   void start() {
-    maps.apply(new Command.CreateIndex("jobs", Schema.define("{}".getBytes(UTF_8)), 0, 1));
+    createIndex();
     for (int server = 0; server < SERVERS; server++) {
       boot(server);
     }
@@ -75,6 +78,31 @@ class KeepersTest {
     var found = newRouter().pinned(before);
     world.runFor(Duration.ofSeconds(1));
     assertThat(found.resultNow().map(Statistics::version)).contains(before);
+  }
+
+  @Test
+  void aFirstServerThatOnlyTheOtherServersCannotReachCountsNoNewIndex() {
+    for (int other = 1; other < SERVERS; other++) {
+      world.cut(nodes[0].self(), nodes[other].self());
+      world.cut(nodes[other].self(), nodes[0].self());
+    }
+    for (Group group : maps.current().groupsOf(0)) {
+      List<Replica> rest = group.inSync().stream().filter(each -> each.server() != 0).toList();
+      maps.apply(
+          new Command.ChangeGroup(
+              group.id(), group.epoch(), rest.getFirst().server(), rest, false));
+    }
+    maps.apply(new Command.DeleteIndex(maps.current().indexes().getFirst().id()));
+    createIndex();
+    world.runFor(Duration.ofSeconds(30)); // A count waits that long for a silent server.
+
+    assertThat(newRouter().newest().docCount("title")).isEqualTo(30);
+  }
+
+  private void createIndex() {
+    String definition = Schema.define("{}".getBytes(UTF_8));
+    long version = maps.current().version();
+    maps.apply(new Command.CreateIndex("jobs", definition, 0, version));
   }
 
   @Test

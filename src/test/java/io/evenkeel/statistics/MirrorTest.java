@@ -23,7 +23,7 @@ class MirrorTest {
   private static final Edition INDEX = new Edition(7_000, 0);
 
   private final SimWorld world = new SimWorld(1);
-  private final ClusterMap map = Layout.example(100, 1, 3, 1);
+  private final ClusterMap map = Layout.example(100, 100, 3, 1);
   private final Address root = map.server(0).address();
   private final List<StatisticsClient> routers = new ArrayList<>();
   private Published newest = version(1);

@@ -31,7 +31,7 @@ class TreeTest {
 
   @BeforeEach
   void start() {
-    ClusterMap map = Layout.example(SERVERS, 24, 3, 1);
+    ClusterMap map = Layout.example(SERVERS, SERVERS, 3, 1);
     var maps = new LocalCoordinator(map, world::nowNanos);
     for (ServerInfo server : map.servers()) {
       SimNode node = world.boot(server.address());

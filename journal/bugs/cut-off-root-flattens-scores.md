@@ -1,0 +1,18 @@
+# A first server that reached no other gave a new index no statistics
+
+Status: fixed
+Kind: wrong answer
+
+**Found by** a tester of the core under faults.
+
+**How it showed.** The first server lost its links to the other servers, but not to the coordinators and routers. In an index that was loaded then, every word weighed the same, and a `min_score` counted 0 of 6. A redefinition hung.
+
+**Cause.** The root was the first server that answered the coordinators. It counted only its own listings, which were none.
+
+**Fix.** Servers that are in sync with a peer come first, for the root and the keepers of statistics (`Succession`). So the census, redefinitions and tasks move with it.
+That alone failed the test, since every question to all servers still began at the first. The same order now picks the head of each subtree.
+`TreeTest` and `MirrorTest` had too few groups for most of their servers to be in one, and were given more.
+
+**Test.** `KeepersTest.aFirstServerThatOnlyTheOtherServersCannotReachCountsNoNewIndex`.
+
+**Cost.** The root also changes when it is evicted from all its groups, and a list of tasks then waits 24 s. While such a server is silent, a new index's first count takes 25 s, and searches that score get a 503 until then.
