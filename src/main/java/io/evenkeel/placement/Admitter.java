@@ -84,8 +84,7 @@ final class Admitter implements Placer {
         return WAIT;
       }
     }
-    Owner kept = write.step().kept();
-    Owner owner = kept == null ? Owner.of(intent.server()) : kept;
+    Owner owner = write.step().ownerOn(intent.server());
     loads.logged(intent.charge(), new Progress(write.position(), owner.generation()));
     var id = new ListingId(op.indexId(), op.id());
     if (op.source() == null) {
@@ -115,7 +114,7 @@ final class Admitter implements Placer {
       return null;
     }
     Owner kept = step.kept();
-    Owner owner = kept == null ? Owner.of(choice.best(write.candidates(), change)) : kept;
+    Owner owner = kept == null ? step.ownerOn(choice.best(write.candidates(), change)) : kept;
     Map<Integer, Claim> claims =
         change.claims(owner, desk.hasPassed(write.group(), owner.generation()));
     claims.keySet().removeIf(server -> !loads.binds(server));

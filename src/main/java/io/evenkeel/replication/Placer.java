@@ -30,8 +30,23 @@ public interface Placer {
    *
    * @param before the stored listing or tombstone
    * @param kept the owner that it must keep, or null if the placer chooses one
+   * @param leavesIn if some searches must still find it on its tombstone's server, the first
+   *     generation in which they need not. Otherwise 0
    */
-  record Step(WriteOp op, long idHash, @Nullable Listing before, @Nullable Owner kept) {}
+  record Step(
+      WriteOp op, long idHash, @Nullable Listing before, @Nullable Owner kept, long leavesIn) {
+    /** Its owner if the placer answers with that server. */
+    public Owner ownerOn(int server) {
+      if (kept != null) {
+        return kept;
+      }
+      if (before == null || leavesIn == 0) {
+        return Owner.of(server);
+      }
+      Owner old = before.owner();
+      return server == old.server() ? old : old.movedTo(server, leavesIn);
+    }
+  }
 
   /**
    * A step that is logged unless it has to wait.

@@ -90,7 +90,7 @@ class MovesTest {
     Owner first = owner("fickle");
     long whileItLived = rig.map().version();
     rig.delete("fickle", Condition.NONE);
-    rig.run(5);
+    rig.run(0.5);
     rig.put("fickle", "two");
     assertThat(owner("fickle")).isEqualTo(first);
 
@@ -102,6 +102,27 @@ class MovesTest {
     assertThat(List.of(0, 1, 2))
         .noneMatch(id -> rig.server(id).replication().canAnswer(0, rig.indexId(), whileItLived))
         .allMatch(id -> rig.canAnswer(id, 0));
+  }
+
+  @Test
+  void anIdThatIsBackSoonerIsPlacedAnewForTheMapsThatCannotFindTheOldListing() {
+    rig.put("fickle", "one");
+    Owner first = owner("fickle");
+    long whileItLived = rig.map().version();
+    rig.delete("fickle", Condition.NONE);
+    rig.run(2);
+    rig.put("fickle", "two");
+
+    Owner second = owner("fickle");
+    assertThat(second.at(0)).isEqualTo(first.server());
+    assertThat(second.at(rig.group().generation())).isEqualTo((first.server() + 1) % 3);
+    assertThat(List.of(0, 1, 2))
+        .allMatch(id -> rig.server(id).replication().canAnswer(0, rig.indexId(), whileItLived));
+
+    rig.delete("fickle", Condition.NONE);
+    rig.run(2);
+    rig.put("fickle", "three");
+    assertThat(owner("fickle")).as("while the first map may be searched").isEqualTo(second);
   }
 
   @Test

@@ -184,11 +184,9 @@ final class Sequencer {
   }
 
   private Placer.Step stepOf(WriteOp op, long hash, @Nullable Listing before) {
-    if (before == null) {
-      return new Placer.Step(op, hash, null, null);
-    }
-    Owner kept = op.source() == null ? before.owner() : leader.moves().keptOver(before);
-    return new Placer.Step(op, hash, before, kept);
+    return before == null || op.source() == null
+        ? new Placer.Step(op, hash, before, before == null ? null : before.owner(), 0)
+        : leader.moves().stepOver(op, hash, before);
   }
 
   /** Returns null if the write is not to be logged yet. */
@@ -226,6 +224,6 @@ final class Sequencer {
       throw new IllegalStateException("server " + server + " was not a candidate");
     }
     marks = leader.moves().giving(marks, server);
-    return Owner.of(server);
+    return step.ownerOn(server);
   }
 }

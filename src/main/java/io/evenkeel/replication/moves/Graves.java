@@ -4,6 +4,7 @@ import io.evenkeel.replication.Timing;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Marks;
 import java.util.ArrayDeque;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * listing on one server must not find the new one on another.
  *
  * <p>A generation is published only once every member can search all that was logged before it, so
- * a search that names it finds nothing that was deleted earlier. Once it has settled, older maps
- * can be ruled out. If no batch of moves follows a delete, an empty one does.
+ * a search that names it finds nothing that was deleted earlier. From then on the id can come back as if that batch had moved it, so that older maps keep to its old
+ * server. Once the generation has settled, those maps can be ruled out instead. If no batch of moves follows a delete, an empty one does.
  */
 final class Graves {
   /** Deletes come in runs, and one batch serves them all. */
@@ -53,9 +54,12 @@ final class Graves {
     return (neverLived && tombstone.owner().generation() == 0) || follows(settled, tombstone);
   }
 
-  /** Whether it will be cold once the batches that are logged have settled. */
-  boolean isCooling(Listing tombstone) {
-    return follows(unsettled.peekLast(), tombstone);
+  /** The generation of the first batch that follows it and has yet to settle. */
+  OptionalLong generationAfter(Listing tombstone) {
+    return unsettled.stream()
+        .filter(batch -> follows(batch, tombstone))
+        .mapToLong(Marks::generation)
+        .findFirst();
   }
 
   private static boolean follows(@Nullable Marks batch, Listing tombstone) {

@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.Group;
 import io.evenkeel.replication.Move;
+import io.evenkeel.replication.Placer;
+import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.member.Host;
 import io.evenkeel.replication.member.Member;
 import io.evenkeel.replication.member.Proposer;
@@ -18,6 +20,7 @@ import io.evenkeel.wire.Hashes;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -76,20 +79,25 @@ public final class Moves {
     return hasShare ? marks : marks.notBefore(member.settling.ownerSince(server));
   }
 
-  /**
-   * The owner that a write over this listing or tombstone must keep, or null if it may have any.
-   */
-  public @Nullable Owner keptOver(Listing before) {
+  /** The step of a write that puts a listing in place of that listing or tombstone. */
+  public Placer.Step stepOver(WriteOp op, long hash, Listing before) {
+    var staying = new Placer.Step(op, hash, before, before.owner(), 0);
     if (!before.deleted() || !host.parts.placer().choosesAnew()) {
-      return before.owner();
+      return staying;
     }
     if (graves.isCold(before)) {
-      return null;
+      return new Placer.Step(op, hash, before, null, 0);
     }
-    if (!graves.isCooling(before)) {
+    OptionalLong next = graves.generationAfter(before);
+    if (next.isEmpty()) {
       graves.dug(host.now());
+      return staying;
     }
-    return before.owner();
+    // An owner remembers one move, so the tombstone's own must have settled.
+    return next.getAsLong() <= member.group().generation()
+            && before.owner().generation() <= member.settling.generation().value()
+        ? new Placer.Step(op, hash, before, null, next.getAsLong())
+        : staying;
   }
 
   /** The marks for an entry that takes an id from its tombstone's server. */
