@@ -26,8 +26,13 @@ public record Balance(
     List<String> missing,
     List<String> filling) {
 
-  /** A word of an index, and the server with the most listings that hold it. */
-  public record Word(String index, String word, double mean, int max, String server) {
+  /**
+   * A word of an index, and the server with the most listings that hold it.
+   *
+   * @param nearItsBest whether it is named as unlevelable, and moves have done what they can
+   */
+  public record Word(
+      String index, String word, double mean, int max, String server, boolean nearItsBest) {
     public double ratio() {
       return max / mean;
     }

@@ -1,5 +1,6 @@
 package io.evenkeel.placement;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -15,8 +16,10 @@ public interface BalanceClient {
   /** The least level words against the servers, which share rows if there are more than that. */
   CompletableFuture<HeatMap> heatMap(int words, int maxRows);
 
-  /** The words that no move can level. It asks one server, and gives none if that one is slow. */
-  CompletableFuture<List<String>> unlevelable();
+  /**
+   * The words that no move can level. It asks one server, and gives none if that one takes longer.
+   */
+  CompletableFuture<List<String>> unlevelable(Duration patience);
 
   /** The listings that each server serves, by name. One that takes over a second is left out. */
   CompletableFuture<Map<String, Integer>> listings();

@@ -12,13 +12,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
  * Tells a router's health whether the words of redefined indexes are level yet. No write claimed
  * room for them before the switch, so each edition is in doubt until one whole count has found its
- * words level or named as unlevelable. Claims keep them so from then on. Thread-safe.
+ * words level, or as level as they can be. Claims keep them so from then on. Thread-safe.
  */
 public final class RedefinedWords {
   private static final double PROMISED_RATIO = 1.3;
@@ -26,12 +25,10 @@ public final class RedefinedWords {
   private static final long PATIENCE_SECONDS = 3;
 
   private final SharedCall<Balance> reports;
-  private final Supplier<CompletableFuture<List<String>>> unlevelable;
   private final Set<Edition> seenLevel = ConcurrentHashMap.newKeySet();
 
   public RedefinedWords(BalanceClient client) {
     reports = new SharedCall<>(() -> client.balance(Tally.TRACKED_WORDS));
-    unlevelable = client::unlevelable;
   }
 
   /** A problem for each index of the map that is in doubt. It asks only then, and never fails. */
@@ -43,7 +40,7 @@ public final class RedefinedWords {
     }
     return reports
         .get()
-        .thenCombine(unlevelable.get(), (report, named) -> judge(map, doubtful, report, named))
+        .thenApply(report -> judge(map, doubtful, report))
         .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
         .exceptionally(_ -> uncounted(doubtful));
   }
@@ -53,28 +50,26 @@ public final class RedefinedWords {
     return edition.number() > 0 && !seenLevel.contains(edition);
   }
 
-  private List<String> judge(
-      ClusterMap map, List<IndexInfo> doubtful, Balance report, List<String> named) {
+  private List<String> judge(ClusterMap map, List<IndexInfo> doubtful, Balance report) {
     if (map.servers().stream()
         .filter(ServerInfo::live)
         .anyMatch(server -> report.missing().contains(server.name()))) {
       return uncounted(doubtful);
     }
-    Set<String> excused = Set.copyOf(named);
     var problems = new ArrayList<String>();
     for (IndexInfo index : doubtful) {
       String over =
           report.words().stream()
               .filter(word -> word.index().equals(index.name()) && word.ratio() > PROMISED_RATIO)
+              .filter(word -> !word.nearItsBest())
               .map(Balance.Word::word)
-              .filter(word -> !excused.contains(word))
               .limit(NAMES_SHOWN)
               .collect(Collectors.joining(", "));
       if (over.isEmpty()) {
         seenLevel.add(Edition.searched(index));
       } else {
         problems.add(
-            "The index [%s] was redefined, and moves have yet to bring these of its words within 1.3x: %s."
+            "The index [%s] was redefined, and moves have yet to level these of its words: %s."
                 .formatted(index.name(), over));
       }
     }

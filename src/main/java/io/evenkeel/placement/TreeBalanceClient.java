@@ -76,7 +76,8 @@ public final class TreeBalanceClient implements BalanceClient {
               names.get(rank),
               tally.mean(i),
               tally.max()[i],
-              nameOf(tally.busiest()[i])));
+              nameOf(tally.busiest()[i]),
+              tally.max()[i] <= survey.about().excusedCaps().getOrDefault(survey.words()[i], 0)));
     }
     return new Balance(
         survey.tracked().length,
@@ -118,8 +119,8 @@ public final class TreeBalanceClient implements BalanceClient {
   }
 
   @Override
-  public CompletableFuture<List<String>> unlevelable() {
-    return tree.askRoot(new NameUnlevelable(), Duration.ofMillis(250))
+  public CompletableFuture<List<String>> unlevelable(Duration patience) {
+    return tree.askRoot(new NameUnlevelable(), patience)
         .thenApply(
             root ->
                 root.answer() == null

@@ -9,11 +9,11 @@ import io.evenkeel.local.Wait;
 import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Only one server's listings have a value, and a redefinition makes it a word. */
@@ -23,11 +23,39 @@ class RedefinedWordIT {
 
   private final TestCluster cluster = TestCluster.shared();
 
-  @BeforeEach
-  void redefine() {
+  /** Its listings can reach every server, since it is a member of every group. */
+  private int serverOfAllGroups() {
+    return serverBy(Comparator.naturalOrder());
+  }
+
+  /** It shares no group with the other server of its zone, so its listings can reach only three. */
+  private int serverOfHalfTheGroups() {
+    return serverBy(Comparator.reverseOrder());
+  }
+
+  private int serverBy(Comparator<Integer> groups) {
+    JsonNode servers =
+        cluster.send("GET", "/_evenkeel/status", "").orThrow().json().path("servers");
+    return IntStream.range(0, SERVERS)
+        .boxed()
+        .max(Comparator.comparing(number -> groupsOf(servers, "server-" + number), groups))
+        .orElseThrow();
+  }
+
+  private static int groupsOf(JsonNode servers, String name) {
+    return servers
+        .valueStream()
+        .filter(each -> each.path("name").asText().equals(name))
+        .findAny()
+        .orElseThrow()
+        .path("groups")
+        .asInt();
+  }
+
+  private void redefine(int server) {
     cluster.send("PUT", "/jobs", "{\"mappings\": {\"dynamic\": false}}").orThrow();
     write(IntStream.range(0, 800).mapToObj(Integer::toString).toList(), "{}");
-    JsonNode hits = on(0, "_search", "{\"size\": 800}").at("/hits/hits");
+    JsonNode hits = on(server, "_search", "{\"size\": 800}").at("/hits/hits");
     write(hits.findValuesAsText("_id"), "{\"tag\": \"late\"}");
     String mapped = "{\"mappings\": {\"properties\": {\"tag\": {\"type\": \"keyword\"}}}}";
     cluster.send("POST", "/jobs/_redefine", mapped).orThrow();
@@ -36,23 +64,36 @@ class RedefinedWordIT {
   @Test
   @KnownBug(value = "unlevel-after-a-redefinition", sometimes = true)
   void itIsLevelFromTheSwitch() {
+    redefine(serverOfAllGroups());
+
     assertThat(ratio()).isLessThanOrEqualTo(PROMISE);
   }
 
   /** Nothing is written, so the word only gets more level after health has been read. */
   @Test
-  void healthIsGreenOnlyOnceItIsLevelOrNamed() {
-    Request green = Request.get("/_cluster/health?wait_for_status=green&timeout=60s");
+  void healthIsGreenOnlyOnceItIsLevel() {
+    redefine(serverOfAllGroups());
 
-    JsonNode health = cluster.client().send(green).orThrow().json();
+    awaitGreen();
 
-    if (!health.path("unlevelable_words").toString().contains("tag=late")) {
-      assertThat(ratio()).isLessThanOrEqualTo(PROMISE);
-    }
+    assertThat(ratio()).isLessThanOrEqualTo(PROMISE);
+  }
+
+  @Test
+  void ifItCannotBeLevelHealthIsGreenOnlyOnceItIsNamedAndNearItsBest() {
+    redefine(serverOfHalfTheGroups());
+
+    JsonNode health = awaitGreen();
+
+    IntSummaryStatistics counts = counts();
+    long best = Math.ceilDiv(counts.getSum(), 3);
+    assertThat((long) counts.getMax()).isLessThanOrEqualTo(best + 2 + best / 20);
+    assertThat(health.path("unlevelable_words").toString()).contains("tag=late");
   }
 
   @Test
   void theBalanceReportHasItFromTheSwitch() {
+    redefine(serverOfHalfTheGroups());
     JsonNode[] report = new JsonNode[1];
     Wait.until(
         Duration.ofMinutes(1),
@@ -66,22 +107,27 @@ class RedefinedWordIT {
   }
 
   @Test
-  void itIsLevelledOrNamedThoughNothingIsWritten() {
-    assertThat(Wait.until(Duration.ofMinutes(2), () -> ratio() <= PROMISE || isNamed())).isTrue();
+  void itIsLevelledThoughNothingIsWrittenOrAsked() {
+    redefine(serverOfAllGroups());
+
+    assertThat(Wait.until(Duration.ofMinutes(2), () -> ratio() <= PROMISE)).isTrue();
   }
 
-  private boolean isNamed() {
-    JsonNode health = cluster.send("GET", "/_cluster/health", "").json();
-    return health.path("unlevelable_words").toString().contains("tag=late");
+  private JsonNode awaitGreen() {
+    Request green = Request.get("/_cluster/health?wait_for_status=green&timeout=60s");
+    return cluster.client().send(green).orThrow().json();
   }
 
   private double ratio() {
-    String query = "{\"query\": {\"term\": {\"tag\": \"late\"}}}";
-    IntSummaryStatistics counts =
-        IntStream.range(0, SERVERS)
-            .map(server -> on(server, "_count", query).path("count").asInt())
-            .summaryStatistics();
+    IntSummaryStatistics counts = counts();
     return counts.getMax() / counts.getAverage();
+  }
+
+  private IntSummaryStatistics counts() {
+    String query = "{\"query\": {\"term\": {\"tag\": \"late\"}}}";
+    return IntStream.range(0, SERVERS)
+        .map(server -> on(server, "_count", query).path("count").asInt())
+        .summaryStatistics();
   }
 
   private JsonNode on(int server, String endpoint, String body) {

@@ -173,10 +173,21 @@ public final class Answers {
 
   private Description describe() {
     long now = loop.nowNanos();
+    var excusedCaps = new HashMap<Long, Integer>();
+    loads
+        .means()
+        .aims()
+        .forEach(
+            (word, aim) -> {
+              if (aim.excused()) {
+                excusedCaps.put(word, aim.cap());
+              }
+            });
     return new Description(
         loads.means().words().hashes(),
         history.samples(now),
-        Duration.ofNanos(now - steeredAtNanos).toMillis());
+        Duration.ofNanos(now - steeredAtNanos).toMillis(),
+        excusedCaps);
   }
 
   /** A draining server is left out: it would pull the mean down and make the rest look full. */

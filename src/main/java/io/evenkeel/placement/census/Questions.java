@@ -155,8 +155,10 @@ public final class Questions {
    * What one server was last told.
    *
    * @param ageMillis how long ago that was
+   * @param excusedCaps the caps of the words that moves cannot keep within their limits
    */
-  public record Description(long[] words, List<History.Sample> history, long ageMillis) {
+  public record Description(
+      long[] words, List<History.Sample> history, long ageMillis, Map<Long, Integer> excusedCaps) {
     private static final long SAME_ROUND_MILLIS = 500;
 
     /** The newer list and, of two that are as new, the longer history. */

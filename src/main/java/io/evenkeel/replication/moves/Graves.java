@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
  * listing on one server must not find the new one on another.
  *
  * <p>A generation is published only once every member can search all that was logged before it, so
- * a search that names it finds nothing that was deleted earlier. From then on the id can come back as if that batch had moved it, so that older maps keep to its old
- * server. Once the generation has settled, those maps can be ruled out instead. If no batch of moves follows a delete, an empty one does.
+ * a search that names it finds nothing that was deleted earlier. From then on the id can come back
+ * as if that batch had moved it, so that older maps keep to its old server. Once the generation has
+ * settled, those maps can be ruled out instead. If no batch of moves follows a delete, an empty one
+ * does.
  */
 final class Graves {
   /** Deletes come in runs, and one batch serves them all. */

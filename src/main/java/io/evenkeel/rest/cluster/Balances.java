@@ -8,6 +8,7 @@ import io.evenkeel.http.RestRequest;
 import io.evenkeel.http.RestResponse;
 import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
+import io.evenkeel.map.Health;
 import io.evenkeel.placement.Balance;
 import io.evenkeel.placement.BalanceClient;
 import io.evenkeel.placement.census.History;
@@ -17,6 +18,7 @@ import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Schema;
+import java.time.Duration;
 import java.util.List;
 
 /** The endpoints that show how level the words are. */
@@ -43,9 +45,12 @@ public final class Balances {
   }
 
   /** Adds what is wrong with the cluster to a reply, with the words that no move can level. */
-  static void putProblems(ObjectNode body, List<String> problems, List<String> unlevelable) {
+  static void putProblems(ObjectNode body, Health health, BalanceClient client) {
+    // A green that names no word says that all are level. Otherwise the server may be silent.
+    Duration patience = Duration.ofMillis(health.status() == Health.Status.GREEN ? 3_000 : 250);
+    List<String> unlevelable = client.unlevelable(patience).join();
     ArrayNode all = body.putArray("problems");
-    problems.forEach(all::add);
+    health.problems().forEach(all::add);
     if (!unlevelable.isEmpty()) {
       all.add(
           "Moves cannot keep these words within 1.3x: "

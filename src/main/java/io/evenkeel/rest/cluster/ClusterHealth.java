@@ -129,7 +129,7 @@ public final class ClusterHealth {
             .put("number_of_in_flight_fetch", 0)
             .put("task_max_waiting_in_queue_millis", 0)
             .put("active_shards_percent_as_number", copies.activePercent());
-    Balances.putProblems(body, health.problems(), balance.unlevelable().join());
+    Balances.putProblems(body, health, balance);
     return body;
   }
 }

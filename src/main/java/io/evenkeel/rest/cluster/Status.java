@@ -45,7 +45,6 @@ public record Status(
 
   private ObjectNode status() {
     var standings = coordinators.standings();
-    var unlevelable = balance.unlevelable();
     var asked = vitals.overview();
     Map<String, Integer> listings = balance.listings().join();
     Overview overview = asked.join();
@@ -68,7 +67,7 @@ public record Status(
                     .toLowerCase(Locale.ROOT)
                     .replace('_', '-'))
             .put("index", indexes.isEmpty() ? null : String.join(",", indexes));
-    Balances.putProblems(status, health.problems(), unlevelable.join());
+    Balances.putProblems(status, health, balance);
     status
         .putObject("groups")
         .put("total", health.groups())
