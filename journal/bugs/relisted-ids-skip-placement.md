@@ -11,14 +11,16 @@ No wait alone is safe, since a search may name the newest map for as long as it 
 that came before it. When a generation that follows the delete has settled, after 6 s, the id is placed by the rule, and the entry rules out older maps. If no batch of moves follows a delete, the leader logs an empty one.
 The tombstone of an id that never existed needs no wait.
 
-An id that comes back sooner stays where it was, like an edit: that is about 7 s, and 10 ms more for each group. The tester's script waits only 3 s, and so still shows [15, 0, 0]. With 9 s it gives [5, 5, 5].
+At first an id that came back sooner stayed where it was, for about 7 s, and the tester's script, which waits 3 s, still showed [15, 0, 0]. A shorter wait was rejected: ruling out a map that searches may still name starts them again.
 
-The wait was checked again. Its first second lets one batch follow a run of deletes. The other 6 are not needed for a right answer, since the entry rules out older maps whenever it is logged. They are needed for searches to finish:
-a search may name a map for 5 s, and one that names a map which is ruled out starts again. With a wait under 3 s, a feed that deletes and lists ids again all the time would restart every search that takes over about 2 s, each time.
-An id that stays where it was still claims its room, so the bound holds, and the cost is a move later. The wait stays.
+No map has to be ruled out, though. From the moment that the batch is published, the id comes back as if that batch had moved it: its old server in older maps, and the chosen one from that generation on.
+It claims room like an edit of a moved listing. The script gives [5, 5, 5].
+
+An id still stays where it was until that batch is published, which is about 1 s and 10 ms for each group after the delete, and for 6 s after a move of its own, since an owner remembers only one. It claims its room there, so the bound holds.
 
 A new leader knows of no batch, so its first such write keeps its server and brings one about.
 
-`MovesTest` has three tests. The two that expect a new server fail without the fix.
+`MovesTest` has four tests. The three that expect a new server fail without the fix. The fault simulator was also run with every id taking another server whenever it may:
+no search showed an id twice in 1,500 seeds. With a generation that was one too early, 40 of 300 seeds failed.
 
 It costs at most about 100 empty publications a second in the whole cluster, while there are deletes and no moves.

@@ -12,7 +12,7 @@ A change of any index now brings two counts at once, and a word over its limit g
 Health stayed green and silent for those seconds. A router now doubts each edition of a redefined index until one whole count has found its words level, or named as unlevelable. Until then its health is yellow, and `problems` names the words.
 That needs nothing in the map, and a router that starts later checks for itself. The count includes [words that the census has yet to list](slow-levelling-after-a-return.md#the-rise). The tester's case holds, and so does its control.
 
-`RedefinedWordIT.healthIsGreenOnlyOnceItIsLevelOrNamed` shows it. It costs one balance report for each check of health while an index is in doubt.
+`RedefinedWordIT.healthIsGreenOnlyOnceItIsLevel` shows it. It costs one balance report for each check of health while an index is in doubt.
 
 The excess at the switch itself remains. To prevent it, servers would have to count the next definition's words beside the present ones, and every write would have to claim room under both until the switch. That was not attempted.
 Marking the servers as filling was rejected: in a large cluster it turns off the claims of all indexes.
@@ -20,3 +20,9 @@ Marking the servers as filling was rejected: in a large cluster it turns off the
 `RedefinedWordIT.itIsLevelFromTheSwitch` is expected to fail.
 
 A tester of that fix saw green at about 3x for under a second, for a word whose best is 1.34x: the census names it as unlevelable before its moves, and a named word is excused.
+A named word now ends the doubt only once it is within its raised cap. Words are matched by their keys, where a name in one index had excused the same text in another.
+`RedefinedWordIT.ifItCannotBeLevelHealthIsGreenOnlyOnceItIsNamedAndNearItsBest` failed without that.
+
+The first test had accepted a name in place of a level word, and on four servers the word was always named, so it asserted nothing. It now takes the listings of a server that is in every group, and accepts no name.
+
+Health also gave up on the names after 250 ms, so a busy cluster could be green and name nothing. A green waits 3 s for them.
