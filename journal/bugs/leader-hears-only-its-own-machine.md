@@ -3,7 +3,7 @@
 Status: fixed
 Kind: crash or hang
 
-**Found by** a tester of the fix for [a leader that was cut off from all servers](leader-cut-off-from-the-servers.md), in the code. It was shown in the simulator only.
+**Found by** a tester of the fix for [a leader that was cut off from all servers](leader-cut-off-from-the-servers.md), in the code. A tester of the core then showed it on six servers, where half of all writes were refused for as long as the cut lasted.
 
 **How it showed.** The leader heard its peers and one server of three. It marked the other two down, and took no eviction from them.
 

@@ -75,6 +75,7 @@ public final class Server implements AutoCloseable {
       LOG.warn("{} will open its record store again in {} s", node.name(), pause.toSeconds());
       try {
         Thread.sleep(pause);
+        Clearing.attempt(cluster, node);
         startRun(longer(pause));
         return;
       } catch (IOException | StoreException e) {

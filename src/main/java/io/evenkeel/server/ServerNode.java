@@ -43,6 +43,7 @@ import io.evenkeel.vitals.Resources;
 import io.evenkeel.vitals.VitalsMeter;
 import io.evenkeel.wire.Codec;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -79,7 +80,7 @@ public final class ServerNode implements AutoCloseable {
   private ServerNode(ClusterConfig cluster, NodeConfig node) throws IOException {
     this.cluster = cluster;
     this.node = node;
-    store = RecordStore.open(node.data().resolve("records"), cluster.clusterId());
+    store = RecordStore.open(records(node), cluster.clusterId());
     closers.push(store::close);
     store.failure().thenAccept(failure::complete);
     try {
@@ -95,6 +96,10 @@ public final class ServerNode implements AutoCloseable {
     calls = new Calls(network, loop);
     maps = MapFollower.forServer(cluster, kept, loop, network);
     coordinators = new RemoteCoordinators(cluster, maps, loop, calls);
+  }
+
+  static Path records(NodeConfig node) {
+    return node.data().resolve("records");
   }
 
   /** Returns once it listens. It joins the cluster in the background. */

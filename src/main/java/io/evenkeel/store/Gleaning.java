@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes sense of a damaged store's {@linkplain RocksScraps scraps}. */
@@ -42,9 +43,12 @@ final class Gleaning {
     read(this::survey);
   }
 
-  /** Every stamp that the store has had. */
-  List<byte[]> stamps() {
-    return stamps;
+  /** False if its stamps are all of another cluster, or of a format whose rows differ. */
+  boolean mayBeOf(String clusterId) {
+    return stamps.isEmpty()
+        || Stream.of(RecordStore.FORMAT, Migration.COMPATIBLE)
+            .map(format -> RecordStore.stampOf(format, clusterId, new byte[0]))
+            .anyMatch(own -> stamps.stream().anyMatch(found -> Arrays.equals(found, own)));
   }
 
   /** The newest map. */

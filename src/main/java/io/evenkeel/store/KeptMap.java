@@ -12,7 +12,11 @@ import org.jspecify.annotations.Nullable;
  * needs.
  */
 public final class KeptMap {
-  record Kept(String server, ClusterMap map) {}
+  record Kept(String server, ClusterMap map) {
+    boolean suits(String name) {
+      return equals(LOST) || server.equals(name);
+    }
+  }
 
   static final Codec<Kept> CODEC = Codec.of(Kept.class);
 
@@ -34,7 +38,7 @@ public final class KeptMap {
    */
   public ClusterMap read(String server) {
     Kept kept = store.read(Keys.KEPT_MAP, CODEC);
-    if (kept != null && !kept.equals(LOST) && !kept.server.equals(server)) {
+    if (kept != null && !kept.suits(server)) {
       throw StoreException.refusal(
           "the record store belongs to %s, not to %s. Start it under that name, or use an empty folder"
               .formatted(kept.server, server));

@@ -74,11 +74,7 @@ final class Rescue {
   }
 
   private void run(String clusterId) throws IOException {
-    byte[] stamp = RecordStore.stampOf(RecordStore.FORMAT, clusterId, new byte[0]);
-    byte[] earlier = RecordStore.stampOf(Migration.COMPATIBLE, clusterId, new byte[0]);
-    if (!gleaning.stamps().isEmpty()
-        && gleaning.stamps().stream()
-            .noneMatch(found -> Arrays.equals(found, stamp) || Arrays.equals(found, earlier))) {
+    if (!gleaning.mayBeOf(clusterId)) {
       LOG.error("The damaged store is of another cluster or format, and is left unread");
       return;
     }
@@ -98,7 +94,7 @@ final class Rescue {
     if (!flawed.isEmpty()) {
       gleaning.keep(flawed, kept.map().lineage().mayBeOfAnEarlierRelease() ? absences() : Map.of());
     }
-    batch.add(RecordStore.put(Keys.STAMP, stamp));
+    batch.add(RecordStore.stamp(RecordStore.FORMAT, clusterId, new byte[0]));
     flush();
   }
 

@@ -282,6 +282,12 @@ record RocksFolder(Path path) {
     IOUtils.fsync(path, /* isDir= */ true);
   }
 
+  /** The mark goes first, so that no part of the store is taken for the whole. */
+  void deleteUnrescued() throws IOException {
+    IOUtils.rm(path.resolve(UNRESCUED_MARK));
+    IOUtils.rm(path);
+  }
+
   private String asidePrefix() {
     return path.getFileName() + ".damaged-";
   }

@@ -127,6 +127,28 @@ class DamagedStoresIT {
     assertAllAreFound();
   }
 
+  @Test
+  void aDamagedStoreThatCannotBeReadBackIsDeletedOnceTwoOthersHaveItAll() throws IOException {
+    NodeFolder server = local.node("server-0");
+    load("");
+    server.stop();
+    local.node("server-1").pause();
+    Path aside =
+        Files.move(server.data().resolve("records"), server.data().resolve("records.damaged-1"));
+    // Like a disk with no room for a second store, this keeps every rescue from ending.
+    Files.createDirectories(aside.resolve("UNRESCUED/stuck"));
+
+    local.start("server-0");
+    assertThat(Wait.until(LONG, () -> contentOf(server.log().toFile()).contains("is kept")))
+        .isTrue();
+    assertThat(aside).isDirectory();
+    local.node("server-1").resume();
+
+    local.awaitHealth("green", LONG);
+    assertThat(aside).doesNotExist();
+    assertAllAreFound();
+  }
+
   /** Whether each group that the server rescued has taken what the other servers have of it. */
   private static boolean hasPooled(NodeFolder server) {
     List<String> lines = contentOf(server.log().toFile()).lines().toList();

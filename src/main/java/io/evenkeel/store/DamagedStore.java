@@ -1,0 +1,38 @@
+package io.evenkeel.store;
+
+import io.evenkeel.map.ClusterMap;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * A store that was set aside, and whose {@link Rescue} has not ended.
+ *
+ * @param map the newest that can be read of it
+ * @param applied by group, the furthest that its files say it had got
+ */
+public record DamagedStore(Path path, ClusterMap map, Map<Integer, LogPoint> applied) {
+  /** Those of that server beside its folder. It reads all their files, and writes none. */
+  public static List<DamagedStore> beside(Path folder, String clusterId, String server)
+      throws IOException {
+    var found = new ArrayList<DamagedStore>();
+    for (RocksFolder aside : new RocksFolder(folder).unrescued()) {
+      var gleaning = new Gleaning(aside);
+      KeptMap.Kept kept = Objects.requireNonNullElse(gleaning.kept(), KeptMap.LOST);
+      if (gleaning.mayBeOf(clusterId) && kept.suits(server)) {
+        var applied = new TreeMap<Integer, LogPoint>();
+        gleaning.groups().forEach(group -> applied.put(group, gleaning.state(group).applied()));
+        found.add(new DamagedStore(aside.path(), kept.map(), applied));
+      }
+    }
+    return found;
+  }
+
+  public void delete() throws IOException {
+    new RocksFolder(path).deleteUnrescued();
+  }
+}
