@@ -120,12 +120,11 @@ public record Health(
   }
 
   /**
-   * This health, but no better than yellow while groups have fewer members than they were laid out
-   * with. They shrink when too few machines are left.
+   * This health, but no better than yellow while groups have fewer members than the cluster has had
+   * machines for. They shrink when too few machines are left.
    */
-  public Health withShrunkGroups(ClusterMap map, int initialServers, int groupSize) {
-    long machines =
-        map.servers().stream().limit(initialServers).map(ServerInfo::machine).distinct().count();
+  public Health withShrunkGroups(ClusterMap map, int groupSize) {
+    long machines = map.servers().stream().map(ServerInfo::machine).distinct().count();
     long wanted = Math.min(groupSize, machines);
     int small = groups(map, g -> g.members().size() > 1 && g.members().size() < wanted).size();
     return small == 0

@@ -153,7 +153,7 @@ public final class Coordination {
             .withFilling(map)
             .withZones(map)
             .withSilent(map, silent)
-            .withShrunkGroups(map, cluster.initialServers(), cluster.groupSize());
+            .withShrunkGroups(map, cluster.groupSize());
     boolean coordinated = isCoordinated();
     var problems = new ArrayList<String>(coordinated ? List.of() : List.of(UNCOORDINATED));
     boolean stuck = !coordinated && !silent.isEmpty();

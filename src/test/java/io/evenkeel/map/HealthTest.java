@@ -22,12 +22,22 @@ class HealthTest {
   @Test
   void aGroupOfTwoIsYellowOnlyWhereThereWereMachinesForThree() {
     ClusterMap shrunk = layOut(3, List.of(0, 1));
-    Health health = Health.of(shrunk, 3).withShrunkGroups(shrunk, 3, 3);
+    Health health = Health.of(shrunk, 3).withShrunkGroups(shrunk, 3);
     assertThat(health.status()).isEqualTo(Status.YELLOW);
     assertThat(health.problems()).singleElement().asString().contains("fewer than 3 copies");
 
     ClusterMap small = layOut(2, List.of(0, 1));
-    assertThat(Health.of(small, 2).withShrunkGroups(small, 2, 3).status()).isEqualTo(Status.GREEN);
+    assertThat(Health.of(small, 2).withShrunkGroups(small, 3).status()).isEqualTo(Status.GREEN);
+  }
+
+  @Test
+  void aMachineThatJoinedLaterAndWasLostCountsToo() {
+    var state = new MapState(3, MapState.Snapshot.of(layOut(2, List.of(0, 1))));
+    state.apply(List.of(Layout.exampleServer(2)));
+    state.apply(List.of(new Command.DeclareLost(2)));
+    ClusterMap map = state.map();
+
+    assertThat(Health.of(map, 2).withShrunkGroups(map, 3).status()).isEqualTo(Status.YELLOW);
   }
 
   @Test
