@@ -253,6 +253,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       }
       if (exchange.phase() == Phase.READY) {
         threads.io().requestStarted();
+        if (!exchange.isReadOnly()) {
+          exchange.cameAgo(Hangups.quietFor(context.channel()));
+        }
         Permit permit = threads.io().permitFor(context.channel(), () -> paused);
         exchange.run(
             threads,

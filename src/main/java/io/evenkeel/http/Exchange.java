@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -62,6 +63,7 @@ final class Exchange {
   private final ByteBufAllocator allocator;
   private final boolean wantsBody;
   private final boolean oldProtocol;
+  private long arrivedNanos = startNanos;
   private Phase phase = Phase.READING;
   private boolean keepAlive;
   private String routeName = "none";
@@ -108,6 +110,12 @@ final class Exchange {
         params,
         new BodyCollector(head, route.maxBodyBytes(), claim),
         new Allowance(claim, limits.rendering(), route.role() == Role.READ));
+  }
+
+  /** Notes that it had reached this machine that long ago, as it may have during a stall. */
+  void cameAgo(Duration time) {
+    long nowNanos = System.nanoTime();
+    arrivedNanos = nowNanos - Math.max(nowNanos - startNanos, time.toNanos());
   }
 
   /** Takes a piece of the body. After a refusal the rest is dropped. */
@@ -175,6 +183,7 @@ final class Exchange {
                   request.params(),
                   request.body().take(),
                   startNanos,
+                  arrivedNanos,
                   claim,
                   permit,
                   home,

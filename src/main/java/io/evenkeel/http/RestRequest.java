@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
  * @param params the URL's parameters and the path's placeholders
  * @param body whole and decompressed; empty if there was none
  * @param startNanos when its first line was read, on {@link System#nanoTime}
+ * @param arrivedNanos the same, or earlier for a write that lay whole in its socket before that
  * @param memory what it holds of the budget until the response is sent. A refusal must end it
  * @param permit ends when the client hangs up, or may have done so unseen
  * @param home where to go on after waiting, which is never a network thread
@@ -23,6 +24,7 @@ public record RestRequest(
     Params params,
     byte[] body,
     long startNanos,
+    long arrivedNanos,
     MemoryBudget.Claim memory,
     Permit permit,
     Executor home,
@@ -34,7 +36,7 @@ public record RestRequest(
 
   RestRequest within(Permit other) {
     return new RestRequest(
-        role, params, body, startNanos, memory, permit.and(other), home, workers);
+        role, params, body, startNanos, arrivedNanos, memory, permit.and(other), home, workers);
   }
 
   /** The body as an object, which is empty if there is no body. */

@@ -23,6 +23,7 @@ public sealed interface ClientMessage extends Message {
    * The writes of one request to one group. Its receipt may cover only the first of them.
    *
    * @param settled in a part with no writes, the ids whose earlier writes it settles
+   * @param settler the arrival of the request that settles them, if it has one
    * @param bulk whether the whole request has many writes
    */
   record Part(
@@ -31,6 +32,7 @@ public sealed interface ClientMessage extends Message {
       long indexId,
       List<WriteOp> ops,
       List<String> settled,
+      WriteOp.@Nullable Arrival settler,
       boolean bulk) {
     /** A part that names no id settles every id of the group, in every index. */
     public boolean settlesAll() {

@@ -31,10 +31,14 @@ public interface DocumentClient {
    * it, or it is never applied. Each group commits an empty part for that.
    *
    * @param idsByGroup an empty list stands for all the group's ids, in every index
+   * @param arrival that of the request, if a client waits for it
    * @return why, for each group that did not
    */
   CompletableFuture<Map<Integer, WriteResult.Failed>> settle(
-      long indexId, Map<Integer, List<String>> idsByGroup, Permit permit);
+      long indexId,
+      Map<Integer, List<String>> idsByGroup,
+      WriteOp.@Nullable Arrival arrival,
+      Permit permit);
 
   /**
    * Reads, and gives one result per id, in order, by the timeout at the latest. It fails with a 413

@@ -53,6 +53,10 @@ public record WriteOp(
         kind, indexId, mappingVersion, id, source, words, analysis, condition, true, arrival);
   }
 
+  public boolean yields() {
+    return arrival != null && arrival.yields();
+  }
+
   public WriteOp arrived(Arrival when) {
     return new WriteOp(
         kind,

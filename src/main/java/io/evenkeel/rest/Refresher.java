@@ -33,7 +33,8 @@ public record Refresher(
     Map<Integer, List<String>> allIds =
         coordination.map().groups().stream().collect(Collectors.toMap(Group::id, _ -> List.of()));
     // The indexes share each group's log, so one will do for all.
-    Map<Integer, WriteResult.Failed> unsettled = documents.settle(indexId, allIds, permit).join();
+    Map<Integer, WriteResult.Failed> unsettled =
+        documents.settle(indexId, allIds, null, permit).join();
     if (!unsettled.isEmpty()) {
       throw unsettled.values().iterator().next().toException();
     }

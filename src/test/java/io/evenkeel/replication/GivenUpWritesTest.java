@@ -102,7 +102,8 @@ class GivenUpWritesTest {
     var edit = delayedEdit();
     client = Permit.State.ENDED;
     List<String> ids = settled == null ? List.of() : List.of(settled);
-    assertThat(rig.await(rig.otherRouter.settle(rig.indexId(), Map.of(0, ids), Permit.ALWAYS)))
+    assertThat(
+            rig.await(rig.otherRouter.settle(rig.indexId(), Map.of(0, ids), null, Permit.ALWAYS)))
         .isEmpty();
 
     rig.await(edit);
@@ -138,7 +139,7 @@ class GivenUpWritesTest {
       if (step % 20 == 0) {
         holdWrites(Duration.ofMillis(200));
       }
-      var _ = rig.otherRouter.settle(rig.indexId(), Map.of(0, List.of()), Permit.ALWAYS);
+      var _ = rig.otherRouter.settle(rig.indexId(), Map.of(0, List.of()), null, Permit.ALWAYS);
       rig.run(0.01);
     }
 
@@ -217,6 +218,6 @@ class GivenUpWritesTest {
   }
 
   private Map<Integer, WriteResult.Failed> settle() {
-    return rig.await(rig.router.settle(rig.indexId(), Map.of(0, List.of()), Permit.ALWAYS));
+    return rig.await(rig.router.settle(rig.indexId(), Map.of(0, List.of()), null, Permit.ALWAYS));
   }
 }

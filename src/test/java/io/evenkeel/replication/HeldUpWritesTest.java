@@ -4,12 +4,16 @@ import static io.evenkeel.replication.Rig.written;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.Permit;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes that are held up while a later request writes their id. No router sees a close. */
@@ -99,6 +103,61 @@ class HeldUpWritesTest {
     written(write(rig.otherRouter, delete("a")));
 
     written(rig.write(edit));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriteThatNeedNotGiveWayOpensNoDoorForTheNext(boolean together) {
+    WriteOp delete = arrived(rig.router, delete("a"));
+    WriteOp merge =
+        rig.op("a", "merged").arrived(new WriteOp.Arrival(rig.nowNanos(rig.router), false));
+    rig.run(0.3);
+    written(write(rig.otherRouter, rig.op("a", "newer")));
+
+    if (!together) {
+      written(rig.write(merge));
+    }
+    var results = rig.await(rig.router.write(together ? List.of(merge, delete) : List.of(delete)));
+
+    assertThat(results.getLast()).isEqualTo(WriteErrors.LATE);
+    assertThat(rig.get("a")).isEqualTo("merged");
+  }
+
+  /** The leader remembers the id, has forgotten it for others, or has died. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "10001, false", "0, true"})
+  void aDeleteDoesNotUndoALaterNoop(int otherNoops, boolean failover) {
+    WriteOp delete = arrived(rig.router, delete("a"));
+    rig.run(0.3);
+    settle(List.of("a"));
+    if (otherNoops > 0) {
+      settle(IntStream.range(0, otherNoops).mapToObj(Integer::toString).toList());
+    }
+    if (failover) {
+      rig.kill(rig.leader());
+    }
+    rig.run(5);
+
+    assertThat(rig.write(delete)).isEqualTo(WriteErrors.LATE);
+    assertThat(rig.get("a")).isEqualTo("first");
+    written(write(rig.router, delete("a")));
+  }
+
+  @Test
+  void aNoopHoldsUpNeitherOtherIdsNorItsOwnRequest() {
+    List<WriteOp> edits = arrivedEdits();
+    rig.run(1);
+    var own = edits.getFirst().arrival();
+    rig.await(rig.router.settle(rig.indexId(), Map.of(0, List.of("a")), own, Permit.ALWAYS));
+    settle(List.of("c"));
+
+    rig.await(rig.router.write(edits)).forEach(Rig::written);
+  }
+
+  private void settle(List<String> ids) {
+    var now = new WriteOp.Arrival(rig.nowNanos(rig.otherRouter), false);
+    assertThat(rig.await(rig.otherRouter.settle(rig.indexId(), Map.of(0, ids), now, Permit.ALWAYS)))
+        .isEmpty();
   }
 
   private List<WriteOp> arrivedEdits() {

@@ -139,6 +139,38 @@ class TwoRoutersIT {
     assertThat(cluster.send("GET", "/jobs/_doc/1", "").status()).isEqualTo(404);
   }
 
+  @Test
+  @Order(1)
+  void norDoesOneThatWaitedInAFrozenRoutersSocket() throws IOException {
+    cluster.deleteIndex();
+    cluster.send("PUT", "/jobs/_doc/1", "{}").orThrow();
+    NodeFolder router = cluster.local().node("router-0");
+    try (var held = new Socket(InetAddress.getLoopbackAddress(), cluster.url().getPort())) {
+      router.pause();
+      try {
+        sendLast(held, "DELETE /jobs/_doc/1");
+        Wait.sleep(Duration.ofSeconds(1));
+        try (var other =
+            new Socket(InetAddress.getLoopbackAddress(), cluster.url().getPort() + 1)) {
+          sendLast(other, "POST /jobs/_update_by_query");
+          assertThat(new String(other.getInputStream().readAllBytes(), UTF_8))
+              .contains("\"updated\":1");
+        }
+      } finally {
+        router.resume();
+      }
+
+      assertThat(new String(held.getInputStream().readAllBytes(), UTF_8))
+          .contains("a later request");
+    }
+    assertThat(cluster.send("GET", "/jobs/_doc/1", "").status()).isEqualTo(200);
+  }
+
+  private static void sendLast(Socket socket, String methodAndPath) throws IOException {
+    String head = methodAndPath + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+    socket.getOutputStream().write(head.getBytes(UTF_8));
+  }
+
   private static void sendAndHangUp(String methodAndPath) throws IOException {
     try (var socket = new Socket(InetAddress.getLoopbackAddress(), cluster.url().getPort())) {
       String head = methodAndPath + " HTTP/1.1\r\nHost: localhost\r\n\r\n";

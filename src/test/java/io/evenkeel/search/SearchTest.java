@@ -231,7 +231,10 @@ class SearchTest {
 
     @Override
     public CompletableFuture<Map<Integer, WriteResult.Failed>> settle(
-        long indexId, Map<Integer, List<String>> idsByGroup, Permit permit) {
+        long indexId,
+        Map<Integer, List<String>> idsByGroup,
+        WriteOp.Arrival arrival,
+        Permit permit) {
       throw new UnsupportedOperationException();
     }
 

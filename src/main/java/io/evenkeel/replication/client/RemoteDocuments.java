@@ -106,7 +106,10 @@ public final class RemoteDocuments implements DocumentClient {
 
   @Override
   public CompletableFuture<Map<Integer, WriteResult.Failed>> settle(
-      long indexId, Map<Integer, List<String>> idsByGroup, Permit permit) {
+      long indexId,
+      Map<Integer, List<String>> idsByGroup,
+      WriteOp.@Nullable Arrival arrival,
+      Permit permit) {
     var failures = new TreeMap<Integer, WriteResult.Failed>();
     return completedFuture(idsByGroup.entrySet())
         .thenComposeAsync(
@@ -115,7 +118,13 @@ public final class RemoteDocuments implements DocumentClient {
                     all.stream()
                         .map(
                             each ->
-                                settle(indexId, each.getKey(), each.getValue(), permit, failures))
+                                settle(
+                                    indexId,
+                                    each.getKey(),
+                                    each.getValue(),
+                                    arrival,
+                                    permit,
+                                    failures))
                         .toList()),
             loop)
         .thenApply(_ -> failures);
@@ -125,6 +134,7 @@ public final class RemoteDocuments implements DocumentClient {
       long indexId,
       int group,
       List<String> ids,
+      WriteOp.@Nullable Arrival arrival,
       Permit permit,
       Map<Integer, WriteResult.Failed> failures) {
     return turns
@@ -132,7 +142,7 @@ public final class RemoteDocuments implements DocumentClient {
         .thenCompose(
             inTime ->
                 inTime
-                    ? writes.settle(group, indexId, ids, permit)
+                    ? writes.settle(group, indexId, ids, arrival, permit)
                     : completedFuture(List.of(WriteErrors.refused(group, Obstacle.OVERLOADED))))
         .thenAccept(
             results -> {

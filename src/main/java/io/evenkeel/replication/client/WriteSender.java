@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gets parts to their groups' leaders, and retries each until it is acknowledged, refused or past
@@ -80,15 +81,15 @@ final class WriteSender {
   CompletableFuture<List<WriteResult>> send(
       int group, long indexId, List<WriteOp> ops, long bytes, boolean bulk, Permit permit) {
     var request = new RequestId(router, nextNumber++);
-    return send(new Part(request, group, indexId, ops, List.of(), bulk), bytes, permit);
+    return send(new Part(request, group, indexId, ops, List.of(), null, bulk), bytes, permit);
   }
 
   /** Commits a part with no writes. The result is empty unless that fails. */
   CompletableFuture<List<WriteResult>> settle(
-      int group, long indexId, List<String> ids, Permit permit) {
+      int group, long indexId, List<String> ids, WriteOp.@Nullable Arrival arrival, Permit permit) {
     var request = new RequestId(router, nextNumber++);
     long bytes = ids.stream().mapToLong(String::length).sum();
-    return send(new Part(request, group, indexId, List.of(), ids, false), bytes, permit);
+    return send(new Part(request, group, indexId, List.of(), ids, arrival, false), bytes, permit);
   }
 
   private CompletableFuture<List<WriteResult>> send(Part part, long bytes, Permit permit) {

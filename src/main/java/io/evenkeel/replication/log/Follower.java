@@ -77,6 +77,9 @@ public final class Follower {
           return;
         }
         log.append(live);
+        if (entry.receipt() != null && entry.receipt().items().isEmpty()) {
+          member.arrivals.anySettled(member.host.now()); // The log does not say which ids.
+        }
       }
     }
     matched = Math.max(matched, after + entries.size());

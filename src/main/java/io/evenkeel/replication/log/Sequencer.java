@@ -38,6 +38,10 @@ final class Sequencer {
   private final List<Edit> edits = new ArrayList<>();
   private final List<byte[]> analyses = new ArrayList<>();
   private final Set<String> passedOver = new HashSet<>();
+
+  /** The ids whose later versions were replaced by writes that need not give way. */
+  private final Set<String> overruled = new HashSet<>();
+
   private long replacedBytes;
   private Marks marks;
 
@@ -91,6 +95,13 @@ final class Sequencer {
   }
 
   private void noteArrival(Part part) {
+    Arrivals.Time settler = part.settler() == null ? null : times.apply(part.settler());
+    for (String id : part.settled()) {
+      member.arrivals.settled(part.indexId(), Hashes.of(id), settler, member.host.now());
+    }
+    if (!overruled.isEmpty()) {
+      return; // Its versions then count as new, and not as older than those that they replaced.
+    }
     long next = marks.nextSeqNo(part.indexId());
     part.ops().stream()
         .map(WriteOp::arrival)
@@ -113,7 +124,8 @@ final class Sequencer {
     if (!Versions.allow(op, before)) {
       return Versions.conflict(before);
     }
-    if (isLate(op, before)) {
+    boolean late = isLate(op, before);
+    if (late && op.yields()) {
       return Receipt.Item.LATE;
     }
     byte[] replaced = before == null ? null : before.source();
@@ -136,6 +148,9 @@ final class Sequencer {
             owner);
     marks = marks.withNextSeqNo(op.indexId(), after.seqNo() + 1);
     written.put(op.id(), after);
+    if (late) {
+      overruled.add(op.id());
+    }
     edits.add(new Edit.Write(after, before == null));
     analyses.add(op.analysis());
     return new Receipt.Item(
@@ -150,11 +165,12 @@ final class Sequencer {
   }
 
   private boolean isLate(WriteOp op, @Nullable Listing before) {
-    return before != null
-        && op.arrival() != null
-        && op.arrival().yields()
-        && !written.containsKey(op.id())
-        && member.arrivals.followed(before, times.apply(op.arrival()), member.host.now());
+    if (before == null || op.arrival() == null) {
+      return false;
+    }
+    return written.containsKey(op.id())
+        ? overruled.contains(op.id())
+        : member.arrivals.followed(before, times.apply(op.arrival()), member.host.now());
   }
 
   private static boolean isWordless(WriteOp op, @Nullable Listing before) {
@@ -176,7 +192,9 @@ final class Sequencer {
       long hash = Hashes.of(op.id());
       Listing before = stored(op, hash);
       bytes += before == null || before.source() == null ? 0 : before.source().length;
-      if (Versions.allow(op, before) && !isLate(op, before) && !isWordless(op, before)) {
+      if (Versions.allow(op, before)
+          && !(op.yields() && isLate(op, before))
+          && !isWordless(op, before)) {
         steps.add(stepOf(op, hash, before));
       }
     }

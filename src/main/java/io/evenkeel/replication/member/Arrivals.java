@@ -6,6 +6,7 @@ import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.Marks;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -45,13 +46,27 @@ public final class Arrivals {
     }
   }
 
-  /** It speaks of the versions from the previous note's place up to just before its own. */
-  private record Note(long loggedNanos, @Nullable Time request) {}
+  private record Note(long loggedNanos, @Nullable Time request) {
+    boolean isAfter(Time other) {
+      long gap = request == null ? loggedNanos - other.earliestNanos : request.after(other);
+      return gap > Timing.SIMULTANEOUS;
+    }
+  }
+
+  private record Id(long indexId, long hash) {}
+
+  private static final int MOST_SETTLED = 10_000;
 
   /** Versions whose requests are unknown share a note for this long. */
   private static final long GRAIN = 20 * Timing.MILLI;
 
+  /** A note speaks of the versions from the previous one's place up to just before its own. */
   private final Map<Long, TreeMap<Place, Note>> byIndex = new HashMap<>();
+
+  /** Oldest first. */
+  private final LinkedHashMap<Id, Note> settled = new LinkedHashMap<>();
+
+  private @Nullable Note unknownSettled;
   private @Nullable LogPoint seen;
 
   /** Notes that the log now ends at that point, with those marks. */
@@ -85,17 +100,34 @@ public final class Arrivals {
     }
   }
 
-  /** Whether that version's request may have come well after this one. */
+  /** Notes that a request was answered from the id's version, as a noop is, and so rests on it. */
+  public void settled(long indexId, long idHash, @Nullable Time request, long nowNanos) {
+    var id = new Id(indexId, idHash);
+    Note earlier = settled.get(id);
+    boolean isLatest = earlier == null || (request != null && !earlier.isAfter(request));
+    settled.putLast(id, new Note(nowNanos, isLatest ? request : null));
+    if (settled.size() > MOST_SETTLED) {
+      anySettled(settled.pollFirstEntry().getValue().loggedNanos);
+    }
+  }
+
+  /** Notes that ids which are not known here may have been settled by that time. */
+  public void anySettled(long nanos) {
+    if (unknownSettled == null || nanos - unknownSettled.loggedNanos > 0) {
+      unknownSettled = new Note(nanos, null);
+    }
+  }
+
+  /** Whether a request that wrote or settled that version may have come well after this one. */
   public boolean followed(Listing stored, Time request, long nowNanos) {
     TreeMap<Place, Note> notes = byIndex.get(stored.indexId());
     Map.Entry<Place, Note> found =
         notes == null ? null : notes.higherEntry(new Place(stored.term(), stored.seqNo()));
-    Note note = found == null ? new Note(nowNanos, null) : found.getValue();
-    long gap =
-        note.request == null
-            ? note.loggedNanos - request.earliestNanos
-            : note.request.after(request);
-    return gap > Timing.SIMULTANEOUS;
+    Note written = found == null ? new Note(nowNanos, null) : found.getValue();
+    Note known = settled.get(new Id(stored.indexId(), stored.hash()));
+    return written.isAfter(request)
+        || (known != null && known.isAfter(request))
+        || (unknownSettled != null && unknownSettled.isAfter(request));
   }
 
   /** Merges each index's old notes into one. */

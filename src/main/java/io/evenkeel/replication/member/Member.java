@@ -63,6 +63,7 @@ public final class Member implements GroupLog.Observer {
         stored
             ? GroupLog.open(host.store, id, host.loop, this)
             : GroupLog.empty(host.store, id, host.loop, this);
+    arrivals.anySettled(host.now());
     releases = new Releases(host, id, log.applied());
     witnesses = new Witnesses(this, log);
     clearance = new Clearance(this, log);

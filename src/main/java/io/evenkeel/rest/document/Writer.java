@@ -5,6 +5,7 @@ import io.evenkeel.http.Errors;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.index.Catalog;
 import io.evenkeel.rest.index.Indexes;
@@ -302,8 +303,10 @@ final class Writer {
         updates.stream()
             .map(job -> job.action().id())
             .collect(Collectors.groupingBy(indexes::groupOf));
+    WriteOp.Arrival arrival =
+        arrivedNanos.isEmpty() ? null : new WriteOp.Arrival(arrivedNanos.getAsLong(), false);
     Map<Integer, WriteResult.Failed> failures =
-        documents.settle(index.id(), idsByGroup, permit).join();
+        documents.settle(index.id(), idsByGroup, arrival, permit).join();
     if (failures.values().stream().anyMatch(failed -> showsChange(index, failed))) {
       return false;
     }

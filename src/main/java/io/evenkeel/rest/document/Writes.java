@@ -107,7 +107,7 @@ public final class Writes {
             ? SourceFilter.fromParameters(params.values())
             : null;
 
-    var arrived = OptionalLong.of(clock.nowNanos() - (System.nanoTime() - request.startNanos()));
+    var arrived = OptionalLong.of(clock.nowNanos() - (System.nanoTime() - request.arrivedNanos()));
     List<Outcome> outcomes =
         new Writer(indexes, documents, null, request.permit(), arrived, request.memory())
             .apply(actions, shown);

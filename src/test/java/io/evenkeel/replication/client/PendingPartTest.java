@@ -14,7 +14,10 @@ import org.junit.jupiter.api.Test;
 class PendingPartTest {
   private final PendingPart pending =
       new PendingPart(
-          new Part(new RequestId(1, 1), 0, 1, List.of(), List.of(), true), 0, Permit.ALWAYS, 0);
+          new Part(new RequestId(1, 1), 0, 1, List.of(), List.of(), null, true),
+          0,
+          Permit.ALWAYS,
+          0);
 
   @Test
   void aPartThatWaitedForBalanceStillOutlastsAFailover() {
