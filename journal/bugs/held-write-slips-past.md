@@ -14,11 +14,11 @@ Kind: lost data
 **Cause.** A request was dated from when the router read it. A version took the date of its request even if it replaced a later one. A noop makes no version, and so left no date.
 
 **Fix.** The kernel says when a connection's last bytes came, and a write is dated from then if that is earlier. A version that replaces a later one is dated by when it was logged.
-A leader notes the ids that it settles. A follower's log does not name them, so after a change of leader the last settling counts for all ids.
+Members note the ids that a request settles.
 
 **Considered and dropped.** Dating everything that is read after a stall from the stall's start would refuse fresh writes for seconds. Ending the permits of such requests would fail them at every long collection.
 
-**Cost.** One more system call for each write, and up to 1 MB of heap for each group that a server leads. After a change of leader, a write that had been in hand for 0.25 s before the last noop or write by query gets a 429 if its id exists.
+**Cost.** One more system call for each write, and up to 1 MB of heap for each group.
 
 **Limit.** The rest of a request that does not fit its socket waits in the proxy. Nothing at the router shows for how long.
 

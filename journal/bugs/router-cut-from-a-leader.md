@@ -12,6 +12,8 @@ Kind: other
 **Fix.** A router already asked a silent leader's peers for their map. It also asks the leader through each of them, as through any forwarder, and writes by the way that answers (`Detours`). It keeps asking directly, and a direct reply ends the detour.
 Putting this into `Routes`, for every message, was considered. Reads need none, since any member answers them.
 
-**Cost.** The first write after the cut waits 1 to 2 s, and the others take a second hop.
+A tester of the fix found that refreshes, and so writes by query, still failed. A refresh now asks a silent server through one that has answered.
+
+**Cost.** The first write after the cut waits 1 to 2 s, and the others take a second hop. Each refresh takes 3.5 s.
 
 **Test.** `DetoursTest`. Its first case failed as a known bug before.

@@ -1,6 +1,7 @@
 package io.evenkeel.http;
 
 import io.evenkeel.runtime.ApiException;
+import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
@@ -63,7 +64,7 @@ final class Exchange {
   private final ByteBufAllocator allocator;
   private final boolean wantsBody;
   private final boolean oldProtocol;
-  private long arrivedNanos = startNanos;
+  private long arrivedNanos = Clock.SYSTEM.nowNanos();
   private Phase phase = Phase.READING;
   private boolean keepAlive;
   private String routeName = "none";
@@ -114,8 +115,8 @@ final class Exchange {
 
   /** Notes that it had reached this machine that long ago, as it may have during a stall. */
   void cameAgo(Duration time) {
-    long nowNanos = System.nanoTime();
-    arrivedNanos = nowNanos - Math.max(nowNanos - startNanos, time.toNanos());
+    long nowNanos = Clock.SYSTEM.nowNanos();
+    arrivedNanos = nowNanos - Math.max(nowNanos - arrivedNanos, time.toNanos());
   }
 
   /** Takes a piece of the body. After a refusal the rest is dropped. */

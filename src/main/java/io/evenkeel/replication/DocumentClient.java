@@ -31,7 +31,7 @@ public interface DocumentClient {
    * it, or it is never applied. Each group commits an empty part for that.
    *
    * @param idsByGroup an empty list stands for all the group's ids, in every index
-   * @param arrival that of the request, if a client waits for it
+   * @param arrival that of the request, if there is one
    * @return why, for each group that did not
    */
   CompletableFuture<Map<Integer, WriteResult.Failed>> settle(

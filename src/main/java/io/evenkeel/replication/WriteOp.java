@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param words the hashes of the source's placement words
  * @param analysis what the check found in the source, which spares every member analysing it
  * @param needsNewestMapping whether a leader that knows a later mapping must refuse it
- * @param arrival null if no client waits for it, as in a task
+ * @param arrival null if it has no request
  */
 public record WriteOp(
     Kind kind,

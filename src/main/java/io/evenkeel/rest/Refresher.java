@@ -2,6 +2,7 @@ package io.evenkeel.rest;
 
 import io.evenkeel.map.Group;
 import io.evenkeel.replication.DocumentClient;
+import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
@@ -29,12 +30,12 @@ public record Refresher(
    * Makes every earlier write searchable, or sure never to be applied. Blocks, and throws if it
    * cannot.
    */
-  public void showEarlierWrites(long indexId, Permit permit) {
+  public void showEarlierWrites(long indexId, WriteOp.Arrival arrival, Permit permit) {
     Map<Integer, List<String>> allIds =
         coordination.map().groups().stream().collect(Collectors.toMap(Group::id, _ -> List.of()));
     // The indexes share each group's log, so one will do for all.
     Map<Integer, WriteResult.Failed> unsettled =
-        documents.settle(indexId, allIds, null, permit).join();
+        documents.settle(indexId, allIds, arrival, permit).join();
     if (!unsettled.isEmpty()) {
       throw unsettled.values().iterator().next().toException();
     }

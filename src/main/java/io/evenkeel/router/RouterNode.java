@@ -43,7 +43,6 @@ import io.evenkeel.rest.search.Searcher;
 import io.evenkeel.rest.search.Searches;
 import io.evenkeel.runtime.Background;
 import io.evenkeel.runtime.Calls;
-import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.ThreadLoop;
 import io.evenkeel.search.SearchService;
@@ -212,7 +211,7 @@ public final class RouterNode implements AutoCloseable {
             new Inspection(indexes).routes(),
             new Aliases(indexes, coordination).routes(),
             new Analyze(indexes).routes(),
-            new Writes(indexes, documents, Clock.SYSTEM, refresher, writes).routes(),
+            new Writes(indexes, documents, refresher, writes).routes(),
             new Reads(indexes, documents, refresher).routes(),
             new Export(indexes, documents, coordination).routes(),
             new Searches(searcher, log).routes(),

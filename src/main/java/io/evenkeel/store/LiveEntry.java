@@ -1,15 +1,26 @@
 package io.evenkeel.store;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An entry as it is sent and held until it is applied, with what is not worth storing.
  *
  * @param analyses each edit's {@link Change#analysis}, or none at all
  */
-public record LiveEntry(Entry entry, List<byte[]> analyses) {
+public record LiveEntry(Entry entry, List<byte[]> analyses, @Nullable Origin origin) {
+  /**
+   * The latest request that the entry serves.
+   *
+   * @param routerNanos when it reached that router, by the router's clock
+   * @param ageNanos how long that was before the entry was made, at least
+   * @param settled the hashes of the ids that it was answered from, and does not write
+   */
+  public record Origin(
+      long indexId, long router, long routerNanos, long ageNanos, List<Long> settled) {}
+
   public static LiveEntry unanalysed(Entry entry) {
-    return new LiveEntry(entry, List.of());
+    return new LiveEntry(entry, List.of(), null);
   }
 
   byte[] analysis(int edit) {
@@ -18,7 +29,7 @@ public record LiveEntry(Entry entry, List<byte[]> analyses) {
 
   /** Roughly its encoded size. */
   public long bytes() {
-    long bytes = entry.bytes();
+    long bytes = entry.bytes() + (origin == null ? 0 : 8L * origin.settled.size());
     for (byte[] analysis : analyses) {
       bytes += analysis.length;
     }

@@ -50,6 +50,11 @@ class DetoursTest {
     assertWrittenAtOnceAs(4);
   }
 
+  @Test
+  void aRefreshGetsRoundItToo() {
+    assertThat(rig.await(rig.router.refreshAll())).isEmpty();
+  }
+
   private void assertWrittenAtOnceAs(long version) {
     var edit = rig.send(rig.op("a", "last"));
     rig.run(0.2);

@@ -144,12 +144,37 @@ class HeldUpWritesTest {
   }
 
   @Test
+  void aRequestsOwnWriteDoesNotRefuseItsNextUnderANewLeader() {
+    WriteOp edit = arrived(rig.router, rig.op("a", "edited"));
+    rig.run(1);
+    written(rig.write(edit));
+    rig.kill(rig.leader());
+
+    written(rig.write(edit));
+  }
+
+  @Test
+  void aMemberThatHasTooManyNotesForgetsNoDelete() {
+    WriteOp edit = arrived(rig.router, rig.op("a", "edited"));
+    rig.run(0.3);
+    written(write(rig.otherRouter, delete("a")));
+    for (int number = 0; number < 11_000; number++) {
+      var _ = rig.send(arrived(rig.router, rig.op("other-" + number, "text")));
+    }
+    rig.run(10);
+
+    assertThat(rig.write(edit)).isEqualTo(WriteErrors.LATE);
+    written(write(rig.router, rig.op("b", "edited")));
+  }
+
+  @Test
   void aNoopHoldsUpNeitherOtherIdsNorItsOwnRequest() {
     List<WriteOp> edits = arrivedEdits();
     rig.run(1);
     var own = edits.getFirst().arrival();
     rig.await(rig.router.settle(rig.indexId(), Map.of(0, List.of("a")), own, Permit.ALWAYS));
     settle(List.of("c"));
+    rig.kill(rig.leader());
 
     rig.await(rig.router.write(edits)).forEach(Rig::written);
   }

@@ -1,11 +1,13 @@
 package io.evenkeel.replication.client;
 
+import io.evenkeel.forward.ReturnAddress;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.replication.ClientMessage.AwaitSearchable;
 import io.evenkeel.replication.ClientMessage.Searchable;
 import io.evenkeel.replication.Timing;
+import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Loop;
 import java.time.Duration;
@@ -50,6 +52,7 @@ final class RefreshSender {
     private final long deadlineNanos;
     private final Set<Integer> confirmed = new HashSet<>();
     private final Set<Integer> asked = new HashSet<>();
+    private final Set<Integer> askedDirectly = new HashSet<>();
     private final Set<Integer> missing = new TreeSet<>();
     private long newestMap;
 
@@ -76,9 +79,19 @@ final class RefreshSender {
       loop.schedule(CHECK, this::check);
     }
 
+    /** One that has not answered is next asked through one that has, in case a link is cut. */
+    private Address addressOf(ServerInfo server) {
+      if (askedDirectly.add(server.id()) || confirmed.isEmpty()) {
+        return server.address();
+      }
+      askedDirectly.remove(server.id());
+      Address between = maps.current().server(confirmed.iterator().next()).address();
+      return ReturnAddress.of(between, server.address());
+    }
+
     private void ask(ServerInfo server) {
       calls
-          .call(server.address(), new AwaitSearchable(), Timing.REFRESH_DEADLINE.dividedBy(3))
+          .call(addressOf(server), new AwaitSearchable(), Timing.REFRESH_DEADLINE.dividedBy(3))
           .whenCompleteAsync((reply, _) -> answered(server, reply), loop);
     }
 

@@ -161,6 +161,7 @@ final class WriteSender {
       ask(leader.address());
     }
     if (expiry == null) {
+      ask(detours.addressOf(leader));
       return;
     }
     for (Iterator<PendingPart> rest = all.iterator(); rest.hasNext(); ) {

@@ -76,10 +76,7 @@ public final class Follower {
           complain(append, Mismatch.NOWHERE);
           return;
         }
-        log.append(live);
-        if (entry.receipt() != null && entry.receipt().items().isEmpty()) {
-          member.arrivals.anySettled(member.host.now()); // The log does not say which ids.
-        }
+        member.append(live);
       }
     }
     matched = Math.max(matched, after + entries.size());

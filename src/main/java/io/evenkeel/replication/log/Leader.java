@@ -180,12 +180,17 @@ public final class Leader implements Leading {
 
   @Override
   public void append(Marks marks, List<Edit> edits, @Nullable Receipt receipt) {
-    append(marks, edits, receipt, List.of());
+    append(marks, edits, receipt, List.of(), null);
   }
 
-  void append(Marks marks, List<Edit> edits, @Nullable Receipt receipt, List<byte[]> analyses) {
+  void append(
+      Marks marks,
+      List<Edit> edits,
+      @Nullable Receipt receipt,
+      List<byte[]> analyses,
+      LiveEntry.@Nullable Origin origin) {
     var point = new LogPoint(member.group().epoch(), log.last().position() + 1);
-    log.append(new LiveEntry(new Entry(point, marks, edits, receipt), analyses));
+    member.append(new LiveEntry(new Entry(point, marks, edits, receipt), analyses, origin));
     flushSoon();
   }
 

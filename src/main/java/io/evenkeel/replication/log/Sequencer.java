@@ -9,6 +9,7 @@ import io.evenkeel.replication.member.Arrivals;
 import io.evenkeel.replication.member.Member;
 import io.evenkeel.store.Edit;
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.LiveEntry;
 import io.evenkeel.store.Marks;
 import io.evenkeel.store.Owner;
 import io.evenkeel.store.Receipt;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides the writes of one part, in order, against everything logged before, and logs them. */
@@ -89,29 +91,27 @@ final class Sequencer {
       return null;
     }
     var receipt = new Receipt(part.request(), List.copyOf(items));
-    leader.append(sequencer.marks, sequencer.edits, receipt, sequencer.analyses);
-    sequencer.noteArrival(part);
+    leader.append(
+        sequencer.marks, sequencer.edits, receipt, sequencer.analyses, sequencer.origin(part));
     return receipt;
   }
 
-  private void noteArrival(Part part) {
-    Arrivals.Time settler = part.settler() == null ? null : times.apply(part.settler());
-    for (String id : part.settled()) {
-      member.arrivals.settled(part.indexId(), Hashes.of(id), settler, member.host.now());
+  /** With none, its versions count as new, and so not as older than those that they replaced. */
+  private LiveEntry.@Nullable Origin origin(Part part) {
+    WriteOp.Arrival last =
+        Stream.concat(Stream.ofNullable(part.settler()), part.ops().stream().map(WriteOp::arrival))
+            .filter(Objects::nonNull)
+            .max(Comparator.comparingLong(WriteOp.Arrival::nanos))
+            .orElse(null);
+    if (last == null || !overruled.isEmpty()) {
+      return null;
     }
-    if (!overruled.isEmpty()) {
-      return; // Its versions then count as new, and not as older than those that they replaced.
-    }
-    long next = marks.nextSeqNo(part.indexId());
-    part.ops().stream()
-        .map(WriteOp::arrival)
-        .filter(Objects::nonNull)
-        .max(Comparator.comparingLong(WriteOp.Arrival::nanos))
-        .map(times)
-        .ifPresent(
-            latest ->
-                member.arrivals.logged(
-                    part.indexId(), member.group().epoch(), next, latest, member.host.now()));
+    return new LiveEntry.Origin(
+        part.indexId(),
+        part.request().router(),
+        last.nanos(),
+        member.host.now() - times.apply(last).latestNanos(),
+        part.settled().stream().map(Hashes::of).toList());
   }
 
   /** Returns null if the write has to wait. */

@@ -1,7 +1,9 @@
 package io.evenkeel.replication.member;
 
 import io.evenkeel.replication.Timing;
+import io.evenkeel.store.Entry;
 import io.evenkeel.store.Listing;
+import io.evenkeel.store.LiveEntry;
 import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.Marks;
 import java.util.Comparator;
@@ -16,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * leader refuses a write that would replace the work of a later request. That write's client may
  * have given up and made the later one, while a cut or a proxy hides its close from the router.
  *
- * <p>A leader notes each request that it logs. Of any other version a member knows only by when it
- * was in the log, which is later. So whatever it does not know can only make it refuse more.
+ * <p>Entries name their requests while they are in memory. Of any other version a member knows only
+ * by when it was in the log, which is later. So whatever it does not know can only make it refuse
+ * more.
  */
 public final class Arrivals {
 
@@ -55,6 +58,7 @@ public final class Arrivals {
 
   private record Id(long indexId, long hash) {}
 
+  private static final int MOST_NOTES = 10_000;
   private static final int MOST_SETTLED = 10_000;
 
   /** Versions whose requests are unknown share a note for this long. */
@@ -70,7 +74,7 @@ public final class Arrivals {
   private @Nullable LogPoint seen;
 
   /** Notes that the log now ends at that point, with those marks. */
-  public void reached(LogPoint last, Marks marks, long nowNanos) {
+  void reached(LogPoint last, Marks marks, long nowNanos) {
     if (last.equals(seen)) {
       return;
     }
@@ -84,9 +88,29 @@ public final class Arrivals {
     }
   }
 
-  /** Notes the latest request that wrote any of the index's versions since {@link #reached}. */
-  public void logged(long indexId, long term, long nextSeqNo, Time request, long nowNanos) {
-    add(indexId, new Place(term, nextSeqNo), new Note(nowNanos, request));
+  /** Notes an entry that follows the point last {@linkplain #reached reached}. */
+  void appended(LiveEntry live, long nowNanos) {
+    Entry entry = live.entry();
+    LiveEntry.Origin origin = live.origin();
+    if (origin == null) {
+      if (entry.receipt() != null && entry.receipt().items().isEmpty()) {
+        anySettled(nowNanos);
+      }
+      return;
+    }
+    long latest = nowNanos - origin.ageNanos();
+    var request = new Time(origin.router(), origin.routerNanos(), latest, latest);
+    var note = new Note(nowNanos, request);
+    long indexId = origin.indexId();
+    add(indexId, new Place(entry.point().epoch(), entry.marks().nextSeqNo(indexId)), note);
+    for (long hash : origin.settled()) {
+      var id = new Id(indexId, hash);
+      Note earlier = settled.get(id);
+      settled.putLast(id, earlier != null && earlier.isAfter(request) ? earlier : note);
+      if (settled.size() > MOST_SETTLED) {
+        anySettled(settled.pollFirstEntry().getValue().loggedNanos);
+      }
+    }
   }
 
   private void add(long indexId, Place end, Note note) {
@@ -100,19 +124,8 @@ public final class Arrivals {
     }
   }
 
-  /** Notes that a request was answered from the id's version, as a noop is, and so rests on it. */
-  public void settled(long indexId, long idHash, @Nullable Time request, long nowNanos) {
-    var id = new Id(indexId, idHash);
-    Note earlier = settled.get(id);
-    boolean isLatest = earlier == null || (request != null && !earlier.isAfter(request));
-    settled.putLast(id, new Note(nowNanos, isLatest ? request : null));
-    if (settled.size() > MOST_SETTLED) {
-      anySettled(settled.pollFirstEntry().getValue().loggedNanos);
-    }
-  }
-
   /** Notes that ids which are not known here may have been settled by that time. */
-  public void anySettled(long nanos) {
+  void anySettled(long nanos) {
     if (unknownSettled == null || nanos - unknownSettled.loggedNanos > 0) {
       unknownSettled = new Note(nanos, null);
     }
@@ -130,12 +143,15 @@ public final class Arrivals {
         || (unknownSettled != null && unknownSettled.isAfter(request));
   }
 
-  /** Merges each index's old notes into one. */
+  /** Merges each index's old notes into one, and its oldest if there are too many. */
   public void forgetOld(long nowNanos) {
+    long total = byIndex.values().stream().mapToLong(TreeMap::size).sum();
     for (TreeMap<Place, Note> notes : byIndex.values()) {
+      long room = 2 + (long) notes.size() * MOST_NOTES / Math.max(total, MOST_NOTES);
       Map.Entry<Place, Note> newestOld = null;
       while (!notes.isEmpty()
-          && nowNanos - notes.firstEntry().getValue().loggedNanos > Timing.ARRIVAL_MEMORY) {
+          && (notes.size() > room
+              || nowNanos - notes.firstEntry().getValue().loggedNanos > Timing.ARRIVAL_MEMORY)) {
         newestOld = notes.pollFirstEntry();
       }
       if (newestOld != null) {

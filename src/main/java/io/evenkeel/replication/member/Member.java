@@ -7,6 +7,7 @@ import io.evenkeel.replication.PeerMessage.Pledge;
 import io.evenkeel.replication.leases.Fence;
 import io.evenkeel.store.Change;
 import io.evenkeel.store.GroupLog;
+import io.evenkeel.store.LiveEntry;
 import io.evenkeel.store.LogPoint;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,6 +88,12 @@ public final class Member implements GroupLog.Observer {
 
   public Clearance clearance() {
     return clearance;
+  }
+
+  public void append(LiveEntry live) {
+    noteArrivals();
+    log.append(live);
+    arrivals.appended(live, host.now());
   }
 
   /** Notes that all that is in the log has arrived by now. */

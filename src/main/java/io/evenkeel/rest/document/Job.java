@@ -20,7 +20,6 @@ import io.evenkeel.store.Listing;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.Objects;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -313,11 +312,9 @@ final class Job {
         && !(action.retries() > 0 && condition instanceof Condition.IfSeqNo);
   }
 
-  WriteOp op(boolean needsNewestMapping, OptionalLong arrivedNanos) {
-    WriteOp op = Objects.requireNonNull(checked);
-    if (arrivedNanos.isPresent()) {
-      op = op.arrived(new WriteOp.Arrival(arrivedNanos.getAsLong(), givesWay()));
-    }
+  WriteOp op(boolean needsNewestMapping, WriteOp.Arrival request) {
+    var arrival = new WriteOp.Arrival(request.nanos(), request.yields() && givesWay());
+    WriteOp op = Objects.requireNonNull(checked).arrived(arrival);
     return needsNewestMapping ? op.needingNewestMapping() : op;
   }
 

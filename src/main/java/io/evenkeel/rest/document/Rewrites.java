@@ -7,6 +7,7 @@ import io.evenkeel.http.Errors;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.ReadResult;
+import io.evenkeel.replication.WriteOp;
 import io.evenkeel.rest.Bytes;
 import io.evenkeel.rest.index.Indexes;
 import io.evenkeel.rest.index.OpenIndex;
@@ -19,7 +20,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +35,7 @@ public record Rewrites(
     DocumentClient documents,
     OpenIndex index,
     Permit permit,
+    WriteOp.Arrival arrival,
     MemoryBudget.Claim memory) {
   private static final Logger LOG = LoggerFactory.getLogger(Rewrites.class);
 
@@ -150,8 +151,7 @@ public record Rewrites(
 
   private Map<String, Result> apply(OpenIndex target, List<Action> actions) {
     List<Outcome> outcomes =
-        new Writer(indexes, documents, target, permit, OptionalLong.empty(), memory)
-            .apply(actions, null);
+        new Writer(indexes, documents, target, permit, arrival, memory).apply(actions, null);
     var results = new HashMap<String, Result>();
     for (int i = 0; i < actions.size(); i++) {
       Outcome outcome = outcomes.get(i);

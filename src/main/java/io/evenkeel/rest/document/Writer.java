@@ -19,7 +19,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -49,7 +48,7 @@ final class Writer {
   private final DocumentClient documents;
   private final @Nullable OpenIndex only;
   private final Permit permit;
-  private final OptionalLong arrivedNanos;
+  private final WriteOp.Arrival arrival;
   private final MemoryBudget.Claim memory;
   private final Bases bases;
   private final List<Job> slice = new ArrayList<>();
@@ -68,18 +67,15 @@ final class Writer {
   /** Why the map could not be changed or confirmed. Each further try would wait as long again. */
   private @Nullable ApiException uncoordinated;
 
-  /**
-   * Takes the one index to write to, or null to find or create each action's by name. A task's
-   * writes have no time of arrival.
-   */
+  /** Takes the one index to write to, or null to find or create each action's by name. */
   Writer(
       Indexes indexes,
       DocumentClient documents,
       @Nullable OpenIndex only,
       Permit permit,
-      OptionalLong arrivedNanos,
+      WriteOp.Arrival arrival,
       MemoryBudget.Claim memory) {
-    this.arrivedNanos = arrivedNanos;
+    this.arrival = arrival;
     this.permit = permit;
     this.memory = memory;
     bases = new Bases(documents, memory);
@@ -303,8 +299,6 @@ final class Writer {
         updates.stream()
             .map(job -> job.action().id())
             .collect(Collectors.groupingBy(indexes::groupOf));
-    WriteOp.Arrival arrival =
-        arrivedNanos.isEmpty() ? null : new WriteOp.Arrival(arrivedNanos.getAsLong(), false);
     Map<Integer, WriteResult.Failed> failures =
         documents.settle(index.id(), idsByGroup, arrival, permit).join();
     if (failures.values().stream().anyMatch(failed -> showsChange(index, failed))) {
@@ -326,7 +320,7 @@ final class Writer {
     }
     List<WriteResult> results =
         documents
-            .write(jobs.stream().map(job -> job.op(!confirmed, arrivedNanos)).toList(), permit)
+            .write(jobs.stream().map(job -> job.op(!confirmed, arrival)).toList(), permit)
             .join();
     boolean unchanged = true;
     for (int i = 0; i < jobs.size(); i++) {

@@ -7,16 +7,15 @@ import io.evenkeel.http.Role;
 import io.evenkeel.http.Route;
 import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.DocumentClient;
+import io.evenkeel.replication.WriteOp;
 import io.evenkeel.rest.Bytes;
 import io.evenkeel.rest.Limits;
 import io.evenkeel.rest.Refresher;
 import io.evenkeel.rest.Traffic;
 import io.evenkeel.rest.index.Indexes;
-import io.evenkeel.runtime.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Function;
 
 /** The endpoints that write listings by id. */
@@ -28,19 +27,12 @@ public final class Writes {
 
   private final Indexes indexes;
   private final DocumentClient documents;
-  private final Clock clock;
   private final Refresher refresher;
   private final Traffic traffic;
 
-  public Writes(
-      Indexes indexes,
-      DocumentClient documents,
-      Clock clock,
-      Refresher refresher,
-      Traffic traffic) {
+  public Writes(Indexes indexes, DocumentClient documents, Refresher refresher, Traffic traffic) {
     this.indexes = indexes;
     this.documents = documents;
-    this.clock = clock;
     this.refresher = refresher;
     this.traffic = traffic;
   }
@@ -107,7 +99,7 @@ public final class Writes {
             ? SourceFilter.fromParameters(params.values())
             : null;
 
-    var arrived = OptionalLong.of(clock.nowNanos() - (System.nanoTime() - request.arrivedNanos()));
+    var arrived = new WriteOp.Arrival(request.arrivedNanos(), true);
     List<Outcome> outcomes =
         new Writer(indexes, documents, null, request.permit(), arrived, request.memory())
             .apply(actions, shown);

@@ -10,6 +10,7 @@ import io.evenkeel.http.Route;
 import io.evenkeel.index.Recheck;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.replication.WriteOp;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Refresher;
 import io.evenkeel.rest.Shards;
@@ -67,6 +68,9 @@ public final class ByQuery implements Operation {
   /** That of the client, if it waits for the end. */
   private final Permit client;
 
+  /** Its writes give way to no later request: each holds for one version, or copies the newest. */
+  private final WriteOp.Arrival arrival;
+
   /** The index that a reindex writes to, from its first write on. */
   private @Nullable OpenIndex target;
 
@@ -101,6 +105,7 @@ public final class ByQuery implements Operation {
     tally = new ByQueryTally(request);
     waitedFor = http.params().flag("wait_for_completion", true);
     client = waitedFor ? http.permit() : Permit.ALWAYS;
+    arrival = new WriteOp.Arrival(http.arrivedNanos(), false);
     long nowMillis = searcher.clock().millis();
     List<OpenIndex> selected = indexes.selectLatest(request.indexes());
     sources =
@@ -151,7 +156,7 @@ public final class ByQuery implements Operation {
     String doing = "";
     try {
       if (!sources.isEmpty()) {
-        refresher.showEarlierWrites(sources.getFirst().index().id(), permit(task));
+        refresher.showEarlierWrites(sources.getFirst().index().id(), arrival, permit(task));
       }
       for (Matches matches : sources) {
         doing = matches.index().name();
@@ -281,7 +286,8 @@ public final class ByQuery implements Operation {
 
   private Map<String, Rewrites.Result> write(
       Page page, List<Listing> found, Permit permit, MemoryBudget.Claim claim) {
-    var rewrites = new Rewrites(indexes, refresher.documents(), page.index(), permit, claim);
+    var rewrites =
+        new Rewrites(indexes, refresher.documents(), page.index(), permit, arrival, claim);
     Destination destination = request.destination();
     if (destination == null) {
       return request.kind() == Kind.DELETE

@@ -28,7 +28,6 @@ import java.lang.reflect.Proxy;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -38,6 +37,8 @@ import java.util.function.Supplier;
  * coordinator's or a leader's answer brings the newest.
  */
 final class PlayedCluster {
+  static final WriteOp.Arrival TASK = new WriteOp.Arrival(7, false);
+
   private final LocalCoordinator coordinator =
       new LocalCoordinator(Layout.example(3, 1, 3, 1), () -> 0);
   private final MemoryBudget memory = new MemoryBudget(64 << 20);
@@ -134,7 +135,12 @@ final class PlayedCluster {
 
   List<Outcome> apply(List<Action> actions) {
     return new Writer(
-            indexes(), documents(), null, Permit.ALWAYS, OptionalLong.of(0), memory.new Claim())
+            indexes(),
+            documents(),
+            null,
+            Permit.ALWAYS,
+            new WriteOp.Arrival(0, true),
+            memory.new Claim())
         .apply(actions, null);
   }
 
@@ -144,6 +150,7 @@ final class PlayedCluster {
         documents(),
         indexes().toWrite(name, false, Permit.ALWAYS),
         Permit.ALWAYS,
+        TASK,
         memory.new Claim());
   }
 
@@ -151,7 +158,7 @@ final class PlayedCluster {
   void showEarlierWrites(String name, String... silent) {
     unrefreshed = List.of(silent);
     new Refresher(documents(), null, coordination())
-        .showEarlierWrites(index(name).id(), Permit.ALWAYS);
+        .showEarlierWrites(index(name).id(), TASK, Permit.ALWAYS);
   }
 
   private Indexes indexes() {

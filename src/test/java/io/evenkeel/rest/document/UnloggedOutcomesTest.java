@@ -65,6 +65,13 @@ class UnloggedOutcomesTest {
   }
 
   @Test
+  void aWriteByQueryIsDatedByItsRequestSoThatItRefusesNoLaterOne() {
+    cluster.rewrites("jobs").index(List.of(listing("a", "{}")));
+
+    assertThat(sent).extracting(WriteOp::arrival).containsExactly(PlayedCluster.TASK);
+  }
+
+  @Test
   void aDeleteByQuerySparesAHitWhoseStoredSourceDoesNotMatch() {
     List<Listing> hits = List.of(listing("a", "{}"));
 
