@@ -33,3 +33,13 @@ For a time the first row ran for up to 15 s, and took in a new excess within 2 s
 That failing run had found [a fault of the report](slow-levelling-after-a-return.md#the-rise), and both allowances are gone. The 3 s are not part of the argument: they are time for the moves, which took at most 1 s in over 100 returns on an overloaded machine.
 
 Leaving a returning server out of the means until it is level was considered. It answers searches for its listings meanwhile, so that is the second way out under another name.
+
+## A second review
+
+Someone who wrote none of this checked the argument, and found that it holds. One step is a fact of the design and no law: that a listing can go to a server only once it is in sync.
+A server could enter its groups in the same map that publishes the moves to it. But it would then be running and reachable, and yet count as unhealthy, until the words were level. That is the second way out, and its groups would have two copies for longer.
+
+The argument bounds no ratio, since deleting all that the others serve leaves the returning server the whole word. It does not explain an excess that grows, once the writes that were logged unchecked have landed.
+So the first row now ends if the ratio passes the peak of its first second. `CheckerTest.aReturnExplainsNoExcessThatGrowsAfterItsFirstSecond` has that rule.
+
+Not all of the excess is forced. One run had 3.27x in a single look, where an absent server alone gives 1.33x. Probably an index was being copied: its words were not steered yet and claimed no room, so its listings went to the emptiest server.

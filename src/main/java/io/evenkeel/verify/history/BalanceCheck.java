@@ -8,11 +8,12 @@ import io.evenkeel.verify.history.Event.Health;
  * <p>Every healthy look above the limit is a violation. Those of the excess that a server found on
  * its return are counted apart, since no listing could go to it while it was away. They are the
  * unbroken row from that return, while the cluster says that it is filling, and for no longer than
- * moves need.
+ * moves need. It may grow only while writes from before the return can still be landing.
  */
 final class BalanceCheck {
   private static final long LONGEST_SPELL_MICROS = 15_000_000;
   private static final long LONGEST_RETURN_MICROS = 3_000_000;
+  private static final long LANDING_MICROS = 1_000_000;
   private static final long NOT_YET = -1;
 
   private final Spell spell = new Spell();
@@ -20,6 +21,7 @@ final class BalanceCheck {
   private boolean wasFilling;
   private boolean returning;
   private long excessSince = NOT_YET;
+  private double found;
 
   BalanceCheck(Findings findings) {
     this.findings = findings;
@@ -37,8 +39,14 @@ final class BalanceCheck {
       boolean within = look.worst() <= Health.PROMISED_RATIO;
       if (!within && excessSince == NOT_YET) {
         excessSince = look.time();
+        found = 0;
       }
-      returning &= look.filling() && (within || look.time() - excessSince <= LONGEST_RETURN_MICROS);
+      long lasted = look.time() - excessSince;
+      if (lasted <= LANDING_MICROS) {
+        found = Math.max(found, look.worst());
+      }
+      returning &=
+          look.filling() && (within || (lasted <= LONGEST_RETURN_MICROS && look.worst() <= found));
       Promise promise = returning ? Promise.RETURNED : Promise.BALANCED;
       findings.check(promise, within, look.time(), look::toString);
       findings.check(Promise.LEVELLED, micros <= LONGEST_SPELL_MICROS, look.time(), look::toString);

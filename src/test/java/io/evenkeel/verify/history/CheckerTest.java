@@ -308,6 +308,14 @@ class CheckerTest {
   }
 
   @Test
+  void aReturnExplainsNoExcessThatGrowsAfterItsFirstSecond() {
+    assertThat(broken(away(0), filling(1, 1.4), filling(1_000_001, 2), filling(2_000_000, 2)))
+        .containsExactly(Promise.RETURNED);
+    assertThat(broken(away(0), filling(1, 1.4), filling(1_000_002, 1.41)))
+        .containsExactly(Promise.RETURNED, Promise.BALANCED);
+  }
+
+  @Test
   void aReturnExplainsNoExcessAfterThreeSeconds() {
     var lacksCounts = new Health(2, true, "a", 1.1, 0, 0, true, true);
 
