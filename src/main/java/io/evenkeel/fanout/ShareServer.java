@@ -1,5 +1,6 @@
 package io.evenkeel.fanout;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.fanout.Protocol.AskShares;
@@ -15,6 +16,7 @@ import io.evenkeel.query.result.PackedAnswers;
 import io.evenkeel.replication.ShareGuard;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Calls;
+import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.wire.Codec;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -22,10 +24,13 @@ import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -112,7 +117,7 @@ public final class ShareServer {
     calls.serve(
         AskShares.class,
         Runnable::run,
-        ask -> server.mapWait.asOf(ask.frame(), map -> server.queue(ask, map)));
+        ask -> server.mapWait.asOf(ask.frame(), map -> server.confirmAndQueue(ask, map)));
     return server;
   }
 
@@ -120,18 +125,31 @@ public final class ShareServer {
     return (lane == Lane.COSTLY ? costly : cheap).work.get();
   }
 
-  private CompletableFuture<Reply> queue(AskShares ask, ClusterMap asOf) {
+  private CompletableFuture<Reply> confirmAndQueue(AskShares ask, ClusterMap asOf) {
+    long deadlineNanos = nowNanos() + ask.frame().waitNanos();
+    Map<Integer, CompletableFuture<Boolean>> byGroup = new TreeMap<>();
+    for (Share share : ask.shares()) {
+      byGroup.computeIfAbsent(
+          share.group(), group -> guard.confirm(group, ask.frame().indexId(), asOf.version()));
+    }
+    Predicate<Share> confirmed = share -> requireNonNull(byGroup.get(share.group())).join();
+    return Futures.all(List.copyOf(byGroup.values()))
+        .thenCompose(
+            _ -> queue(ask, asOf, ask.shares().stream().filter(confirmed).toList(), deadlineNanos));
+  }
+
+  private CompletableFuture<Reply> queue(
+      AskShares ask, ClusterMap asOf, List<Share> confirmed, long deadlineNanos) {
     Desk desk = ask.frame().costly() ? costly : cheap;
     if (desk.queued.get() >= MOST_QUEUED_FRAMES) {
       desk.count(SearchWork.DROPPED_FRAME);
       return completedFuture(mapWait.refusal());
     }
     desk.queued.incrementAndGet();
-    long deadlineNanos = nowNanos() + ask.frame().waitNanos();
     return CompletableFuture.supplyAsync(
         () -> {
           desk.queued.decrementAndGet();
-          return answer(ask, asOf, desk, deadlineNanos);
+          return answer(ask, asOf, confirmed, desk, deadlineNanos);
         },
         desk.threads);
   }
@@ -139,10 +157,11 @@ public final class ShareServer {
   /**
    * If a lease ends during the search, the answers cannot be unmixed, so it starts over without.
    */
-  private Reply answer(AskShares ask, ClusterMap asOf, Desk desk, long deadlineNanos) {
+  private Reply answer(
+      AskShares ask, ClusterMap asOf, List<Share> confirmed, Desk desk, long deadlineNanos) {
     long indexId = ask.frame().indexId();
     index.awaitNew(indexId);
-    List<Share> shares = allowed(ask.shares(), indexId, asOf);
+    List<Share> shares = allowed(confirmed, indexId, asOf);
     while (!shares.isEmpty()) {
       try (ShareIndex.Snapshot snapshot = index.open(indexId, asOf, shares);
           var writer = new AnswerWriter(desk.glossary.updateAndGet(Glossary::orFresh), room)) {

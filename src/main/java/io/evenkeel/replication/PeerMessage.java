@@ -45,9 +45,15 @@ public sealed interface PeerMessage extends Message {
   /** Asks one run of a server how much of a group's log it knows to be committed. */
   record AskCommit(int group, long toBoot) implements PeerMessage, Request<KnownCommit> {}
 
-  /** The last committed point, or null if the server cannot vouch for what it has known. */
-  record KnownCommit(@Nullable LogPoint point) {
-    public static final KnownCommit UNKNOWN = new KnownCommit(null);
+  /**
+   * What a server knows that clients may have been shown.
+   *
+   * @param point the last committed, or null if the server cannot vouch for what it has known
+   * @param promised the position up to which, as far as it knows, a read may have shown edits
+   *     without waiting for every member
+   */
+  record KnownCommit(@Nullable LogPoint point, long promised) {
+    public static final KnownCommit UNKNOWN = new KnownCommit(null, 0);
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.evenkeel.replication;
 
+import java.util.concurrent.CompletableFuture;
+
 /** Says whether this server's index may answer for a group. Cheap and thread-safe. */
 @FunctionalInterface
 public interface ShareGuard {
@@ -10,4 +12,13 @@ public interface ShareGuard {
    * pause in between. The answer stands only if both were true.
    */
   boolean canAnswer(int group, long indexId, long mapVersion);
+
+  /**
+   * Completes with whether {@link #canAnswer} takes account of every edit that a read has shown so
+   * far. Ask once, when a search has come, and refuse the group if not. It waits for another member
+   * if the index trails an edit. A guard that needs nobody's word keeps this default.
+   */
+  default CompletableFuture<Boolean> confirm(int group, long indexId, long mapVersion) {
+    return CompletableFuture.completedFuture(true);
+  }
 }

@@ -54,6 +54,9 @@ public final class Timing {
   /** How long a member holds a read of an edit that some index may lack. */
   public static final long LONGEST_HOLD = 4 * SECOND;
 
+  /** How long such a read waits for a silent member, once another has answered. */
+  public static final long UNHEARD = 50 * MILLI;
+
   /** How long a disk or a follower may make no progress before its server is evicted. */
   public static final long STALL = 8 * SECOND;
 

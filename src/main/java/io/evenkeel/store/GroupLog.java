@@ -391,7 +391,7 @@ public final class GroupLog {
     tail.add(live);
     tailBytes += live.bytes();
     recent.add(entry);
-    overwrites.add(entry);
+    overwrites.add(entry, loop.nowNanos());
     pending.add(entry);
     receipts.logged(entry);
   }

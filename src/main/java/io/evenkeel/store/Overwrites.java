@@ -2,7 +2,10 @@ package io.evenkeel.store;
 
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The logged edits and deletes that some member's index may not show yet. An entry that is replaced
@@ -11,6 +14,12 @@ import java.util.concurrent.ConcurrentSkipListSet;
  */
 public final class Overwrites {
   private record Overwrite(long hash, long position) {}
+
+  /** An entry with an edit or a delete, and when this member logged it. */
+  public record Logged(LogPoint point, long nanos) {}
+
+  /** By position. One stays until it is cleared and this member's own indexes show it. */
+  private final ConcurrentSkipListMap<Long, Logged> entries = new ConcurrentSkipListMap<>();
 
   private final ConcurrentSkipListSet<Overwrite> byHash =
       new ConcurrentSkipListSet<>(
@@ -26,14 +35,27 @@ public final class Overwrites {
     this.unknownUpTo = unknownUpTo;
   }
 
-  void add(Entry entry) {
+  void add(Entry entry, long nowNanos) {
+    entries.tailMap(entry.position()).clear();
     for (Edit edit : entry.edits()) {
       if (edit instanceof Edit.Write write && !write.first()) {
         var overwrite = new Overwrite(edit.hash(), entry.position());
         byHash.add(overwrite);
         inOrder.add(overwrite);
+        entries.computeIfAbsent(entry.position(), _ -> new Logged(entry.point(), nowNanos));
       }
     }
+  }
+
+  /** The first entry that an index at that position lacks, if any. */
+  public @Nullable Logged firstAfter(long position) {
+    Map.Entry<Long, Logged> first = entries.higherEntry(position);
+    return first == null ? null : first.getValue();
+  }
+
+  /** Notes that no index of this member answers searches from before that position. */
+  public void indexed(long position) {
+    entries.headMap(Math.min(position, cleared), true).clear();
   }
 
   /** The position up to which no member answers a search from an overwritten version. */

@@ -35,6 +35,7 @@ final class FanOutRig {
   final LocalCoordinator maps;
   final List<SimNode> servers = new ArrayList<>();
   final Map<Integer, ShareGuard> guards = new HashMap<>();
+  final Map<Integer, CompletableFuture<Boolean>> confirmations = new HashMap<>();
   final Map<Integer, Duration> searchTimes = new HashMap<>();
   final SimNode router;
   int covers;
@@ -64,10 +65,19 @@ final class FanOutRig {
       SimNode node = world.boot(server.address());
       servers.add(node);
       Executor searching = task -> node.schedule(timeToSearch(id), task);
-      ShareGuard guard =
-          (group, index, version) ->
-              map.group(group).members().contains(id)
+      var guard =
+          new ShareGuard() {
+            @Override
+            public boolean canAnswer(int group, long index, long version) {
+              return map.group(group).members().contains(id)
                   && guards.getOrDefault(id, (_, _, _) -> true).canAnswer(group, index, version);
+            }
+
+            @Override
+            public CompletableFuture<Boolean> confirm(int group, long index, long version) {
+              return confirmations.getOrDefault(id, CompletableFuture.completedFuture(true));
+            }
+          };
       ShareServer.serve(
           id,
           node,

@@ -137,6 +137,16 @@ class FanOutTest {
   }
 
   @Test
+  void sharesThatAreNotConfirmedAreCovered() {
+    var confirmed = new CompletableFuture<Boolean>();
+    rig.confirmations.put(3, confirmed);
+    rig.router.schedule(Duration.ofMillis(5), () -> confirmed.complete(false));
+
+    rig.assertComplete(rig.search(QUICKLY));
+    assertThat(rig.covers).isPositive();
+  }
+
+  @Test
   void theOwnersOfAGroupThatNobodyCanAnswerAreNamed() {
     List<Integer> members = rig.map.group(0).members();
     rig.servers.get(members.get(0)).crash(false);

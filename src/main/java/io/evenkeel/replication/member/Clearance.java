@@ -4,12 +4,15 @@ import io.evenkeel.map.Replica;
 import io.evenkeel.replication.PeerMessage.Owe;
 import io.evenkeel.replication.PeerMessage.Owing;
 import io.evenkeel.replication.Timing;
-import io.evenkeel.runtime.Futures;
 import io.evenkeel.store.GroupLog;
+import io.evenkeel.store.IndexProgress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a read of an edit until the members' searches count the older version no more.
@@ -17,11 +20,13 @@ import java.util.concurrent.CompletableFuture;
  * <p>That is usually when the leader has every member's release. Failing that, a member whose own
  * index shows the edit asks the others, and after a grace has them refuse searches until theirs do.
  * So one that can answer is always left. One that is silent is told, but not waited for, because
- * one failure must make no id unreadable.
+ * one failure must make no id unreadable. Another must have answered, from which the silent one
+ * {@linkplain Trailing hears of it} before its next search.
  */
 public final class Clearance {
   private static final Duration PAUSE = Duration.ofMillis(10);
-  private static final Duration SILENCE = Duration.ofMillis(50);
+  private static final Duration SILENCE = Duration.ofNanos(Timing.UNHEARD);
+  private static final Duration TIMEOUT = Duration.ofMillis(250);
   private static final long GRACE = 100 * Timing.MILLI;
 
   private static final class Waiter {
@@ -44,6 +49,7 @@ public final class Clearance {
   private final GroupLog log;
   private final List<Waiter> waiters = new ArrayList<>();
   private boolean watching;
+  private long promised;
 
   Clearance(Member member, GroupLog log) {
     this.member = member;
@@ -54,6 +60,8 @@ public final class Clearance {
   /** Notes that the members owe that position, and says whether it passed an edit or delete. */
   public boolean clear(long position) {
     boolean passed = log.overwrites().clear(position);
+    long indexed = host.index.readyPosition(member.id);
+    log.overwrites().indexed(indexed == IndexProgress.NOT_READY ? position : indexed);
     waiters.removeIf(waiter -> waiter.position <= position && waiter.done.complete(true));
     return passed;
   }
@@ -76,8 +84,18 @@ public final class Clearance {
   /** Answers another member. */
   public Owing owe(Owe ask) {
     long position = Math.max(ask.atLeast(), Math.min(ask.wanted(), member.searchable()));
-    member.releases().owe(position);
+    promise(position);
     return new Owing(position);
+  }
+
+  /** The highest position that this member has come to owe for the sake of a read. */
+  long promised() {
+    return promised;
+  }
+
+  private void promise(long position) {
+    promised = Math.max(promised, position);
+    member.releases().owe(position);
   }
 
   private void look() {
@@ -112,25 +130,69 @@ public final class Clearance {
   }
 
   private void askAll(long wanted, long atLeast) {
-    member.releases().owe(wanted);
-    var _ =
-        Futures.all(member.peers().stream().map(peer -> ask(peer, wanted, atLeast)).toList())
-            .thenAcceptAsync(
-                replies -> {
-                  clear(replies.stream().mapToLong(Owing::position).min().orElse(wanted));
-                  lookAgain();
-                },
-                host.loop);
+    promise(wanted);
+    if (member.peers().isEmpty()) {
+      // A member that was removed from a set of two asks nobody while its lease lasts.
+      if (!member.fence.holds()) {
+        clear(wanted);
+      }
+      lookAgain();
+    } else {
+      new Round(wanted).start(atLeast);
+    }
   }
 
-  private CompletableFuture<Owing> ask(Replica peer, long wanted, long atLeast) {
-    return call(peer, wanted, atLeast, SILENCE)
-        .exceptionallyAsync(
-            _ -> {
-              var _ = call(peer, wanted, wanted, Duration.ofNanos(Timing.LEASE));
-              return new Owing(wanted);
-            },
-            host.loop);
+  /** Asks each peer once. */
+  private final class Round {
+    private final Set<Replica> silent = new LinkedHashSet<>(member.peers());
+    private final List<Replica> inSync = member.group().inSync();
+    private final long wanted;
+    private long owed;
+    private int open = silent.size();
+    private boolean witnessed;
+    private boolean over;
+
+    Round(long wanted) {
+      this.wanted = wanted;
+      owed = wanted;
+    }
+
+    void start(long atLeast) {
+      for (Replica peer : List.copyOf(silent)) {
+        var _ =
+            call(peer, wanted, atLeast, TIMEOUT)
+                .whenCompleteAsync((reply, _) -> answered(peer, reply), host.loop);
+      }
+    }
+
+    private void answered(Replica peer, @Nullable Owing reply) {
+      open--;
+      if (reply != null) {
+        silent.remove(peer);
+        owed = Math.min(owed, reply.position());
+      }
+      if (silent.isEmpty()) {
+        end(true);
+      } else if (reply != null && !witnessed && inSync.contains(peer)) {
+        witnessed = true;
+        host.loop.schedule(SILENCE, () -> end(true));
+      } else if (open == 0 && !witnessed) {
+        end(false);
+      }
+    }
+
+    private void end(boolean cleared) {
+      if (!over) {
+        over = true;
+        if (cleared) {
+          for (Replica peer : silent) {
+            var _ = call(peer, owed, owed, Duration.ofNanos(Timing.LEASE));
+          }
+          clear(owed);
+        }
+        lookAgain();
+      }
+    }
   }
 
   private CompletableFuture<Owing> call(Replica peer, long wanted, long atLeast, Duration timeout) {

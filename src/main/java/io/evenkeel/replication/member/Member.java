@@ -35,6 +35,7 @@ public final class Member implements GroupLog.Observer {
   private Releases releases;
   private Witnesses witnesses;
   private Clearance clearance;
+  private Trailing trailing;
   private @Nullable Pledge pledge;
   // As in Standing.
   private long reign;
@@ -68,6 +69,7 @@ public final class Member implements GroupLog.Observer {
     releases = new Releases(host, id, log.applied());
     witnesses = new Witnesses(this, log);
     clearance = new Clearance(this, log);
+    trailing = new Trailing(this, log, witnesses);
   }
 
   public Group group() {
@@ -231,7 +233,8 @@ public final class Member implements GroupLog.Observer {
     }
     long until = host.neighbours.answerUntilNanos(group.inSync(), peers());
     standing =
-        new Standing(log, releases, witnesses, clearance, group.epoch(), until, reign, doubtful);
+        new Standing(
+            log, releases, witnesses, clearance, trailing, group.epoch(), until, reign, doubtful);
   }
 
   /** After a restart the map here can be older than the log, which must not be led back. */

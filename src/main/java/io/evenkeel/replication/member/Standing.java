@@ -15,6 +15,7 @@ public record Standing(
     Releases releases,
     Witnesses witnesses,
     Clearance clearance,
+    Trailing trailing,
     long epoch,
     long leaseEndsNanos,
     long reign,

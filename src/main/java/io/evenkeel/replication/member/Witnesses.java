@@ -11,7 +11,6 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out what clients may have been shown, without needing the leader.
@@ -80,15 +79,29 @@ public final class Witnesses {
 
   /** What to tell a member that polls. A log that replaced another may know less than that did. */
   public KnownCommit testify() {
-    return traced ? new KnownCommit(log.pointAt(log.committed())) : KnownCommit.UNKNOWN;
+    return traced
+        ? new KnownCommit(log.pointAt(log.committed()), member.clearance().promised())
+        : KnownCommit.UNKNOWN;
   }
 
   /** Completes with whether this log's commit now covers all that was shown before the call. */
   public CompletableFuture<Boolean> poll() {
-    var poll = new Poll();
-    others().forEach(poll::ask);
-    poll.judge();
-    return poll.done;
+    return new Poll(POLL_TIMEOUT, 0).start().done;
+  }
+
+  /**
+   * Completes with whether this member now owes every edit that a read showed without it before the
+   * call.
+   *
+   * @param least how many must answer, even if one alone is asked
+   */
+  CompletableFuture<Boolean> pollPromises(Duration timeout, int least) {
+    var poll = new Poll(timeout, least).start();
+    return poll.done.thenApply(
+        settled -> {
+          member.releases().owe(poll.promised);
+          return settled;
+        });
   }
 
   private Set<Replica> others() {
@@ -101,7 +114,21 @@ public final class Witnesses {
   private final class Poll {
     final CompletableFuture<Boolean> done = new CompletableFuture<>();
     private final Set<Replica> heard = new HashSet<>();
+    private final Duration timeout;
+    private final int least;
     private int open;
+    private long promised;
+
+    Poll(Duration timeout, int least) {
+      this.timeout = timeout;
+      this.least = least;
+    }
+
+    Poll start() {
+      others().forEach(this::ask);
+      judge();
+      return this;
+    }
 
     void ask(Replica other) {
       open++;
@@ -109,15 +136,18 @@ public final class Witnesses {
       var _ =
           host.parts
               .calls()
-              .call(host.map.server(other.server()).address(), request, POLL_TIMEOUT)
+              .call(host.map.server(other.server()).address(), request, timeout)
               .whenCompleteAsync(
-                  (reply, _) -> answered(other, reply == null ? null : reply.point()), host.loop);
+                  (reply, _) -> answered(other, reply == null ? KnownCommit.UNKNOWN : reply),
+                  host.loop);
     }
 
-    private void answered(Replica other, @Nullable LogPoint commit) {
+    private void answered(Replica other, KnownCommit known) {
       open--;
+      LogPoint commit = known.point();
       if (commit != null && member.answersFrom(log) && holds(commit)) {
         heard.add(other);
+        promised = Math.max(promised, known.promised());
         learn(commit.position());
       }
       judge();
@@ -132,7 +162,8 @@ public final class Witnesses {
     void judge() {
       Set<Replica> unheard = others();
       unheard.removeAll(heard);
-      boolean settled = traced && unheard.size() <= 1 && member.answersFrom(log);
+      boolean settled =
+          traced && unheard.size() <= 1 && heard.size() >= least && member.answersFrom(log);
       if (settled || open == 0) {
         done.complete(settled);
       }

@@ -58,6 +58,16 @@ public final class Reads implements ShareGuard {
         && mapVersion >= standing.log().state().marks().oldestMapVersion();
   }
 
+  @Override
+  public CompletableFuture<Boolean> confirm(int group, long indexId, long mapVersion) {
+    Standing standing = standing(group);
+    return standing == null || !standing.leased(host.now())
+        ? completedFuture(false)
+        : standing
+            .trailing()
+            .confirm(standing, host.index.searchablePosition(group, indexId, mapVersion));
+  }
+
   public void receive(Address from, ReadIds request) {
     new IdReads(this, host, from, request).start();
   }

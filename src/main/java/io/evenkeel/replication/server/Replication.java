@@ -135,6 +135,11 @@ public final class Replication implements ShareGuard, Mover {
   }
 
   @Override
+  public CompletableFuture<Boolean> confirm(int group, long indexId, long mapVersion) {
+    return reads.confirm(group, indexId, mapVersion);
+  }
+
+  @Override
   public int[] candidates(int group) {
     return offer(group).candidates().clone();
   }
