@@ -13,13 +13,19 @@ Kind: wrong answer
 followers. If an index is 100 ms behind the reading member's, it is made to refuse the group until it has caught up. The member reads first and waits afterwards, so later edits
 do not prolong the wait. The id follows in a reply of its own, so it holds up no other and makes no server late. Hits are read the same way.
 
-**What is left.** A member that does not answer within 50 ms is told of the edit, but not waited for. So one that is cut off from the others, and not from the routers, can count the older
-version until its lease ends, and a frozen one for a moment after it wakes. And a facet is no read: while an edit is unacknowledged and unread, two members can count it differently.
+**Fix for faults.** A read does not wait for a silent member, so one that was cut off or had just woken could still count the older version. But that member has the edit in its own log.
+So a read passes over it only once one other member has promised the edit, and 50 ms have gone by. A member whose index has trailed a logged edit for that long polls the others before it takes a
+search (`Trailing`). It then owes what they promised, or refuses the group if it hears too few, and the search is covered or names it. In a set of two the read waits instead.
 
-**Failed attempts.** Waiting for a silent member's lease closes the first gap, and was built. A read then took 2.6 s whenever a member froze with an edit under way, where `FailoverTest` allows 100 ms.
-Holding each search until the index has every logged edit would close both. It was not built: every search would wait behind a bulk of edits, and all through a failover.
+**What is left.** A facet is no read: while an edit is unacknowledged and unread, two members can count it differently, which shows when a share is covered.
+And a member that has evicted both others asks nobody. It can count the older version if they showed the edit without it, and then both failed.
 
-**Tests.** `WritesTest.onceAReadHasShownAnEditNoMemberCountsTheOlderVersion` and the four after it, of which `onceAReadHasShownADeleteAMemberThatIsCutOffCountsTheListingNoMore` is a known bug.
+**Failed attempts.** Waiting for a silent member's lease was built. A read then took 2.6 s whenever a member froze with an edit under way, where `FailoverTest` allows 100 ms.
+Having a sole member refuse too was built: with two of three servers dead and an edit under way, the third never answered for the group again.
+Holding each search until the index has every logged edit would close the first gap. It was not built: every search would wait behind a bulk of edits, and all through a failover.
+
+**Tests.** `CountedEditsTest`, of which `onceAMemberHasCountedADeleteNoOtherCountsTheListing` is a known bug, and `FanOutTest.sharesThatAreNotConfirmedAreCovered`.
 
 **Cost.** A get or a hit of a listing with an edit under way waits for an index: milliseconds when calm, and up to 2 s behind a bulk load. If no member's index shows the edit within the read's time, the get
-is a 503 and the search names a server. Each batch of edits takes one more message to each follower, and its reply.
+is a 503 and the search names a server. So it is in a set of two whose other member is silent. Each batch of edits takes one more message to each follower, and its reply.
+While an index trails an edit by 50 ms, one search in each 50 ms waits for a round trip to a peer. If both peers are silent, it waits for up to 1 s, and the group is refused until they are evicted.

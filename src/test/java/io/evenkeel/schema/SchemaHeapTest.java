@@ -15,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Definitions, and the listings that are checked against them, keep within the heap. */
 class SchemaHeapTest {
@@ -40,6 +42,38 @@ class SchemaHeapTest {
   @Test
   void listingsThatWaitForATurnHoldOnlyTheirBytes() throws IOException {
     SmallHeap.assertRuns(128, ManyArrays.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"named list", "language", "pattern"})
+  void partsThatAreShortToWriteCountAsWhatTheyTake(String kind) throws IOException {
+    SmallHeap.assertRuns(96, ManyParts.class, kind);
+  }
+
+  static final class ManyParts {
+    private ManyParts() {}
+
+    public static void main(String[] args) {
+      String filter =
+          args[0].equals("pattern")
+              ? "'type':'pattern_replace','pattern':'" + "[a][b]".repeat(20) + "'"
+              : "'type':'stop','stopwords':'_spanish_'";
+      boolean languages = args[0].equals("language");
+      String analyzer =
+          languages
+              ? "{'type':'spanish'}"
+              : "{'tokenizer':'standard','filter':[" + "'it',".repeat(49) + "'it']}";
+      String analyzers =
+          IntStream.range(0, languages ? 30_000 : 800)
+              .mapToObj(n -> "'a" + n + "':" + analyzer)
+              .collect(joining(","));
+      byte[] body =
+          bytes(
+              "{'settings':{'analysis':{'filter':{'it':{%s}},'analyzer':{%s}}}}"
+                  .formatted(filter, analyzers));
+
+      assertThatThrownBy(() -> Schema.define(body)).hasMessageContaining("32 MiB");
+    }
   }
 
   static final class ManySynonyms {

@@ -49,7 +49,10 @@ public final class Analyzers {
   private static final int MOST_FILTERS = 50;
 
   /** What a word takes in a set, beside its characters. */
-  private static final long WORD_BYTES = 32;
+  static final long WORD_BYTES = 32;
+
+  /** What a part takes whatever its settings. */
+  private static final long PART_BYTES = 256;
 
   private static final List<String> WORD_LISTS =
       List.of("stopwords", "keywords", "articles", "stem_exclusion");
@@ -200,6 +203,7 @@ public final class Analyzers {
             json == null ? StrictJson.newObject().put("type", name) : json,
             kind + " " + name,
             ERROR);
+    Budget.current().make(PART_BYTES);
     Budget.current().make(json == null ? 0 : Character.BYTES * (long) json.toString().length());
     for (String list : WORD_LISTS) {
       Budget.current().hold(json == null ? 0 : WORD_BYTES * json.path(list).size());

@@ -74,7 +74,9 @@ final class Languages {
         if (language == null) {
           throw options.unsupported("stopwords", word);
         }
-        set.addAll(language.stopWords().get());
+        CharArraySet named = language.stopWords().get();
+        Budget.current().make(Analyzers.WORD_BYTES * named.size());
+        set.addAll(named);
       }
     }
     return set;

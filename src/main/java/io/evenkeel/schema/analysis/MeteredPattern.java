@@ -18,6 +18,9 @@ final class MeteredPattern {
 
   private static final Pattern REFERENCE_OR_QUOTE = Pattern.compile("\\\\[1-9kQ]");
 
+  /** What a sign such as a bracket or a bar can take, with its ticks, once it is compiled. */
+  private static final long SIGN_BYTES = 256;
+
   private final Pattern pattern;
   private final Pattern ticking;
 
@@ -26,6 +29,8 @@ final class MeteredPattern {
 
   MeteredPattern(String source) {
     Budget.current().step((long) source.length() * source.length() / CHARS_PER_STEP);
+    Budget.current()
+        .make(SIGN_BYTES * source.chars().filter(c -> !Character.isLetterOrDigit(c)).count());
     var _ = compile(source); // Its mistakes are reported as it was given.
     String tried = withoutVainStarts(source);
     pattern = compile(tried);
