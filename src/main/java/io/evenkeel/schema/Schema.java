@@ -30,9 +30,6 @@ public final class Schema {
   /** The version of the definition's layout. */
   private static final int FORMAT = 1;
 
-  /** A listing of short values takes this many times its size once it is parsed. */
-  private static final long TREE_GROWTH = 16;
-
   /**
    * Keeps a schema for as long as something else, such as a recent map, holds the very string that
    * it was asked for by. No schema may hold such a string itself.
@@ -448,7 +445,7 @@ public final class Schema {
 
   /** It is called within the budget's work, so that whoever waits for a turn holds no tree. */
   private static JsonNode parseSource(byte[] source) {
-    Budget.current().hold(TREE_GROWTH * source.length);
+    Budget.current().holdTree(source.length);
     return StrictJson.object(source, MappingParser.ERROR);
   }
 }

@@ -16,10 +16,12 @@ import io.evenkeel.rest.Limits;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.schema.analysis.Budget;
 import io.evenkeel.store.Listing;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,17 +62,23 @@ final class Job {
     action.checkId();
     switch (action.type()) {
       case INDEX, CREATE -> source = storable(action.body());
-      case UPDATE -> checkUpdate(update());
+      case UPDATE -> withUpdate(0, this::checkUpdate);
       case DELETE -> {}
     }
   }
 
   /**
    * Parsed anew for each use: its tree can be thirty times its size, too much to hold while
-   * waiting.
+   * waiting. Large ones take turns.
    */
-  private Update update() {
-    return Update.parse(action.body().json(), shownByDefault);
+  private void withUpdate(int listingBytes, Consumer<Update> use) {
+    Budget.run(
+        Budget.For.LISTING,
+        () -> {
+          Budget.current().holdTree((long) action.body().length() + listingBytes);
+          use.accept(Update.parse(action.body().json(), shownByDefault));
+          return true;
+        });
   }
 
   private void checkUpdate(Update update) {
@@ -124,7 +132,11 @@ final class Job {
 
   /** Turns an update into a write that holds only if the listing is still as it was read. */
   void baseOn(ReadResult stored) {
-    Update changes = update();
+    byte[] listing = stored instanceof ReadResult.Found found ? found.listing().source() : null;
+    withUpdate(listing == null ? 0 : listing.length, changes -> baseOn(stored, changes));
+  }
+
+  private void baseOn(ReadResult stored, Update changes) {
     switch (stored) {
       case ReadResult.Unconfirmed _ -> throw Reads.unconfirmed(action.id());
       case ReadResult.Found(Listing listing) -> change(changes, listing);

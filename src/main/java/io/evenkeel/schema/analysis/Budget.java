@@ -231,6 +231,11 @@ public final class Budget {
     hold(bytes);
   }
 
+  /** Counts the tree of some JSON, which for short values is many times its size. */
+  public void holdTree(long jsonBytes) {
+    hold(16 * jsonBytes);
+  }
+
   /** Counts memory that no limit applies to, but that the work may need a turn for. */
   public void hold(long bytes) {
     if (bytes > bytesWithoutTurn) {

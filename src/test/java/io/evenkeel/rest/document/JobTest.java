@@ -8,6 +8,11 @@ import io.evenkeel.replication.ReadResult;
 import io.evenkeel.rest.Bytes;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.Owner;
+import io.evenkeel.testing.SmallHeap;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class JobTest {
@@ -19,6 +24,24 @@ class JobTest {
   @Test
   void anUpsertDoes() {
     assertThat(afterReading("{\"doc\": {\"pay\": 2}, \"upsert\": {}}").createsIndex()).isTrue();
+  }
+
+  @Test
+  void largeUpdatesTakeTurnsToParseTheirListings() throws IOException {
+    SmallHeap.assertRuns(192, ManyUpdates.class);
+  }
+
+  static final class ManyUpdates {
+    private ManyUpdates() {}
+
+    public static void main(String[] args) {
+      String update = "{\"doc\": {\"tags\": [" + "\"a\",".repeat(300_000) + "\"a\"]}}";
+      Executor threads = work -> new Thread(work).start();
+      IntStream.range(0, 24)
+          .mapToObj(_ -> CompletableFuture.runAsync(() -> afterReading(update), threads))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
   }
 
   private static Job afterReading(String update) {
