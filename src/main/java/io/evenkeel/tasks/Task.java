@@ -5,7 +5,7 @@ import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Permit;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class Task {
   /** So much shorter than the board waits that no write can be admitted once the task is lost. */
   static final Duration UNREPORTED = Duration.ofSeconds(20);
+
+  private static final Duration LOOK_AGAIN = Duration.ofMillis(100);
 
   final TaskState.Label label;
 
@@ -60,9 +62,14 @@ public final class Task {
     return lapsed;
   }
 
-  /** Blocks for that long, or until it is cancelled. */
-  public void pause(Duration time) {
-    cancelled.copy().completeOnTimeout(false, time.toNanos(), TimeUnit.NANOSECONDS).join();
+  /** Blocks for that long, or until it is cancelled or its client has gone. */
+  public void pause(Duration time, Permit client) {
+    long endNanos = clock.nowNanos() + time.toNanos();
+    for (long left = time.toNanos();
+        left > 0 && !cancelled.isDone() && client.state() != Permit.State.ENDED;
+        left = endNanos - clock.nowNanos()) {
+      LockSupport.parkNanos(Math.min(left, LOOK_AGAIN.toNanos()));
+    }
   }
 
   synchronized void end(String result) {

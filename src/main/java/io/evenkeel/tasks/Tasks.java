@@ -72,6 +72,11 @@ public final class Tasks {
     loop.every(PERIOD, this::report);
   }
 
+  /** This router's name. */
+  public String router() {
+    return router;
+  }
+
   /** Does the work on this thread, as a task that can be seen and cancelled meanwhile. */
   public void run(Operation operation) {
     finish(begin(operation, false), operation);

@@ -189,6 +189,42 @@ class LongOperationsIT {
     assertThat(restOfScroll(id)).hasSizeBetween(others - 10, others);
   }
 
+  @Test
+  void aDeleteByQueryStopsWhenARedefinitionGivesItsQueryAnotherMeaning() {
+    send("PUT", "/jobs/_doc/cook?refresh", "{'title': 'cook'}");
+    String nurses = "{'query': {'match': {'title': 'nurse'}}}";
+    String task = send("POST", "/jobs/_delete_by_query" + SLOWLY + 1, nurses).get("task").asText();
+    awaitDeleted(task, 5);
+
+    send(
+        "POST",
+        "/jobs/_redefine",
+        """
+        {'settings': {'analysis': {'filter': {'same': {'type': 'synonym', 'synonyms': ['nurse, cook']}},
+           'analyzer': {'wide': {'tokenizer': 'standard', 'filter': 'same'}}}},
+         'mappings': {'properties': {'title': {'type': 'text', 'analyzer': 'standard', 'search_analyzer': 'wide'}}}}""");
+
+    assertThat(finished(task).toString()).contains("was redefined");
+    send("GET", "/jobs/_doc/cook", "");
+  }
+
+  @Test
+  void aThrottledTaskEndsWhenItsClientHangsUp() throws IOException {
+    try (var socket = new Socket(cluster.url().getHost(), cluster.url().getPort())) {
+      String request =
+          "POST /jobs/_delete_by_query?q=*&scroll_size=5&requests_per_second=1.0E-3 HTTP/1.1\r\n\r\n";
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      assertThat(Wait.until(Duration.ofSeconds(60), () -> count("*") == LISTINGS - 5)).isTrue();
+      assertThat(Wait.until(Duration.ofSeconds(60), LongOperationsIT::listsATask)).isTrue();
+    }
+
+    assertThat(Wait.until(Duration.ofSeconds(60), () -> !listsATask())).isTrue();
+  }
+
+  private static boolean listsATask() {
+    return !send("GET", "/_tasks?nodes=_all", "").findValues("action").isEmpty();
+  }
+
   private static double bestScore(String search) {
     return send("POST", "/jobs/_search", search).at("/hits/max_score").asDouble();
   }

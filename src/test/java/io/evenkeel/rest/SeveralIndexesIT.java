@@ -142,6 +142,21 @@ class SeveralIndexesIT {
   }
 
   @Test
+  void removingAliasesHeedsAMinusAndEveryNameThatMustExist() {
+    cluster.send("PUT", "/fairs", "{\"aliases\": {\"live\": {}, \"live-old\": {}}}").orThrow();
+    String both =
+        """
+        {"actions": [{"remove": {"index": "fairs", "aliases": ["live", "nope"], "must_exist": true}}]}""";
+
+    assertThat(cluster.send("POST", "/_aliases", both).status()).isEqualTo(404);
+    cluster.send("DELETE", "/fairs/_alias/live*,-live", "").orThrow();
+
+    assertThat(cluster.send("GET", "/fairs/_alias", "").json().at("/fairs/aliases").toString())
+        .isEqualTo("{\"live\":{}}");
+    cluster.send("DELETE", "/fairs", "").orThrow();
+  }
+
+  @Test
   void anAliasCanTakeTheNameOfTheIndexThatItReplaces() {
     send("POST", "/_reindex?refresh", "{'source': {'index': 'old'}, 'dest': {'index': 'new'}}");
     assertThat(cluster.send("PUT", "/new/_alias/old", "").text()).contains("invalid_alias_name");

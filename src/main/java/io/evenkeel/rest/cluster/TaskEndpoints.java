@@ -128,14 +128,22 @@ public final class TaskEndpoints {
         500, "timeout_exception", "Timed out waiting for completion of [" + id + "]");
   }
 
-  private static List<Entry> selected(List<Entry> all, Params params) {
+  private List<Entry> selected(List<Entry> all, Params params) {
     List<String> actions = params.names("actions");
-    List<String> nodes = params.names("nodes");
+    List<String> nodes = params.names("nodes").stream().map(this::nodePattern).toList();
     return all.stream()
         .filter(Entry::running)
         .filter(task -> matches(actions, task.state().label().action()))
         .filter(task -> matches(nodes, task.state().label().router()))
         .toList();
+  }
+
+  private String nodePattern(String node) {
+    return switch (node) {
+      case "_all" -> "*";
+      case "_local" -> tasks.router();
+      default -> node;
+    };
   }
 
   private static boolean matches(List<String> patterns, String name) {

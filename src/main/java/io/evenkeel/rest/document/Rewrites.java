@@ -85,13 +85,16 @@ public record Rewrites(
         });
   }
 
-  /** Copies each listing as it is now. One that has been deleted is left out, and has no result. */
-  public Map<String, Result> copy(List<Listing> found, Destination destination, OpenIndex target) {
+  /** Copies each listing as it is now. One that is deleted or no longer matches has no result. */
+  public Map<String, Result> copy(
+      List<Listing> found, Predicate<Listing> matches, Destination destination, OpenIndex target) {
     return withSources(
         found,
         target,
-        (_, stored) ->
-            stored == null ? null : destination.copyOf(stored, requireNonNull(stored.source())));
+        (hit, stored) ->
+            (stored == null || (stored.seqNo() != hit.seqNo() && !matches.test(stored)))
+                ? null
+                : destination.copyOf(stored, requireNonNull(stored.source())));
   }
 
   private interface Rewrite {

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.evenkeel.http.Json;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.runtime.ApiException;
-import io.evenkeel.schema.json.Glob;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -74,13 +73,8 @@ record AliasChange(
    */
   boolean applyTo(ObjectNode all, Predicate<String> had) {
     if (options == null) {
-      List<Glob> patterns =
-          aliases.stream().map(name -> new Glob(name.equals("_all") ? "*" : name)).toList();
       return all.properties()
-          .removeIf(
-              alias ->
-                  had.test(alias.getKey())
-                      && patterns.stream().anyMatch(each -> each.matches(alias.getKey())));
+          .removeIf(alias -> had.test(alias.getKey()) && Aliases.isWanted(alias.getKey(), aliases));
     }
     for (String alias : aliases) {
       IndexNames.checkAlias(alias);

@@ -62,7 +62,7 @@ public record Aliases(Indexes indexes, Coordination coordination) {
     return aliases;
   }
 
-  private static boolean isWanted(String alias, List<String> patterns) {
+  static boolean isWanted(String alias, List<String> patterns) {
     for (String pattern : patterns.reversed()) {
       boolean excludes = pattern.startsWith("-");
       if (pattern.equals("_all") || new Glob(pattern.substring(excludes ? 1 : 0)).matches(alias)) {
@@ -109,7 +109,7 @@ public record Aliases(Indexes indexes, Coordination coordination) {
     Params params = request.params();
     return apply(
         request,
-        List.of(new AliasChange(false, params.names("index"), params.names("name"), null, true)));
+        List.of(new AliasChange(false, params.names("index"), params.names("name"), null, null)));
   }
 
   private RestResponse apply(RestRequest request, List<AliasChange> actions) {
@@ -123,17 +123,20 @@ public record Aliases(Indexes indexes, Coordination coordination) {
     for (AliasChange action :
         actions.stream().sorted(Comparator.comparing(each -> !each.removesIndexes())).toList()) {
       boolean found = false;
+      ObjectNode had = Json.object();
       for (OpenIndex index : IndexExpression.concrete(action.indexes()).select(change.before())) {
         if (action.removesIndexes()) {
           change.delete(index);
         }
+        had.setAll(index.schema().aliases());
         found |=
             action.removesIndexes()
                 || action.applyTo(
                     change.aliasesOf(index),
                     alias -> !index.schema().aliasOptions(alias).isMissingNode());
       }
-      if (!found && Boolean.TRUE.equals(action.mustExist())) {
+      if (Boolean.TRUE.equals(action.mustExist())
+          && !(found && missing(action.aliases(), had).isEmpty())) {
         throw action.notFound();
       }
       any |= found || action.mustExist() != null;

@@ -23,6 +23,8 @@ import io.evenkeel.rest.search.ByQueryRequest.Kind;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
+import io.evenkeel.schema.Schema;
+import io.evenkeel.search.Pins;
 import io.evenkeel.search.SearchResult;
 import io.evenkeel.statistics.Statistics;
 import io.evenkeel.store.Listing;
@@ -217,8 +219,17 @@ public final class ByQuery implements Operation {
 
   private Page page(Matches matches, @Nullable JsonNode after, @Nullable Statistics weights) {
     SearchResult result = matches.page(after, weights);
+    OpenIndex index = indexes.reopen(matches.index());
+    Schema atFirst = matches.index().schema();
+    if (index.schema().edition() != atFirst.edition()
+        || Pins.reading(index.schema()) != Pins.reading(atFirst)) {
+      throw ApiException.unanswered(
+          "["
+              + index.name()
+              + "] was redefined, so the query may match other listings than it did");
+    }
     return new Page(
-        indexes.reopen(matches.index()),
+        index,
         result.request().plan().withAfter(List.of()),
         result.merged().total(),
         result.page().stream().map(SearchResult.Shown::listing).toList());
@@ -234,7 +245,7 @@ public final class ByQuery implements Operation {
           throw error;
         }
         tally.retried(true);
-        task.pause(pause);
+        task.pause(pause, client);
       }
     }
     return page.get();
@@ -259,7 +270,7 @@ public final class ByQuery implements Operation {
       }
       if (!again.isEmpty()) {
         tally.retried(false);
-        task.pause(BACK_OFF.get(tries));
+        task.pause(BACK_OFF.get(tries), client);
       }
       left = again.isEmpty() || mayGoOn(task) ? again : List.of();
     }
@@ -270,7 +281,7 @@ public final class ByQuery implements Operation {
                   1e9 * batch.size() / request.perSecond(), (double) Duration.ofHours(1).toNanos());
       Duration pause = Duration.ofNanos(Math.max(0, dueNanos - (System.nanoTime() - startNanos)));
       tally.throttle(pause);
-      task.pause(pause);
+      task.pause(pause, client);
     }
   }
 
@@ -298,6 +309,6 @@ public final class ByQuery implements Operation {
       target = indexes.toWrite(destination.index(), true, permit);
       refuseIfSource(target.name()); // Its alias may have moved since the request came.
     }
-    return rewrites.copy(found, destination, target);
+    return rewrites.copy(found, page::matches, destination, target);
   }
 }

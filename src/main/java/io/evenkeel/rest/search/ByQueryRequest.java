@@ -158,7 +158,7 @@ record ByQueryRequest(
   }
 
   private static double perSecond(String text) {
-    if (!text.matches("-1(\\.0*)?|(?=.*[1-9])\\d{0,12}\\.?\\d{0,6}")) {
+    if (!text.matches("-1(\\.0*)?|(?=[0.]*[1-9])\\d{0,12}\\.?\\d{0,17}([eE][-+]?\\d{1,2})?")) {
       throw ApiException.badRequest(
           "[requests_per_second] must be a float greater than 0. Use -1 to disable throttling.");
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.evenkeel.query.render.SourceFilter;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.WriteErrors;
@@ -69,6 +70,30 @@ class UnloggedOutcomesTest {
     cluster.rewrites("jobs").index(List.of(listing("a", "{}")));
 
     assertThat(sent).extracting(WriteOp::arrival).containsExactly(PlayedCluster.TASK);
+  }
+
+  @Test
+  void aReindexCopiesAnEditedHitOnlyIfItStillMatches() {
+    Listing old = listing("a", "{}");
+    List<Listing> hits =
+        List.of(
+            new Listing(
+                old.indexId(),
+                old.hash(),
+                "a",
+                old.source(),
+                1,
+                false,
+                old.seqNo() - 1,
+                old.term(),
+                1,
+                old.owner()));
+    Rewrites rewrites = cluster.rewrites("jobs");
+    Destination whole =
+        new Destination("jobs", false, "internal", SourceFilter.fromParameters(Map.of()));
+
+    assertThat(rewrites.copy(hits, _ -> false, whole, rewrites.index())).isEmpty();
+    assertThat(rewrites.copy(hits, _ -> true, whole, rewrites.index())).hasSize(1);
   }
 
   @Test
