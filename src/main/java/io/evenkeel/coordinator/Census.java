@@ -3,7 +3,9 @@ package io.evenkeel.coordinator;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.Replica;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 
 /** What each server is involved in, from one pass over a map's groups. */
 final class Census {
@@ -12,10 +14,14 @@ final class Census {
   private final BitSet inSync = new BitSet();
   private final BitSet behind = new BitSet();
   private final BitSet offeredACopy = new BitSet();
+  private final List<Group> withOneCopy = new ArrayList<>();
 
   Census(ClusterMap map) {
     this.map = map;
     for (Group group : map.groups()) {
+      if (group.inSync().size() == 1 && map.serves(group.leader(), group)) {
+        withOneCopy.add(group);
+      }
       group.holders().forEach(involved::set);
       group.owners().forEach(involved::set);
       for (Replica replica : group.inSync()) {
@@ -38,6 +44,11 @@ final class Census {
 
   ClusterMap map() {
     return map;
+  }
+
+  /** The groups that run on their leader alone. */
+  List<Group> withOneCopy() {
+    return withOneCopy;
   }
 
   boolean isInvolved(int server) {

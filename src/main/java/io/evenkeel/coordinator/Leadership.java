@@ -30,6 +30,7 @@ final class Leadership {
   private final Sequencer sequencer;
   private final Prober prober;
   private final Planner planner;
+  private final CutLinks links;
   private final Vouchers vouchers;
   private final SecondOpinion secondOpinion;
   private Census census = new Census(ClusterMap.EMPTY);
@@ -45,6 +46,7 @@ final class Leadership {
     sequencer = new Sequencer(runner, loop, () -> census.map().servers().size());
     prober = new Prober(loop, calls, this::submitOwn);
     planner = new Planner(parts.cluster(), parts.tuning().grace(), loop.random());
+    links = new CutLinks(loop, calls, planner.shortGrace());
     vouchers =
         new Vouchers(
             runner::map, parts.cluster().coordinators().size(), loop, calls, this::offered);
@@ -107,6 +109,7 @@ final class Leadership {
     }
     vouchers.ask();
     prober.round(census());
+    links.round(census());
     if (prober.takeMiss()) {
       secondOpinion.seek(runner.map(), this::giveWay);
     }
@@ -124,7 +127,8 @@ final class Leadership {
     if (planning || mayBeBehindServers()) {
       return;
     }
-    List<Command> commands = planner.plan(census(), prober::isUnreachable, loop.nowNanos());
+    List<Command> commands =
+        planner.plan(census(), prober::isUnreachable, links.cut(), loop.nowNanos());
     if (commands.stream().anyMatch(Command.LayOut.class::isInstance)) {
       vouchers.waive();
     }

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -38,6 +39,7 @@ final class MemberPlan {
   private static final int IMPROVEMENT_SEARCHES = 256;
 
   private final ClusterMap map;
+  private final Set<CutLinks.Link> cut;
   private final int groupSize;
   private final RandomGenerator random;
   private final MemberChooser chooser;
@@ -45,8 +47,9 @@ final class MemberPlan {
   private final Map<Integer, Command> planned = new LinkedHashMap<>();
   private int searchesLeft = IMPROVEMENT_SEARCHES;
 
-  MemberPlan(ClusterMap map, int groupSize, RandomGenerator random) {
+  MemberPlan(ClusterMap map, Set<CutLinks.Link> cut, int groupSize, RandomGenerator random) {
     this.map = map;
+    this.cut = cut;
     this.groupSize = groupSize;
     this.random = random;
     chooser = new MemberChooser(map, random);
@@ -63,6 +66,7 @@ final class MemberPlan {
     hurt.stream()
         .filter(group -> copies(group) == 1)
         .forEach(group -> repair(group, pastShortGrace, LAST_COPY_LIMIT));
+    map.groups().forEach(this::avoidCutLink);
     hurt.forEach(group -> repair(group, pastGrace, REPAIR_LIMIT));
     map.groups().forEach(this::grow);
     map.groups().forEach(this::drain);
@@ -91,7 +95,9 @@ final class MemberPlan {
   /** A member that returns before its replacement has a copy is cheaper to keep than to empty. */
   private void reinstate(Group group) {
     for (int former : group.leavingOwners()) {
-      if (map.server(former).state() == State.UP && group.replicaOn(former) == null) {
+      if (map.server(former).state() == State.UP
+          && group.replicaOn(former) == null
+          && !isCut(group.leader(), former)) {
         group.members().stream()
             .filter(member -> !group.owners().contains(member) && !planned.containsKey(group.id()))
             .map(newcomer -> swap(group, newcomer, former))
@@ -99,6 +105,19 @@ final class MemberPlan {
             .filter(members -> chooser.zonesOf(members) >= chooser.zonesOf(group.members()))
             .findFirst()
             .ifPresent(members -> set(group, members));
+      }
+    }
+  }
+
+  private boolean isCut(int one, int other) {
+    return cut.contains(new CutLinks.Link(one, other))
+        || cut.contains(new CutLinks.Link(other, one));
+  }
+
+  private void avoidCutLink(Group group) {
+    for (int member : group.members()) {
+      if (isCut(group.leader(), member) && copies(group) == 1 && !planned.containsKey(group.id())) {
+        replace(group, member, LAST_COPY_LIMIT, _ -> true);
       }
     }
   }
@@ -188,7 +207,13 @@ final class MemberPlan {
   }
 
   private @Nullable ServerInfo joinerFor(Group group, int leaver, int limit) {
-    return chooser.choose(without(group, leaver), id -> id != leaver && traffic.copies(id) < limit);
+    List<Integer> staying = without(group, leaver);
+    return chooser.choose(
+        staying,
+        id ->
+            id != leaver
+                && traffic.copies(id) < limit
+                && staying.stream().noneMatch(other -> isCut(id, other)));
   }
 
   private void set(Group group, List<Integer> members) {

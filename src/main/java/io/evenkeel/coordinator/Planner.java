@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
@@ -36,12 +37,16 @@ final class Planner {
    * @param surelyStopped the servers that refuse connections. One that is only silent may just be
    *     overloaded, and copying its groups at once would add to the load
    */
-  List<Command> plan(Census census, IntPredicate surelyStopped, long nowNanos) {
+  List<Command> plan(
+      Census census, IntPredicate surelyStopped, Set<CutLinks.Link> cut, long nowNanos) {
     ClusterMap map = census.map();
     if (!map.laidOut()) {
       return layOut(map);
     }
-    if (map.version() == idleAtVersion && downSinceNanos.isEmpty() && laggards.isIdle()) {
+    if (map.version() == idleAtVersion
+        && downSinceNanos.isEmpty()
+        && laggards.isIdle()
+        && cut.isEmpty()) {
       return List.of();
     }
     var commands = new ArrayList<Command>();
@@ -56,11 +61,17 @@ final class Planner {
       }
     }
     laggards.observe(census, nowNanos);
-    var plan = new MemberPlan(setAside(map), cluster.groupSize(), random);
-    IntPredicate pastShortGrace = surelyStopped.or(downFor(grace.dividedBy(6), nowNanos));
+    var plan = new MemberPlan(setAside(map), cut, cluster.groupSize(), random);
+    IntPredicate pastShortGrace = surelyStopped.or(downFor(shortGrace(), nowNanos));
     commands.addAll(plan.make(pastShortGrace, downFor(grace, nowNanos).or(laggards::contains)));
-    idleAtVersion = commands.isEmpty() && plan.sawEverything() ? map.version() : -1;
+    idleAtVersion =
+        commands.isEmpty() && cut.isEmpty() && plan.sawEverything() ? map.version() : -1;
     return commands;
+  }
+
+  /** That of a member whose group has one copy left. */
+  Duration shortGrace() {
+    return grace.dividedBy(6);
   }
 
   /** The map with the laggards shown as down, which is how the plan is to treat them. */

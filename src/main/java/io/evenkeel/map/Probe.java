@@ -12,6 +12,9 @@ public record Probe(boolean forwardable) implements Request<Probe.Reply> {
   /** The run that answered, and its version of the map. */
   public record Reply(long bootId, long mapVersion) {}
 
+  /** Asks a server whether the one of that id answers it. */
+  public record Reach(int server) implements Request<Boolean> {}
+
   /** Tells a coordinator that the sender knows a map which the coordinators' may not cover. */
   public record Offer() implements Message {}
 

@@ -14,6 +14,7 @@ public final class Registration {
   private static final Logger LOG = LoggerFactory.getLogger(Registration.class);
   private static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
 
+  private static final Duration REACH_TIMEOUT = Duration.ofSeconds(2);
   private static final long QUIET_NANOS = Duration.ofSeconds(8).toNanos();
 
   private final Command.RegisterServer self;
@@ -67,9 +68,19 @@ public final class Registration {
             completedFuture(
                 new Probe.Fingerprint(self.name(), MapMerger.fingerprint(maps.known()))));
     calls.serve(Probe.Fetch.class, loop, _ -> completedFuture(maps.known()));
+    calls.serve(Probe.Reach.class, loop, ask -> reaches(ask.server(), maps.current(), calls));
     var registration = new Registration(self, holdsGroups, maps, coordinators, loop);
     var _ = maps.started().thenRun(registration::begin);
     return registration.registered;
+  }
+
+  /** A server that this one has yet to learn of is not to blame. */
+  private static CompletableFuture<Boolean> reaches(int server, ClusterMap map, Calls calls) {
+    return server >= map.servers().size()
+        ? completedFuture(true)
+        : calls
+            .call(map.server(server).address(), new Probe(false), REACH_TIMEOUT)
+            .handle((reply, _) -> reply != null);
   }
 
   private void begin() {

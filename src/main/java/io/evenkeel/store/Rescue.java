@@ -44,11 +44,12 @@ final class Rescue {
   }
 
   /** Does whatever is left to do for the store that is open in that folder. */
-  static void into(Disk disk, Path folder, String clusterId) {
+  static void into(RocksDisk disk, Path folder, String clusterId) {
     try {
       for (RocksFolder aside : new RocksFolder(folder).unrescued()) {
         if (disk.get(Disk.Table.RECORDS, Keys.STAMP) == null) {
           from(aside, disk, clusterId);
+          disk.flush(); // A bad byte in the write-ahead log would cost the rest of a large batch.
         }
         aside.markRescued();
       }

@@ -14,6 +14,7 @@ import java.util.concurrent.locks.StampedLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -166,6 +167,15 @@ public final class RocksDisk implements Disk {
           "The record store is used as it is, and rewritten at a later start: {}",
           failed(e).getMessage());
       return false;
+    }
+  }
+
+  /** Blocks until nothing is in the write-ahead log alone. */
+  void flush() {
+    try (var waiting = new FlushOptions().setWaitForFlush(true)) {
+      db.flush(waiting, tables.handles());
+    } catch (RocksDBException e) {
+      throw failed(e);
     }
   }
 

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -76,14 +77,14 @@ class PlannerTest {
     List<Integer> members = map().group(0).members();
     lose(members.subList(1, 3)::contains);
     apply(map().groups().stream().flatMap(this::nextStep).toList());
-    apply(planner.plan(new Census(map()), _ -> true, nowNanos));
+    apply(planner.plan(new Census(map()), _ -> true, Set.of(), nowNanos));
     assertThat(map().group(0).leavingOwners()).isNotEmpty();
 
     apply(
         members.stream()
             .<Command>map(id -> new Command.MarkServer(new Replica(id, 1), true))
             .toList());
-    apply(planner.plan(new Census(map()), _ -> false, nowNanos));
+    apply(planner.plan(new Census(map()), _ -> false, Set.of(), nowNanos));
     assertThat(map().group(0).members()).containsExactlyInAnyOrderElementsOf(members);
   }
 
@@ -207,7 +208,7 @@ class PlannerTest {
       assertThat(round).as("rounds").isLessThan(1_000);
       long version = map().version();
       apply(map().groups().stream().flatMap(this::nextStep).toList());
-      List<Command> plan = planner.plan(new Census(map()), _ -> refusing, nowNanos);
+      List<Command> plan = planner.plan(new Census(map()), _ -> refusing, Set.of(), nowNanos);
       changes += (int) plan.stream().filter(Command.SetMembers.class::isInstance).count();
       apply(plan);
       mostAtOnce = Math.max(mostAtOnce, new Traffic(map()).changingGroups());

@@ -195,6 +195,27 @@ class MendingTest {
     assertThat(ids).filteredOn(id -> !rig.get(id).startsWith(id)).containsExactly(damaged);
   }
 
+  @Test
+  void aCopyWhosePagesKeepFailingIsNotTakenForPooled() {
+    var rig = new Rig();
+    List<String> ids = rig.load("id", 100);
+    rig.run(1);
+    ALL.forEach(rig::kill);
+    List.of(0, 1).forEach(server -> rig.disks.put(server, new MemoryDisk()));
+    damage(rig, 2, "id0");
+    rig.world.filter((_, _, message) -> message.toString().contains("ReadPage"));
+    ALL.forEach(rig::start);
+    rig.run(300);
+    rig.heal();
+    rig.run(30);
+    rig.kill(2);
+    rig.disks.put(2, new MemoryDisk());
+
+    declareEachLostAndStartItAgain(rig);
+
+    assertThat(ids).filteredOn(id -> !rig.get(id).startsWith(id)).containsExactly("id0");
+  }
+
   private static void setMembers(Rig rig, int group, Integer... members) {
     rig.coordinator.apply(
         new Command.SetMembers(group, rig.map().group(group).members(), List.of(members)));

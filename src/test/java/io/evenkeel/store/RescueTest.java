@@ -314,6 +314,20 @@ class RescueTest {
     }
   }
 
+  @Test
+  void whatWasRescuedDoesNotDependOnTheWriteAheadLog() throws IOException {
+    new RocksFolder(folder).markDamaged("by a test", false);
+    open().close();
+    Path log = file(".log");
+    byte[] bytes = Files.readAllBytes(log);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(log, bytes);
+
+    try (RecordStore store = open()) {
+      assertThat(List.of(ids(store, 0), ids(store, 1))).containsOnly(Set.copyOf(IDS));
+    }
+  }
+
   /** Leaves the store as an earlier release does that has forgotten the first id's tombstone. */
   private void forgetADeletion() {
     String id = IDS.getFirst();

@@ -12,9 +12,12 @@ import io.evenkeel.store.GroupLog;
 import io.evenkeel.store.GroupRepair;
 import io.evenkeel.store.LogPoint;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +34,10 @@ public final class Mending {
   private static final Logger LOG = LoggerFactory.getLogger(Mending.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  /** How many times a source may fail to give its pages before the copy can do without them. */
+  /**
+   * How many times a source may fail to fill holes, which it cannot if its log has diverged. One
+   * that is to be pooled is tried for as long as it reports.
+   */
   private static final int TRIES = 10;
 
   /**
@@ -45,7 +51,8 @@ public final class Mending {
   private final Host host;
 
   // These are about one log, which a copy can replace at any time.
-  private final Map<Source, Integer> triesLeft = new HashMap<>();
+  private final Map<Source, Integer> tries = new HashMap<>();
+  private final Set<Source> taken = new HashSet<>();
   private GroupLog log;
   private boolean busy;
   private long failedNanos;
@@ -75,7 +82,7 @@ public final class Mending {
             host.parts.readers())
         .thenApplyAsync(
             page -> {
-              if (!log.equals(member.log()) || log.committed() != applied) {
+              if (!log.equals(member.log()) || (!ask.unproven() && log.committed() != applied)) {
                 throw WriteErrors.unreadable(ask.group());
               }
               return page;
@@ -95,7 +102,8 @@ public final class Mending {
     if (!log.equals(member.log())) {
       log = member.log();
       busy = false;
-      triesLeft.clear();
+      tries.clear();
+      taken.clear();
     }
   }
 
@@ -115,16 +123,20 @@ public final class Mending {
     followLog();
     Source source =
         sources.stream()
-            .filter(each -> triesLeft.getOrDefault(each, TRIES) > 0)
-            .findFirst()
+            .filter(each -> !taken.contains(each) && (each.unproven || triesOf(each) < TRIES))
+            .min(Comparator.comparing(Source::unproven).thenComparingInt(this::triesOf))
             .orElse(null);
     if (source != null && !busy && host.now() - failedNanos >= Timing.SECOND) {
       LOG.info("Mending group {} from {}", member.id, host.name(source.replica.server()));
       busy = true;
-      triesLeft.put(source, triesLeft.getOrDefault(source, TRIES) - 1);
+      tries.merge(source, 1, Integer::sum);
       new Pass(log).ask(source, GroupRepair.FIRST_PAGE);
     }
     return source == null && !busy;
+  }
+
+  private int triesOf(Source source) {
+    return tries.getOrDefault(source, 0);
   }
 
   /** Makes the copy count as sound with the newest version that it has of each listing. */
@@ -169,7 +181,7 @@ public final class Mending {
       if (next != null) {
         ask(source, next);
       } else {
-        triesLeft.put(source, 0);
+        taken.add(source);
         finish(source.unproven ? List::of : repair::endIfWhole);
       }
     }

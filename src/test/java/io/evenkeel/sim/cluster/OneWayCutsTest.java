@@ -2,10 +2,12 @@ package io.evenkeel.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.map.ClusterMap;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Six one-way cuts pile up among six servers, which are searched through relays. */
+/** One-way cuts among six servers, which are searched through relays. */
 class OneWayCutsTest {
   /** In seeds 9, 24 and 48, no one relay of a range can reach a member of every group. */
   @ParameterizedTest
@@ -27,5 +29,21 @@ class OneWayCutsTest {
     run.runMillis(3000);
 
     assertThat(run.tally.of(WideSearches.COMPLETE)).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void aPairThatCannotReachEachOtherIsSplitForGood(long seed) {
+    var run = new Outages(seed, new SimCluster.Shape(3, 6, 1, 24, 2, 2)).settle();
+    ClusterMap map = run.cluster.map();
+    List<Integer> pair = map.group(0).members();
+    run.world.cut(map.server(pair.getFirst()).address(), map.server(pair.getLast()).address());
+    run.runMillis(40_000);
+
+    for (int look = 0; look < 10; look++) {
+      assertThat(run.writeStallMillis()).isLessThan(4_000);
+      assertThat(run.cluster.map().groups()).noneMatch(group -> group.members().containsAll(pair));
+      run.runMillis(10_000);
+    }
   }
 }

@@ -20,11 +20,13 @@ final class Outages {
 
   /** Starts the processes. The cluster is whole only after {@link #settle}. */
   Outages(long seed, int servers, int perMachine, int groups) {
+    this(seed, new SimCluster.Shape(3, servers, perMachine, groups, 3, 2));
+  }
+
+  Outages(long seed, SimCluster.Shape shape) {
     world = new SimWorld(seed);
     world.encodeMessages(false);
-    cluster =
-        new SimCluster(
-            world, new SimCluster.Shape(3, servers, perMachine, groups, 3, 2), Tuning.DEFAULT);
+    cluster = new SimCluster(world, shape, Tuning.DEFAULT);
     clients = new Clients(cluster, tally);
   }
 
