@@ -49,7 +49,7 @@ class CostlySearchTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"one phrase", "many phrases", "synonyms"})
+  @ValueSource(strings = {"one phrase", "many phrases", "synonyms", "prefix", "many filters"})
   void phrasesWithSlopKeepWithinASmallHeap(String kind) throws IOException {
     SmallHeap.assertRuns(96, LongPhrases.class, kind);
   }
@@ -80,6 +80,15 @@ class CostlySearchTest {
           String all = String.join(",", Collections.nCopies(300, phrase("a b")));
           assertThat(search("{'bool':{'must':[" + all + "]}}").total()).isOne();
         }
+        case "prefix" -> {
+          String query = "{'match_phrase_prefix':{'text':{'query':'b a','slop':1}}}";
+          assertThat(search("{'query':" + query + "}", 30).total()).isEqualTo(30);
+        }
+        case "many filters" -> {
+          String filters = String.join(",", Collections.nCopies(8, phrase("a a a")));
+          String facets = "{'aggs':{'x':{'filters':{'filters':[" + filters + "]}}}}";
+          assertThat(search(facets, 1).total()).as("one filter at a time is held").isOne();
+        }
         default ->
             assertThatThrownBy(() -> search(phrase(("rn " + "a ".repeat(200)).repeat(15))))
                 .hasMessageContaining("1024 clauses");
@@ -91,15 +100,23 @@ class CostlySearchTest {
     }
 
     private static Partial search(String query) {
+      return search("{'query':" + query + "}", 1);
+    }
+
+    private static Partial search(String body, int listings) {
       var parser = new SearchParser("jobs", SCHEMA, new NoStatistics(), 0);
-      Plan plan = parser.search(bytes("{'query':" + query + "}"), Map.of()).plan();
-      return searchOne(SCHEMA, "{'text':'" + "a ".repeat(200_000) + "b'}", plan);
+      Plan plan = parser.search(bytes(body), Map.of()).plan();
+      return searchCopies(SCHEMA, "{'text':'b " + "a ".repeat(200_000) + "b'}", listings, plan);
     }
   }
 
-  private static Partial searchOne(Schema schema, String source, Plan plan) {
-    var listing = new Listing(1, 0, "id", bytes(source), 1, false, 0, 1, 0, Owner.of(0));
-    return SmallIndex.search(SmallIndex.deltas(schema, List.of(listing)), plan);
+  private static Partial searchCopies(Schema schema, String source, int copies, Plan plan) {
+    byte[] text = bytes(source);
+    List<Listing> listings =
+        IntStream.range(0, copies)
+            .mapToObj(n -> new Listing(1, n, "id" + n, text, 1, false, n, 1, 0, Owner.of(0)))
+            .toList();
+    return SmallIndex.search(SmallIndex.deltas(schema, listings), plan);
   }
 
   private static byte[] bytes(String json) {
@@ -133,7 +150,7 @@ class CostlySearchTest {
       String source =
           "{'text':'%s y z','n':[%s],'tag':[%2$s],'at':[%3$s'1,1']}"
               .formatted("a b ".repeat(values), numbers, "'1,1',".repeat(values));
-      return searchOne(SCHEMA, source, plan);
+      return searchCopies(SCHEMA, source, 1, plan);
     }
   }
 }

@@ -25,9 +25,8 @@ public final class LuceneLeaves {
   /** A query may hold an automaton, which is dear to build, so all segments share it. */
   private final IdentityHashMap<Node, Query> matching = new IdentityHashMap<>();
 
-  /** {@code spend} hears of work as it is done, in steps of about 50 ns, and may throw. */
-  public LuceneLeaves(IntConsumer spend) {
-    meter = new Meter(spend);
+  public LuceneLeaves(Meter meter) {
+    this.meter = meter;
   }
 
   /** Passes on the number of each term that fits a pattern, a range or a list. */

@@ -277,7 +277,7 @@ public final class Compiler {
 
   private LuceneLeaves lucene() {
     if (lucene == null) {
-      lucene = new LuceneLeaves(scratch.budget::spend);
+      lucene = new LuceneLeaves(scratch.budget);
     }
     return lucene;
   }

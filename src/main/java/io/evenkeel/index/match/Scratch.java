@@ -26,7 +26,7 @@ public final class Scratch {
   private static final long MOST_HELD_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
   /** How much of each pool was taken at some moment. */
-  public record Mark(int sets, int batches, int ints, int floats) {}
+  public record Mark(int sets, int batches, int ints, int floats, int positions) {}
 
   public final Pool<Slots> sets = new Pool<>(() -> new Slots(Segment.MAX_SLOTS), this::outgrown);
   public final Pool<Batch> batches = new Pool<>(Batch::new, this::outgrown);
@@ -84,7 +84,7 @@ public final class Scratch {
 
   /** Names all that has been taken so far. */
   public Mark mark() {
-    return new Mark(sets.mark(), batches.mark(), ints.mark(), floats.mark());
+    return new Mark(sets.mark(), batches.mark(), ints.mark(), floats.mark(), budget.positions);
   }
 
   /** Gives back all that was taken since the mark. */
@@ -93,6 +93,7 @@ public final class Scratch {
     batches.release(mark.batches);
     ints.release(mark.ints);
     floats.release(mark.floats);
+    budget.positions = mark.positions;
   }
 
   /** A text's bytes, valid until the next call. */

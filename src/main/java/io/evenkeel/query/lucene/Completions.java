@@ -22,8 +22,10 @@ final class Completions extends PositionsOnly {
    */
   private static final int WINDOW_POSITIONS = 64 << 10;
 
-  /** A window of this many documents is read however many positions they have. */
+  /** A window has this many documents, unless they have more than the most positions. */
   private static final int LEAST_WINDOW = 2048;
+
+  private static final int MOST_POSITIONS = 4 * WINDOW_POSITIONS;
 
   private final TermsEnum dictionary;
   private final List<Term> terms;
@@ -47,6 +49,7 @@ final class Completions extends PositionsOnly {
   private final IntArrayList positions = new IntArrayList();
   private @Nullable PostingsEnum reused;
   private int windowLimit;
+  private int heldPositions;
   private int place;
   private int doc = -1;
   private int nextPosition;
@@ -113,8 +116,12 @@ final class Completions extends PositionsOnly {
       if (nextDocs[i] <= lastInWindow() && dictionary.seekExact(terms.get(i).bytes())) {
         reused = dictionary.postings(reused, PostingsEnum.POSITIONS);
         nextDocs[i] = read(reused);
+        if (reused instanceof PositionRoom room && links.size() / 2 > heldPositions) {
+          room.holdPositions(links.size() / 2 - heldPositions);
+          heldPositions = links.size() / 2;
+        }
         if (isOverfull()) {
-          windowLimit = LEAST_WINDOW;
+          windowLimit = windowLimit > LEAST_WINDOW ? LEAST_WINDOW : Math.ceilDiv(window.size(), 4);
           Arrays.fill(nextDocs, 0);
           return readWindow(from);
         }
@@ -129,7 +136,8 @@ final class Completions extends PositionsOnly {
 
   /** Whether these documents have far more positions than the segment's usual ones. */
   private boolean isOverfull() {
-    return windowLimit > LEAST_WINDOW && links.size() / 2 > 2 * WINDOW_POSITIONS;
+    int most = windowLimit > LEAST_WINDOW ? 2 * WINDOW_POSITIONS : MOST_POSITIONS;
+    return window.size() > 1 && links.size() / 2 > most;
   }
 
   /** Links a term's positions in the window, and returns its first document beyond. */
