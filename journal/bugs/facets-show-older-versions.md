@@ -19,7 +19,7 @@ all searches share: one edit on a page of 1,000 held another client up for 29 s.
 And 20 rounds without a pause were too few against a feed that renews the very listings that sort first. It now takes at most four current listings with each outdated one,
 indexes each once, by owner, on two threads of its own, and goes on for 5 s. After that it names the owners, and never mixes versions.
 
-**Tests.** `WritesTest.anEditIsAcknowledgedOnlyOnceNoMembersIndexShowsTheOlderVersion`, and the first three of `FacetsIT`.
+**Tests.** `CountedEditsTest.anEditIsAcknowledgedOnlyOnceNoMembersIndexShowsTheOlderVersion`, and the first three of `FacetsIT`.
 
 **Cost.** An edit waits for the slowest member's index: milliseconds when calm, and up to 2 s behind a bulk load. A search with aggregations that meets an edit runs twice or more.
 
