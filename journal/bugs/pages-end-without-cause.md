@@ -8,7 +8,7 @@ Kind: other
 | Trigger | Cause | Fix |
 |---|---|---|
 | A field with a `search_analyzer` was added | `Pins.reading` hashed every field's | The definition counts the changes to existing fields, and the mark has that count |
-| Two indexes, a write, and the next page through another router | Only the router that made a combined mark could take it apart | The keepers of the statistics remember it (`Combinations`) |
+| Two indexes, a write, and the next page through another router | Only the router that made a combined mark could take it apart | The keepers of the statistics remember it (`KeptNotes`) |
 
 A cursor that a client has rounded to 15 digits still gets the 404, and rightly: the mark is in the last digits, and other weights could repeat or skip listings. The error names the cause.
 
