@@ -10,7 +10,8 @@ Kind: other
 **Cause.** A task's writes, and all that a follower logged, were dated by when they were logged.
 
 **Fix.** A task's writes are dated by its request. An entry carries its request's time to the followers, beside its analyses, and neither is stored.
+The tester's script still failed: a batch that rewrote one newer listing was dated by when it was logged. It takes that listing's date.
 
 **Cost.** Every member keeps the notes that only the leader kept, so their number has a limit. On a loaded machine, clients that raced for a few ids through three routers still had 4% of their writes refused, each for a request that was really later.
 
-**Test.** `UnloggedOutcomesTest.aWriteByQueryIsDatedByItsRequestSoThatItRefusesNoLaterOne` and `HeldUpWritesTest.aRequestsOwnWriteDoesNotRefuseItsNextUnderANewLeader`.
+**Test.** `UnloggedOutcomesTest.aWriteByQueryIsDatedByItsRequestSoThatItRefusesNoLaterOne` and `HeldUpWritesTest`'s `aRequestsOwnWriteDoesNotRefuseItsNextUnderANewLeader` and `aTaskThatRewritesANewerVersionRefusesNoRequestThatCameAfterThat`.

@@ -14,4 +14,4 @@ so the others refuse until they have caught up. A group that takes writes still 
 
 **Tests.** `RejoinTest.afterEveryServerRestartsAnIndexThatIsNotReadyHoldsUpNoOther`, which failed without the fix, and `aGroupThatTakesWritesWaitsForEveryIndexOfAJoiner`.
 
-**Cost.** None in speed. The slow index itself takes as long as before, and health is not green until then. A refresh, a move and a read of a new edit still wait for every index of a server.
+**Cost.** None in speed. The slow index itself takes as long as before, and health is not green until then. Moves still wait for every index of a server. [So did refreshes](refresh-waits-for-another-index.md).

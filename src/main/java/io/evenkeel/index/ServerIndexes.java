@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -236,6 +237,17 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
 
   @Override
   public long searchablePosition(int group) {
+    return searchablePosition(group, searched.keySet());
+  }
+
+  @Override
+  public long searchablePosition(int group, Collection<Long> indexIds) {
+    for (long id : indexIds) {
+      Feed feed = searched.get(id);
+      if (feed != null && feed.searchablePosition(group) == NOT_READY) {
+        return NOT_READY;
+      }
+    }
     return leastPosition(group, true);
   }
 
@@ -248,10 +260,7 @@ public final class ServerIndexes implements ChangeListener, IndexProgress, AutoC
     long least = Long.MAX_VALUE;
     for (Feed feed : feeds.values()) {
       long position = ofAll || holdsWrites(feed) ? feed.searchablePosition(group) : NOT_READY;
-      least =
-          position != NOT_READY || (ofAll && searched.containsValue(feed))
-              ? Math.min(least, position)
-              : least;
+      least = position == NOT_READY ? least : Math.min(least, position);
     }
     return least == Long.MAX_VALUE ? NOT_READY : least;
   }

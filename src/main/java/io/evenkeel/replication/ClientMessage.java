@@ -154,8 +154,13 @@ public sealed interface ClientMessage extends Message {
     }
   }
 
-  /** Asks for a reply once all that the server has applied is searchable there. */
-  record AwaitSearchable() implements ClientMessage, Request<Searchable> {}
+  /**
+   * Asks for a reply once all that the server has applied is searchable there.
+   *
+   * @param indexes the names of those that are waited for even if they are being rebuilt, or none
+   *     for all
+   */
+  record AwaitSearchable(List<String> indexes) implements ClientMessage, Request<Searchable> {}
 
   /** The reply to {@link AwaitSearchable}, with the map that the server acts on. */
   record Searchable(long mapVersion) {}

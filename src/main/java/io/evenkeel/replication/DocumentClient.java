@@ -68,10 +68,12 @@ public interface DocumentClient {
   /**
    * Waits until every acknowledged write to these ids is searchable at every in-sync member.
    *
+   * @param indexes the names of those that matter, or none for all. Any other is passed over while
+   *     it is being rebuilt
    * @return the names of the servers that did not confirm in time; usually none
    */
-  CompletableFuture<List<String>> awaitSearchable(Collection<String> ids);
+  CompletableFuture<List<String>> awaitSearchable(Collection<String> ids, List<String> indexes);
 
   /** As {@link #awaitSearchable}, for every id. */
-  CompletableFuture<List<String>> refreshAll();
+  CompletableFuture<List<String>> refreshAll(List<String> indexes);
 }

@@ -4,6 +4,7 @@ import io.evenkeel.map.Group;
 import io.evenkeel.replication.DocumentClient;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
+import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.search.SearchService;
@@ -16,30 +17,31 @@ import java.util.stream.Collectors;
 /** Makes acknowledged writes searchable, and brings the scoring statistics up to date with them. */
 public record Refresher(
     DocumentClient documents, SearchService searches, Coordination coordination) {
-  /** Every write, now. */
-  public CompletableFuture<Shards> all() {
-    return finish(documents.refreshAll());
+  /** Every write, now. It waits for an index that is being rebuilt if that is named, or none is. */
+  public CompletableFuture<Shards> all(List<String> indexes) {
+    return finish(documents.refreshAll(indexes));
   }
 
   /** The writes to these ids. */
-  public CompletableFuture<Shards> ids(Collection<String> ids) {
-    return finish(documents.awaitSearchable(ids));
+  public CompletableFuture<Shards> ids(Collection<String> ids, List<String> indexes) {
+    return finish(documents.awaitSearchable(ids, indexes));
   }
 
   /**
    * Makes every earlier write searchable, or sure never to be applied. Blocks, and throws if it
    * cannot.
    */
-  public void showEarlierWrites(long indexId, WriteOp.Arrival arrival, Permit permit) {
+  public void showEarlierWrites(List<OpenIndex> indexes, WriteOp.Arrival arrival, Permit permit) {
     Map<Integer, List<String>> allIds =
         coordination.map().groups().stream().collect(Collectors.toMap(Group::id, _ -> List.of()));
     // The indexes share each group's log, so one will do for all.
     Map<Integer, WriteResult.Failed> unsettled =
-        documents.settle(indexId, allIds, arrival, permit).join();
+        documents.settle(indexes.getFirst().id(), allIds, arrival, permit).join();
     if (!unsettled.isEmpty()) {
       throw unsettled.values().iterator().next().toException();
     }
-    List<String> missing = documents.refreshAll().join();
+    List<String> missing =
+        documents.refreshAll(indexes.stream().map(OpenIndex::name).toList()).join();
     if (!missing.isEmpty()) {
       throw ApiException.unanswered(
           missing + " did not confirm that earlier writes are searchable");

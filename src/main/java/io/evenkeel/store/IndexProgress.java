@@ -1,6 +1,7 @@
 package io.evenkeel.store;
 
 import io.evenkeel.map.IndexInfo;
+import java.util.Collection;
 
 /**
  * How far the search indexes have followed the record store. Every method is cheap and thread-safe.
@@ -14,6 +15,11 @@ public interface IndexProgress {
    * index it is of.
    */
   long searchablePosition(int group);
+
+  /** The same, but an index that is not ready counts only if it is one of these. */
+  default long searchablePosition(int group, Collection<Long> indexIds) {
+    return searchablePosition(group);
+  }
 
   /** The same for a search of that index, as of that version of the map. */
   default long searchablePosition(int group, long indexId, long mapVersion) {

@@ -571,6 +571,8 @@ class ServerIndexTest {
     }
     assertThat(indexes.searchablePosition(group)).isEqualTo(ServerIndex.NOT_READY);
     assertThat(indexes.readyPosition(group)).isEqualTo(2);
+    assertThat(indexes.searchablePosition(group, List.of(1L))).as("to a refresh").isEqualTo(2);
+    assertThat(indexes.searchablePosition(group, List.of(2L))).isEqualTo(ServerIndex.NOT_READY);
   }
 
   private void assertAgreesWithStore() {

@@ -4,6 +4,7 @@ import static io.evenkeel.replication.Rig.written;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.runtime.Address;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -52,7 +53,7 @@ class DetoursTest {
 
   @Test
   void aRefreshGetsRoundItToo() {
-    assertThat(rig.await(rig.router.refreshAll())).isEmpty();
+    assertThat(rig.await(rig.router.refreshAll(List.of()))).isEmpty();
   }
 
   private void assertWrittenAtOnceAs(long version) {

@@ -123,6 +123,19 @@ class HeldUpWritesTest {
     assertThat(rig.get("a")).isEqualTo("merged");
   }
 
+  @Test
+  void aTaskThatRewritesANewerVersionRefusesNoRequestThatCameAfterThat() {
+    var task = new WriteOp.Arrival(rig.nowNanos(rig.otherRouter), false);
+    rig.run(1);
+    written(write(rig.router, rig.op("a", "newer")));
+    List<WriteOp> edits = arrivedEdits();
+    rig.run(1);
+    var rewrites = Stream.of("a", "b").map(id -> rig.op(id, "same").arrived(task)).toList();
+    rig.await(rig.otherRouter.write(rewrites)).forEach(Rig::written);
+
+    rig.await(rig.router.write(edits)).forEach(Rig::written);
+  }
+
   /** The leader remembers the id, has forgotten it for others, or has died. */
   @ParameterizedTest
   @CsvSource({"0, false", "10001, false", "0, true"})

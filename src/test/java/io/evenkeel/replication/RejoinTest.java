@@ -4,6 +4,7 @@ import static io.evenkeel.replication.Rig.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Command;
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.replication.PeerMessage.Append;
 import io.evenkeel.replication.PeerMessage.CopyPiece;
 import io.evenkeel.runtime.Address;
@@ -11,6 +12,7 @@ import io.evenkeel.store.MemoryDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +43,22 @@ class RejoinTest {
 
     ALL.forEach(server -> rig.server(server).index().resume());
     rig.settle();
+  }
+
+  @Test
+  void aRefreshWaitsForAnIndexThatIsNotReadyOnlyIfItIsMeant() {
+    rig.coordinator.apply(
+        new Command.ChangeIndexes(
+            7,
+            IndexInfo.mappingVersions(rig.map().indexes()),
+            new Command.ChangeIndexes.NewIndex("fairs", "{}", 0),
+            Map.of(),
+            List.of()));
+    rig.put("a", "one");
+    rig.server(0).index().addUnreadyIndex();
+
+    assertThat(rig.await(rig.router.refreshAll(List.of("jobs")))).isEmpty();
+    assertThat(rig.await(rig.router.refreshAll(List.of()))).hasSize(1);
   }
 
   @Test
@@ -324,7 +342,8 @@ class RejoinTest {
       each.run(0.1);
       for (int write = 1; !each.canAnswer(joiner, 0); write++) {
         each.put("id" + write, "text");
-        assertThat(each.await(each.router.awaitSearchable(List.of("id" + write)))).isEmpty();
+        assertThat(each.await(each.router.awaitSearchable(List.of("id" + write), List.of())))
+            .isEmpty();
         each.run(each.world.random().nextDouble(0.02));
         if (each.canAnswer(joiner, 0)) {
           assertThat(each.server(joiner).index().searchable(0)).hasSize(write);

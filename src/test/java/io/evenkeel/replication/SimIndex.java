@@ -15,6 +15,7 @@ import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.RecordReader;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -161,6 +162,11 @@ public final class SimIndex implements ChangeListener, IndexProgress {
   @Override
   public long searchablePosition(int group) {
     return anotherIsUnready ? NOT_READY : readyPosition(group);
+  }
+
+  @Override
+  public long searchablePosition(int group, Collection<Long> indexIds) {
+    return indexIds.size() > 1 ? searchablePosition(group) : readyPosition(group);
   }
 
   @Override

@@ -322,7 +322,7 @@ class WritesTest {
   void aRefreshWaitsForEveryMember() {
     rig.server(1).index().stall(false);
     rig.put("a", "one");
-    var refreshed = rig.router.awaitSearchable(List.of("a"));
+    var refreshed = rig.router.awaitSearchable(List.of("a"), List.of());
 
     rig.run(1);
     assertThat(refreshed).isNotDone();
@@ -336,7 +336,7 @@ class WritesTest {
   void aRefreshDoesNotWaitForAnEvictedServer() {
     rig.server(1).node().pause();
 
-    assertThat(rig.time(() -> assertThat(rig.await(rig.router.refreshAll())).isEmpty()))
+    assertThat(rig.time(() -> assertThat(rig.await(rig.router.refreshAll(List.of()))).isEmpty()))
         .isLessThan(Duration.ofSeconds(2));
   }
 

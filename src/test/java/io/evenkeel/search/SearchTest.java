@@ -244,12 +244,13 @@ class SearchTest {
     }
 
     @Override
-    public CompletableFuture<List<String>> awaitSearchable(Collection<String> ids) {
+    public CompletableFuture<List<String>> awaitSearchable(
+        Collection<String> ids, List<String> indexes) {
       throw new UnsupportedOperationException();
     }
 
     @Override
-    public CompletableFuture<List<String>> refreshAll() {
+    public CompletableFuture<List<String>> refreshAll(List<String> indexes) {
       throw new UnsupportedOperationException();
     }
   }

@@ -39,8 +39,12 @@ final class RefreshSender {
   }
 
   /** Gives the names of the servers that are still in sync and have not answered in time. */
-  CompletableFuture<List<String>> await(Collection<Integer> groups) {
-    var wait = new Wait(groups, loop.nowNanos() + Timing.REFRESH_DEADLINE.toNanos());
+  CompletableFuture<List<String>> await(Collection<Integer> groups, List<String> indexes) {
+    var wait =
+        new Wait(
+            groups,
+            new AwaitSearchable(indexes),
+            loop.nowNanos() + Timing.REFRESH_DEADLINE.toNanos());
     loop.execute(wait::check);
     return wait.done;
   }
@@ -48,7 +52,7 @@ final class RefreshSender {
   private final class Wait {
     final CompletableFuture<List<String>> done = new CompletableFuture<>();
     private final Collection<Integer> groups;
-
+    private final AwaitSearchable request;
     private final long deadlineNanos;
     private final Set<Integer> confirmed = new HashSet<>();
     private final Set<Integer> asked = new HashSet<>();
@@ -56,9 +60,9 @@ final class RefreshSender {
     private final Set<Integer> missing = new TreeSet<>();
     private long newestMap;
 
-    Wait(Collection<Integer> groups, long deadlineNanos) {
+    Wait(Collection<Integer> groups, AwaitSearchable request, long deadlineNanos) {
       this.groups = groups;
-
+      this.request = request;
       this.deadlineNanos = deadlineNanos;
     }
 
@@ -91,7 +95,7 @@ final class RefreshSender {
 
     private void ask(ServerInfo server) {
       calls
-          .call(addressOf(server), new AwaitSearchable(), Timing.REFRESH_DEADLINE.dividedBy(3))
+          .call(addressOf(server), request, Timing.REFRESH_DEADLINE.dividedBy(3))
           .whenCompleteAsync((reply, _) -> answered(server, reply), loop);
     }
 

@@ -211,19 +211,20 @@ public final class RemoteDocuments implements DocumentClient {
   }
 
   @Override
-  public CompletableFuture<List<String>> awaitSearchable(Collection<String> ids) {
+  public CompletableFuture<List<String>> awaitSearchable(
+      Collection<String> ids, List<String> indexes) {
     ClusterMap map = maps.current();
     if (!map.laidOut()) {
       return completedFuture(List.of());
     }
     var groups = new TreeSet<Integer>();
     ids.forEach(id -> groups.add(map.groupOf(Hashes.of(id)).id()));
-    return refreshes.await(groups);
+    return refreshes.await(groups, indexes);
   }
 
   @Override
-  public CompletableFuture<List<String>> refreshAll() {
-    return refreshes.await(maps.current().groups().stream().map(Group::id).toList());
+  public CompletableFuture<List<String>> refreshAll(List<String> indexes) {
+    return refreshes.await(maps.current().groups().stream().map(Group::id).toList(), indexes);
   }
 
   private static WriteResult.Failed notLaidOut() {

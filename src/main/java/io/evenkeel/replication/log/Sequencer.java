@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -41,8 +42,8 @@ final class Sequencer {
   private final List<byte[]> analyses = new ArrayList<>();
   private final Set<String> passedOver = new HashSet<>();
 
-  /** The ids whose later versions were replaced by writes that need not give way. */
-  private final Set<String> overruled = new HashSet<>();
+  /** The later requests whose versions were replaced by writes that need not give way, by id. */
+  private final Map<String, Arrivals.Time> overruled = new HashMap<>();
 
   private long replacedBytes;
   private Marks marks;
@@ -96,22 +97,22 @@ final class Sequencer {
     return receipt;
   }
 
-  /** With none, its versions count as new, and so not as older than those that they replaced. */
+  /** No version may count as older than the one that it replaced. */
   private LiveEntry.@Nullable Origin origin(Part part) {
-    WriteOp.Arrival last =
-        Stream.concat(Stream.ofNullable(part.settler()), part.ops().stream().map(WriteOp::arrival))
-            .filter(Objects::nonNull)
-            .max(Comparator.comparingLong(WriteOp.Arrival::nanos))
-            .orElse(null);
-    if (last == null || !overruled.isEmpty()) {
-      return null;
-    }
-    return new LiveEntry.Origin(
-        part.indexId(),
-        part.request().router(),
-        last.nanos(),
-        member.host.now() - times.apply(last).latestNanos(),
-        part.settled().stream().map(Hashes::of).toList());
+    return Stream.concat(
+            Stream.ofNullable(part.settler()), part.ops().stream().map(WriteOp::arrival))
+        .filter(Objects::nonNull)
+        .max(Comparator.comparingLong(WriteOp.Arrival::nanos))
+        .map(last -> overruled.values().stream().reduce(times.apply(last), Arrivals.Time::orLater))
+        .map(
+            time ->
+                new LiveEntry.Origin(
+                    part.indexId(),
+                    time.router(),
+                    time.routerNanos(),
+                    member.host.now() - time.latestNanos(),
+                    part.settled().stream().map(Hashes::of).toList()))
+        .orElse(null);
   }
 
   /** Returns null if the write has to wait. */
@@ -124,8 +125,8 @@ final class Sequencer {
     if (!Versions.allow(op, before)) {
       return Versions.conflict(before);
     }
-    boolean late = isLate(op, before);
-    if (late && op.yields()) {
+    Optional<Arrivals.Time> later = laterRequest(op, before);
+    if (later.isPresent() && op.yields()) {
       return Receipt.Item.LATE;
     }
     byte[] replaced = before == null ? null : before.source();
@@ -148,9 +149,7 @@ final class Sequencer {
             owner);
     marks = marks.withNextSeqNo(op.indexId(), after.seqNo() + 1);
     written.put(op.id(), after);
-    if (late) {
-      overruled.add(op.id());
-    }
+    later.ifPresent(time -> overruled.put(op.id(), time));
     edits.add(new Edit.Write(after, before == null));
     analyses.add(op.analysis());
     return new Receipt.Item(
@@ -164,13 +163,13 @@ final class Sequencer {
         : member.log().listingAt(Long.MAX_VALUE, op.indexId(), hash, op.id());
   }
 
-  private boolean isLate(WriteOp op, @Nullable Listing before) {
+  private Optional<Arrivals.Time> laterRequest(WriteOp op, @Nullable Listing before) {
     if (before == null || op.arrival() == null) {
-      return false;
+      return Optional.empty();
     }
     return written.containsKey(op.id())
-        ? overruled.contains(op.id())
-        : member.arrivals.followed(before, times.apply(op.arrival()), member.host.now());
+        ? Optional.ofNullable(overruled.get(op.id()))
+        : member.arrivals.follower(before, times.apply(op.arrival()), member.host.now());
   }
 
   private static boolean isWordless(WriteOp op, @Nullable Listing before) {
@@ -193,7 +192,7 @@ final class Sequencer {
       Listing before = stored(op, hash);
       bytes += before == null || before.source() == null ? 0 : before.source().length;
       if (Versions.allow(op, before)
-          && !(op.yields() && isLate(op, before))
+          && !(op.yields() && laterRequest(op, before).isPresent())
           && !isWordless(op, before)) {
         steps.add(stepOf(op, hash, before));
       }

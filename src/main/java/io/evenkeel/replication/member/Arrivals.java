@@ -10,7 +10,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +34,19 @@ public final class Arrivals {
    * @param earliestNanos a bound on this server's clock, as is {@code latestNanos}
    */
   public record Time(long router, long routerNanos, long earliestNanos, long latestNanos) {
-    private long after(Time other) {
-      return router == other.router
-          ? routerNanos - other.routerNanos
-          : latestNanos - other.earliestNanos;
+    /** That of a request of which nothing is known but that it had come by then. */
+    private static Time by(long nanos) {
+      return new Time(0, 0, nanos, nanos);
+    }
+
+    private boolean isWellAfter(Time other) {
+      boolean sameClock = router != 0 && router == other.router;
+      long gap = sameClock ? routerNanos - other.routerNanos : latestNanos - other.earliestNanos;
+      return gap > Timing.SIMULTANEOUS;
+    }
+
+    public Time orLater(Time other) {
+      return other.latestNanos - latestNanos > 0 ? other : this;
     }
   }
 
@@ -49,10 +61,9 @@ public final class Arrivals {
     }
   }
 
-  private record Note(long loggedNanos, @Nullable Time request) {
-    boolean isAfter(Time other) {
-      long gap = request == null ? loggedNanos - other.earliestNanos : request.after(other);
-      return gap > Timing.SIMULTANEOUS;
+  private record Note(long loggedNanos, Time request) {
+    static Note unknown(long loggedNanos) {
+      return new Note(loggedNanos, Time.by(loggedNanos));
     }
   }
 
@@ -79,7 +90,7 @@ public final class Arrivals {
       return;
     }
     seen = last;
-    var note = new Note(Math.ceilDiv(nowNanos, GRAIN) * GRAIN, null);
+    var note = Note.unknown(Math.ceilDiv(nowNanos, GRAIN) * GRAIN);
     for (Marks.Counter counter : marks.counters()) {
       add(counter.indexId(), new Place(last.epoch(), counter.nextSeqNo()), note);
     }
@@ -106,7 +117,7 @@ public final class Arrivals {
     for (long hash : origin.settled()) {
       var id = new Id(indexId, hash);
       Note earlier = settled.get(id);
-      settled.putLast(id, earlier != null && earlier.isAfter(request) ? earlier : note);
+      settled.putLast(id, earlier != null && earlier.request.isWellAfter(request) ? earlier : note);
       if (settled.size() > MOST_SETTLED) {
         anySettled(settled.pollFirstEntry().getValue().loggedNanos);
       }
@@ -127,20 +138,21 @@ public final class Arrivals {
   /** Notes that ids which are not known here may have been settled by that time. */
   void anySettled(long nanos) {
     if (unknownSettled == null || nanos - unknownSettled.loggedNanos > 0) {
-      unknownSettled = new Note(nanos, null);
+      unknownSettled = Note.unknown(nanos);
     }
   }
 
-  /** Whether a request that wrote or settled that version may have come well after this one. */
-  public boolean followed(Listing stored, Time request, long nowNanos) {
+  /** The latest request that wrote or settled that version, if it may have come well after this. */
+  public Optional<Time> follower(Listing stored, Time request, long nowNanos) {
     TreeMap<Place, Note> notes = byIndex.get(stored.indexId());
     Map.Entry<Place, Note> found =
         notes == null ? null : notes.higherEntry(new Place(stored.term(), stored.seqNo()));
-    Note written = found == null ? new Note(nowNanos, null) : found.getValue();
-    Note known = settled.get(new Id(stored.indexId(), stored.hash()));
-    return written.isAfter(request)
-        || (known != null && known.isAfter(request))
-        || (unknownSettled != null && unknownSettled.isAfter(request));
+    Note written = found == null ? Note.unknown(nowNanos) : found.getValue();
+    return Stream.of(written, settled.get(new Id(stored.indexId(), stored.hash())), unknownSettled)
+        .filter(Objects::nonNull)
+        .map(Note::request)
+        .filter(time -> time.isWellAfter(request))
+        .reduce(Time::orLater);
   }
 
   /** Merges each index's old notes into one, and its oldest if there are too many. */
@@ -155,7 +167,7 @@ public final class Arrivals {
         newestOld = notes.pollFirstEntry();
       }
       if (newestOld != null) {
-        notes.put(newestOld.getKey(), new Note(newestOld.getValue().loggedNanos, null));
+        notes.put(newestOld.getKey(), Note.unknown(newestOld.getValue().loggedNanos));
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.evenkeel.replication.reads;
 
+import io.evenkeel.map.IndexInfo;
 import io.evenkeel.replication.ClientMessage.Searchable;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.member.Host;
@@ -11,9 +12,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** Waits until what this server has applied is searchable. */
 public final class Refreshes {
-  private record Goal(Member member, long position) {
+  private record Goal(Member member, long position, List<Long> indexIds) {
     boolean met() {
-      return member.standing() == null || member.searchable() >= position;
+      return member.standing() == null
+          || member.host.index.searchablePosition(member.id, indexIds) >= position;
     }
   }
 
@@ -29,8 +31,14 @@ public final class Refreshes {
     this.members = members;
   }
 
-  public CompletableFuture<Searchable> await() {
-    List<Goal> goals = members.stream().map(each -> new Goal(each, each.log().applied())).toList();
+  public CompletableFuture<Searchable> await(List<String> indexes) {
+    List<Long> ids =
+        host.map.indexes().stream()
+            .filter(index -> indexes.isEmpty() || indexes.contains(index.name()))
+            .map(IndexInfo::id)
+            .toList();
+    List<Goal> goals =
+        members.stream().map(each -> new Goal(each, each.log().applied(), ids)).toList();
     var waiter = new Waiter(goals, host.now(), new CompletableFuture<>());
     waiters.add(waiter);
     check();

@@ -88,7 +88,7 @@ public final class Replication implements ShareGuard, Mover {
     parts.calls().serve(AskCommit.class, loop, reads::testify);
     parts.calls().serve(Owe.class, loop, reads::owe);
     parts.calls().serve(ReadPage.class, loop, ask -> Mending.read(members.get(ask.group()), ask));
-    parts.calls().serve(AwaitSearchable.class, loop, _ -> refreshes.await());
+    parts.calls().serve(AwaitSearchable.class, loop, ask -> refreshes.await(ask.indexes()));
     new Scrub(host, members).start();
     parts.index().onProgress(host.indexWaits::stepped);
     loop.execute(this::tick);

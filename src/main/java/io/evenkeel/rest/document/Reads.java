@@ -71,7 +71,7 @@ public final class Reads {
       throw ApiException.badRequest(
           "preference [" + params.get("preference") + "] is not supported for reads by id");
     }
-    return params.flag("refresh", false) ? refresher.all() : completedFuture(Shards.NONE);
+    return params.flag("refresh", false) ? refresher.all(List.of()) : completedFuture(Shards.NONE);
   }
 
   private CompletableFuture<RestResponse> get(RestRequest request) {

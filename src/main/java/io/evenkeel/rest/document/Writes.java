@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The endpoints that write listings by id. */
 public final class Writes {
@@ -109,8 +110,13 @@ public final class Writes {
       return new Receipt(actions, outcomes, false, List.of());
     }
     boolean forced = !refresh.equals("wait_for");
-
-    return new Receipt(actions, outcomes, forced, refresher.ids(done).join().failures());
+    List<String> written =
+        outcomes.stream()
+            .flatMap(
+                each -> each instanceof Outcome.Done one ? Stream.of(one.index()) : Stream.empty())
+            .distinct()
+            .toList();
+    return new Receipt(actions, outcomes, forced, refresher.ids(done, written).join().failures());
   }
 
   /** Checks the parameters that clients send with any write, and that change nothing here. */

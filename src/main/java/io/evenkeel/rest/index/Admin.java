@@ -120,7 +120,10 @@ public final class Admin {
 
   private RestResponse refresh(RestRequest request) {
     List<OpenIndex> selected = indexes.select(IndexExpression.of(request.params())).join();
-    Shards shards = selected.isEmpty() ? Shards.NONE : refresher.all().join();
+    Shards shards =
+        selected.isEmpty()
+            ? Shards.NONE
+            : refresher.all(selected.stream().map(OpenIndex::name).toList()).join();
     return RestResponse.object(
         200, json -> shards.write(json, String.join(",", OpenIndex.names(selected)), false));
   }

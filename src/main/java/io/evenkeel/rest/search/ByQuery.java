@@ -156,9 +156,10 @@ public final class ByQuery implements Operation {
   @Override
   public String run(Task task) {
     String doing = "";
+    List<OpenIndex> read = sources.stream().map(Matches::index).toList();
     try {
       if (!sources.isEmpty()) {
-        refresher.showEarlierWrites(sources.getFirst().index().id(), arrival, permit(task));
+        refresher.showEarlierWrites(read, arrival, permit(task));
       }
       for (Matches matches : sources) {
         doing = matches.index().name();
@@ -170,7 +171,9 @@ public final class ByQuery implements Operation {
       tally.fail(doing, Errors.explain(e));
     }
     if (request.refresh()) {
-      for (Shards.Failure late : refresher.all().join().failures()) {
+      List<OpenIndex> written = target == null ? read : List.of(target);
+      for (Shards.Failure late :
+          refresher.all(written.stream().map(OpenIndex::name).toList()).join().failures()) {
         tally.add(
             "",
             "",

@@ -158,7 +158,7 @@ final class PlayedCluster {
   void showEarlierWrites(String name, String... silent) {
     unrefreshed = List.of(silent);
     new Refresher(documents(), null, coordination())
-        .showEarlierWrites(index(name).id(), TASK, Permit.ALWAYS);
+        .showEarlierWrites(List.of(rewrites(name).index()), TASK, Permit.ALWAYS);
   }
 
   private Indexes indexes() {
