@@ -6,6 +6,7 @@ Kind: wrong answer
 **Found by** a tester of the core under faults.
 
 **How it showed.** The first server lost its links to the other servers, but not to the coordinators and routers. In an index that was loaded then, every word weighed the same, and a `min_score` counted 0 of 6. A redefinition hung.
+Nobody was dealt new caps either, so over half of the writes to 27 servers got a 429, and all writes to 6 once the first was replaced, while health was green.
 
 **Cause.** The root was the first server that answered the coordinators. It counted only its own listings, which were none.
 
