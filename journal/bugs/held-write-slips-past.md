@@ -14,6 +14,7 @@ Kind: lost data
 **Cause.** A request was dated from when the router read it. A version took the date of its request even if it replaced a later one. A noop makes no version, and so left no date.
 
 **Fix.** The kernel says when a connection's last bytes came, and a write is dated from then if that is earlier. A version that replaces a later one keeps that one's date.
+At first the later of the two was picked by their bounds, and 8 of 30 were still undone.
 Members note the ids that a request settles.
 
 **Considered and dropped.** Dating everything that is read after a stall from the stall's start would refuse fresh writes for seconds. Ending the permits of such requests would fail them at every long collection.

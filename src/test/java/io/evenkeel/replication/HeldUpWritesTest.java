@@ -124,6 +124,21 @@ class HeldUpWritesTest {
   }
 
   @Test
+  void norDoesOneWhoseAttemptWasSlowToCome() {
+    WriteOp delete = arrived(rig.router, delete("a"));
+    WriteOp merge =
+        rig.op("a", "merged").arrived(new WriteOp.Arrival(rig.nowNanos(rig.router), false));
+    written(write(rig.router, rig.op("b", "for a reading of the leader's clock")));
+    rig.run(0.3);
+    written(write(rig.otherRouter, rig.op("a", "newer")));
+    rig.run(0.1);
+    rig.world.holdBulk(new Address("router-0", 1), Duration.ofMillis(800));
+    written(rig.write(merge));
+
+    assertThat(rig.write(delete)).isEqualTo(WriteErrors.LATE);
+  }
+
+  @Test
   void aTaskThatRewritesANewerVersionRefusesNoRequestThatCameAfterThat() {
     var task = new WriteOp.Arrival(rig.nowNanos(rig.otherRouter), false);
     rig.run(1);

@@ -45,8 +45,9 @@ public final class Arrivals {
       return gap > Timing.SIMULTANEOUS;
     }
 
+    /** It names neither router, since the bounds may not tell which request was the later. */
     public Time orLater(Time other) {
-      return other.latestNanos - latestNanos > 0 ? other : this;
+      return by(other.latestNanos - latestNanos > 0 ? other.latestNanos : latestNanos);
     }
   }
 
