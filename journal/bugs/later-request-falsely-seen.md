@@ -11,6 +11,7 @@ Kind: other
 
 **Fix.** A task's writes are dated by its request. An entry carries its request's time to the followers, beside its analyses, and neither is stored.
 The tester's script still failed: a batch that rewrote one newer listing was dated by when it was logged. It takes that listing's date.
+If the task and the bulk use different routers, that date is only a bound, and a few of the bulk's own items can still be refused on a busy machine.
 
 **Cost.** Every member keeps the notes that only the leader kept, so their number has a limit. On a loaded machine, clients that raced for a few ids through three routers still had 4% of their writes refused, each for a request that was really later.
 

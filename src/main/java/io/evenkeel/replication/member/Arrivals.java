@@ -45,8 +45,11 @@ public final class Arrivals {
       return gap > Timing.SIMULTANEOUS;
     }
 
-    /** It names neither router, since the bounds may not tell which request was the later. */
+    /** Of two routers it names neither, since the bounds may not tell which came later. */
     public Time orLater(Time other) {
+      if (router != 0 && router == other.router) {
+        return other.routerNanos - routerNanos > 0 ? other : this;
+      }
       return by(other.latestNanos - latestNanos > 0 ? other.latestNanos : latestNanos);
     }
   }
