@@ -13,6 +13,9 @@ The sound groups that had not yet been copied to the new machines went on empty.
 **Fix.** `Unpooled` is one for the server. A holder that has reported damage in any group is waited for in all its groups whose copies were not pooled. A server that is no member of such a group withholds its report too.
 Waiting for every last holder was rejected, since the loss of a whole group would then need a restart of every server.
 
+A tester of that fix ran the steps in a loop, with no wait for a join. That restarted every server that had heard of the damage, and the sound groups went on empty again.
+A server that starts with a flawed copy of a group that is down expects that group's holders back, for any other group that ran on one of them alone. Storing the reports was rejected, since a restart could then not end the wait.
+
 **Test.** `MendingTest.soIsADamagedHolderThatHasTheLastCopyOfASoundGroup`.
 
 **Cost.** If such a holder never returns, the operator must restart the servers that log the wait.

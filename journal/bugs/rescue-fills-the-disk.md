@@ -13,6 +13,8 @@ Kind: crash or hang
 That takes two other members, or one in a group of two. Otherwise it keeps the store, and logs that it needs those servers or more disk.
 A rescue that frees the old files as it goes was rejected: every blob file mixes all the groups.
 
-**Test.** `DamagedStoresIT.aDamagedStoreThatCannotBeReadBackIsDeletedOnceTwoOthersHaveItAll`.
+A tester of that fix found a rescue that just fitted, and left no room for the new copies. A store that has been rescued is deleted on the same terms, if it takes more of the disk than is free.
+
+**Test.** `DamagedStoresIT.aDamagedStoreThatCannotBeReadBackIsDeletedOnceTwoOthersHaveItAll` and `RescueTest.aStoreThatWasRescuedIsInTheWayOnlyOnAFullDisk`.
 
 **Cost.** The first try still fills the disk for a moment. Each retry reads the damaged files once more.

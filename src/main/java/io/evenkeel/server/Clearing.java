@@ -21,8 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes room for a server that cannot read its damaged store back, which takes the store's size
- * again. It deletes that store once other servers have confirmed that they hold all its groups.
+ * Makes room for a server that has none to read its damaged store back, or to take new copies
+ * beside it. It deletes that store once other servers have confirmed that they hold all its groups.
  */
 final class Clearing {
   private static final Logger LOG = LoggerFactory.getLogger(Clearing.class);
@@ -41,7 +41,11 @@ final class Clearing {
   /** Blocks, and meanwhile uses the server's address. */
   static void attempt(ClusterConfig cluster, NodeConfig node) throws IOException {
     List<DamagedStore> stores =
-        DamagedStore.beside(ServerNode.records(node), cluster.clusterId(), node.name());
+        DamagedStore.beside(
+            ServerNode.records(node),
+            cluster.clusterId(),
+            node.name(),
+            node.data().toFile().getUsableSpace());
     if (stores.isEmpty()) {
       return;
     }

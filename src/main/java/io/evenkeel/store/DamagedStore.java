@@ -10,17 +10,21 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * A store that was set aside, and whose {@link Rescue} has not ended.
+ * A store that was set aside and is in the way: its {@link Rescue} has not ended, or it takes more
+ * of the disk than is free.
  *
  * @param map the newest that can be read of it
  * @param applied by group, the furthest that its files say it had got
  */
 public record DamagedStore(Path path, ClusterMap map, Map<Integer, LogPoint> applied) {
   /** Those of that server beside its folder. It reads all their files, and writes none. */
-  public static List<DamagedStore> beside(Path folder, String clusterId, String server)
-      throws IOException {
+  public static List<DamagedStore> beside(
+      Path folder, String clusterId, String server, long freeBytes) throws IOException {
     var found = new ArrayList<DamagedStore>();
-    for (RocksFolder aside : new RocksFolder(folder).unrescued()) {
+    for (RocksFolder aside : new RocksFolder(folder).asides()) {
+      if (!aside.isUnrescued() && aside.bytes() <= freeBytes) {
+        continue;
+      }
       var gleaning = new Gleaning(aside);
       KeptMap.Kept kept = Objects.requireNonNullElse(gleaning.kept(), KeptMap.LOST);
       if (gleaning.mayBeOf(clusterId) && kept.suits(server)) {
@@ -33,6 +37,6 @@ public record DamagedStore(Path path, ClusterMap map, Map<Integer, LogPoint> app
   }
 
   public void delete() throws IOException {
-    new RocksFolder(path).deleteUnrescued();
+    new RocksFolder(path).delete();
   }
 }

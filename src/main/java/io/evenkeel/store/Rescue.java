@@ -46,7 +46,8 @@ final class Rescue {
   /** Does whatever is left to do for the store that is open in that folder. */
   static void into(RocksDisk disk, Path folder, String clusterId) {
     try {
-      for (RocksFolder aside : new RocksFolder(folder).unrescued()) {
+      for (RocksFolder aside :
+          new RocksFolder(folder).asides().stream().filter(RocksFolder::isUnrescued).toList()) {
         if (disk.get(Disk.Table.RECORDS, Keys.STAMP) == null) {
           from(aside, disk, clusterId);
           disk.flush(); // A bad byte in the write-ahead log would cost the rest of a large batch.

@@ -263,12 +263,20 @@ record RocksFolder(Path path) {
     }
   }
 
-  /** The stores that were set aside and have yet to be read back, oldest first. */
-  List<RocksFolder> unrescued() throws IOException {
+  boolean isUnrescued() {
+    return Files.exists(path.resolve(UNRESCUED_MARK));
+  }
+
+  long bytes() throws IOException {
+    return files().stream().mapToLong(file -> file.toFile().length()).sum();
+  }
+
+  /** The stores that were set aside, oldest first. */
+  List<RocksFolder> asides() throws IOException {
     try (Stream<Path> beside = Files.list(requireNonNull(path.toAbsolutePath().getParent()))) {
       return beside
           .filter(each -> each.getFileName().toString().startsWith(asidePrefix()))
-          .filter(each -> Files.exists(each.resolve(UNRESCUED_MARK)))
+          .filter(Files::isDirectory)
           .sorted(
               Comparator.comparingInt((Path each) -> each.toString().length())
                   .thenComparing(Comparator.naturalOrder()))
@@ -283,7 +291,7 @@ record RocksFolder(Path path) {
   }
 
   /** The mark goes first, so that no part of the store is taken for the whole. */
-  void deleteUnrescued() throws IOException {
+  void delete() throws IOException {
     IOUtils.rm(path.resolve(UNRESCUED_MARK));
     IOUtils.rm(path);
   }

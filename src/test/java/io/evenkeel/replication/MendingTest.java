@@ -10,6 +10,7 @@ import io.evenkeel.wire.Hashes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every member of a group has come back from a damaged store. */
@@ -164,8 +165,8 @@ class MendingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void soIsADamagedHolderThatHasTheLastCopyOfASoundGroup(boolean asMembers) {
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+  void soIsADamagedHolderThatHasTheLastCopyOfASoundGroup(boolean asMembers, boolean restarts) {
     var rig = new Rig(3, 2, 1);
     List<String> ids = rig.load("id", 100);
     String damaged =
@@ -181,8 +182,14 @@ class MendingTest {
     setMembers(rig, 0, 2, 3);
     rig.run(20); // Group 0 is pooled, and group 1 runs on server 2 alone.
     rig.kill(2);
+    if (restarts) {
+      rig.kill(3);
+    }
     rig.coordinator.apply(new Command.MarkServer(rig.server(2).self(), false));
     rig.coordinator.apply(new Command.DeclareLost(2));
+    if (restarts) {
+      rig.start(3);
+    }
     rig.start(4);
     setMembers(rig, 1, asMembers ? 3 : 4);
     rig.run(30);

@@ -328,6 +328,18 @@ class RescueTest {
     }
   }
 
+  @Test
+  void aStoreThatWasRescuedIsInTheWayOnlyOnAFullDisk() throws IOException {
+    new RocksFolder(folder).markDamaged("by a test", false);
+    open().close();
+
+    assertThat(DamagedStore.beside(folder, "ours", "server-0", 1 << 30)).isEmpty();
+    assertThat(DamagedStore.beside(folder, "theirs", "server-0", 1)).isEmpty();
+    assertThat(DamagedStore.beside(folder, "ours", "server-0", 1))
+        .extracting(DamagedStore::applied)
+        .containsExactly(Map.of(0, STATE.applied(), 1, STATE.applied()));
+  }
+
   /** Leaves the store as an earlier release does that has forgotten the first id's tombstone. */
   private void forgetADeletion() {
     String id = IDS.getFirst();

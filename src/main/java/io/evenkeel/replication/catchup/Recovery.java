@@ -54,6 +54,9 @@ public final class Recovery {
     host = member.host;
     mending = new Mending(member);
     this.unpooled = unpooled;
+    if (member.log().flaw() != Flaw.NONE && host.map.serving(member.group()).isEmpty()) {
+      unpooled.opened(member.group());
+    }
     startedNanos = host.now();
     ineligibleNanos = host.now();
     reportedNanos = host.now() - Timing.HEARTBEAT;

@@ -22,6 +22,9 @@ import org.slf4j.LoggerFactory;
  * server lost to let that group go on, though it still has its disk. So any of its groups, sound
  * ones too, waits for it to start again unless this server has pooled its copy. If it never will,
  * the operator says so by restarting this server.
+ *
+ * <p>The operator's steps restart this server too. So a flawed copy on its own disk, of a group
+ * that is still down, stands in for the reports that it had heard.
  */
 public final class Unpooled {
   private static final Logger LOG = LoggerFactory.getLogger(Unpooled.class);
@@ -30,6 +33,7 @@ public final class Unpooled {
 
   private final Host host;
   private final Set<Copy> flawed = new HashSet<>();
+  private final Set<Copy> presumed = new HashSet<>();
   private final Set<Copy> pooled = new HashSet<>();
   private final Map<Integer, List<String>> warnedOf = new HashMap<>();
 
@@ -44,13 +48,20 @@ public final class Unpooled {
     }
   }
 
+  /** This run has opened a flawed copy of a group that is down. */
+  void opened(Group group) {
+    group.holders().forEach(server -> presumed.add(new Copy(group.id(), server)));
+  }
+
   void pooled(Collection<LogReport> sources) {
     sources.forEach(each -> pooled.add(new Copy(each.group(), each.from().server())));
   }
 
   /** The group is running. A holder that is away may still have the last copy of another. */
   void clear(Group group) {
-    flawed.removeIf(each -> each.group == group.id() && !isAway(each.server));
+    for (Set<Copy> copies : List.of(flawed, presumed)) {
+      copies.removeIf(each -> each.group == group.id() && !isAway(each.server));
+    }
     pooled.removeIf(each -> each.group == group.id());
   }
 
@@ -60,7 +71,7 @@ public final class Unpooled {
         Stream.concat(group.holders().stream(), group.inSyncServers().stream())
             .distinct()
             .filter(server -> host.map.holdersLeft(group).isEmpty() && isAway(server))
-            .filter(server -> flawed.stream().anyMatch(each -> each.server == server))
+            .filter(server -> isExpected(server, group))
             .filter(server -> !pooled.contains(new Copy(group.id(), server)))
             .map(host::name)
             .toList();
@@ -74,6 +85,17 @@ public final class Unpooled {
           away);
     }
     return !away.isEmpty();
+  }
+
+  /**
+   * A presumption may name a holder that is dead, and a restart does not end it while its own group
+   * is down. So it holds up only other groups, which ran on that server alone.
+   */
+  private boolean isExpected(int server, Group group) {
+    return flawed.stream().anyMatch(each -> each.server == server)
+        || (group.inSyncServers().equals(List.of(server))
+            && presumed.stream().noneMatch(each -> each.group == group.id())
+            && presumed.stream().anyMatch(each -> each.server == server));
   }
 
   /** Whether it was declared lost, and no server of its name has joined since. */
