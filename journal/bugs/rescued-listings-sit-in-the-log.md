@@ -10,7 +10,8 @@ Kind: lost data
 **Cause.** A rescue writes batches of up to 8 MiB, and a bad byte in the log loses the rest of its batch.
 
 **Fix.** A rescue ends with a flush, so its listings are in table and blob files, where a bad byte costs one listing or one block of keys.
+A copy from another member, and a pooled or promoted page, have batches of 512 KiB. They are flushed in the background, within about a second.
 
-**Test.** `RescueTest.whatWasRescuedDoesNotDependOnTheWriteAheadLog`.
+**Test.** `RescueTest.whatWasRescuedDoesNotDependOnTheWriteAheadLog` and `norDoesACopy`.
 
-**Cost.** None to speak of. A copy from another member is still written in batches of 512 KiB, which one bad byte can cost if no other disk is left.
+**Cost.** One more flush a second at most while copies end, and one more thread. Until it, one bad byte can still cost a batch if no other disk is left.

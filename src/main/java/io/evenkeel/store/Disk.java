@@ -69,6 +69,12 @@ public interface Disk extends AutoCloseable {
   /** Completes when a read or write fails. No write is finished after that. */
   CompletableFuture<StoreException> failure();
 
+  /**
+   * Notes that large batches were written which have each listing only once. A disk on which one
+   * bad byte can cost a whole batch should soon store them otherwise.
+   */
+  default void wroteInBulk() {}
+
   @Override
   void close();
 }

@@ -65,6 +65,7 @@ public final class GroupImage implements AutoCloseable {
             steps,
             () -> {
               store.use(spare);
+              store.disk().wroteInBulk();
               durable.run();
             });
   }

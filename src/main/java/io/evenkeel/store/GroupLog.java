@@ -127,7 +127,15 @@ public final class GroupLog {
   /** Writes a step of a {@link GroupRepair}, unless the log has been closed. */
   public void repair(List<Disk.Step> steps, Runnable whenDurable) {
     if (!closed) {
-      store.disk().writeAndSync(steps, onLoop(whenDurable));
+      Runnable done = onLoop(whenDurable);
+      store
+          .disk()
+          .writeAndSync(
+              steps,
+              () -> {
+                store.disk().wroteInBulk();
+                done.run();
+              });
     }
   }
 

@@ -14,7 +14,6 @@ import java.util.concurrent.locks.StampedLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.FlushOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -170,10 +169,15 @@ public final class RocksDisk implements Disk {
     }
   }
 
+  @Override
+  public void wroteInBulk() {
+    janitor.flushSoon();
+  }
+
   /** Blocks until nothing is in the write-ahead log alone. */
   void flush() {
-    try (var waiting = new FlushOptions().setWaitForFlush(true)) {
-      db.flush(waiting, tables.handles());
+    try {
+      janitor.flush();
     } catch (RocksDBException e) {
       throw failed(e);
     }

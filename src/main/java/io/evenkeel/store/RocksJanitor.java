@@ -11,11 +11,13 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -50,10 +52,11 @@ final class RocksJanitor implements AutoCloseable {
   private final ColumnFamilyHandle records;
   private final FileRounds rounds;
   private final AtomicLong droppedBytes = new AtomicLong();
+  private final AtomicBoolean flushWanted = new AtomicBoolean();
 
   /** One for each chore, so that checks never wait for a compaction. */
   private final ScheduledExecutorService background =
-      Executors.newScheduledThreadPool(2, Background.threads("store-janitor"));
+      Executors.newScheduledThreadPool(3, Background.threads("store-janitor"));
 
   /**
    * Syncs the mark, and passes failures on: they start threads, which must not inherit a low
@@ -77,6 +80,7 @@ final class RocksJanitor implements AutoCloseable {
     records = tables.of(Disk.Table.RECORDS);
     every(prompt, Duration.ofSeconds(1), mark::force, onFailure);
     every(background, Duration.ofSeconds(10), this::tidy, onFailure);
+    every(background, Duration.ofSeconds(1), this::flushIfWanted, onFailure);
     rounds = new FileRounds(db, folder);
     every(background, FileRounds.PERIOD, this::checkFiles, onFailedRead);
   }
@@ -126,7 +130,24 @@ final class RocksJanitor implements AutoCloseable {
     }
   }
 
+  void flushSoon() {
+    flushWanted.set(true);
+  }
+
+  void flush() throws RocksDBException {
+    try (var waiting = new FlushOptions().setWaitForFlush(true)) {
+      db.flush(waiting, tables.handles());
+    }
+  }
+
+  private synchronized void flushIfWanted() throws RocksDBException {
+    if (flushWanted.getAndSet(false)) {
+      flush();
+    }
+  }
+
   synchronized void tidy() throws RocksDBException {
+    flushIfWanted();
     if (droppedBytes.get() >= WORTHWHILE_BYTES) {
       droppedBytes.set(0);
       // Only a compaction finds out which blobs the deleted range held.

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.compress.utils.SeekableInMemoryByteChannel;
@@ -318,11 +319,27 @@ class RescueTest {
   void whatWasRescuedDoesNotDependOnTheWriteAheadLog() throws IOException {
     new RocksFolder(folder).markDamaged("by a test", false);
     open().close();
-    Path log = file(".log");
-    byte[] bytes = Files.readAllBytes(log);
-    bytes[bytes.length / 2] ^= 1;
-    Files.write(log, bytes);
 
+    assertTheLogHasNoListing();
+  }
+
+  @Test
+  void norDoesACopy() throws Exception {
+    try (RecordStore store = open();
+        var image = new GroupImage(store, 0)) {
+      var durable = new CompletableFuture<Void>();
+      GroupImage.addToCopy(store, 0, image.next(1 << 20), () -> {});
+      GroupImage.finishCopy(store, 0, STATE, () -> durable.complete(null));
+      durable.join();
+      ((RocksDisk) store.disk()).tidy();
+      RecordStore.writeNow(store.disk(), List.of(RecordStore.mark(1, Flaw.NONE)));
+    }
+
+    assertTheLogHasNoListing();
+  }
+
+  private void assertTheLogHasNoListing() throws IOException {
+    assertThat(Files.readString(file(".log"), ISO_8859_1)).doesNotContain("<id-");
     try (RecordStore store = open()) {
       assertThat(List.of(ids(store, 0), ids(store, 1))).containsOnly(Set.copyOf(IDS));
     }
