@@ -14,6 +14,9 @@ Nobody was dealt new caps either, so over half of the writes to 27 servers got a
 That alone failed the test, since every question to all servers still began at the first. The same order now picks the head of each subtree.
 `TreeTest` and `MirrorTest` had too few groups for most of their servers to be in one, and were given more.
 
-**Test.** `KeepersTest.aFirstServerThatOnlyTheOtherServersCannotReachCountsNoNewIndex`.
+A tester of balance and scale broke that twice: three cut-off servers that shared a group stayed in sync with each other, and only the first 16 servers were candidates.
+The root now comes from the largest set of servers that in-sync sets connect. A root that hears no more than half of that set publishes no count, so searches that score a new index get a 503.
 
-**Cost.** The root also changes when it is evicted from all its groups, and a list of tasks then waits 24 s. While such a server is silent, a new index's first count takes 25 s, and searches that score get a 503 until then.
+**Test.** `SuccessionTest`, and `KeepersTest`'s `aFirstServerThatOnlyTheOtherServersCannotReachCountsNoNewIndex` and `aRootThatHearsFewServersPublishesNoFirstCount`.
+
+**Cost.** The root also changes when it is evicted from all its groups, or several times while a cluster starts, and a list of tasks then waits 24 s. While such a server is silent, a new index's first count takes 25 s, and searches that score get a 503 until then.

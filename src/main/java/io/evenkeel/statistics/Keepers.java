@@ -13,6 +13,6 @@ final class Keepers {
 
   /** The root is first. */
   static List<ServerInfo> of(ClusterMap map) {
-    return Succession.first(COUNT, map);
+    return Succession.of(map).order(map.servers()).limit(COUNT).toList();
   }
 }

@@ -13,6 +13,7 @@ import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Loop;
 import io.evenkeel.tree.Question;
+import io.evenkeel.tree.Succession;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.HashMap;
@@ -248,6 +249,7 @@ public final class Publisher {
               recounts.ended(startNanos, loop.nowNanos());
               TermCounts counts = gathered.answer();
               if (counts != null
+                  && Succession.of(maps.current()).isMostlyHeard(gathered.missing())
                   && (isWhole(size, gathered.missing())
                       || recounts.hasOutgrown(size)
                       || versions.newest() == null)) {

@@ -2,43 +2,81 @@ package io.evenkeel.tree;
 
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Group;
-import io.evenkeel.map.Replica;
 import io.evenkeel.map.ServerInfo;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Who heads the cluster or a subtree, and who would next. To be live, a server need only answer the
- * coordinators. One that is in sync with a peer has shown that it reaches other servers too.
+ * coordinators, so a few may be cut off from the rest. Those that are in sync together reach each
+ * other, and the largest set that such ties connect is the <em>mainland</em>. Immutable.
  */
 public final class Succession {
-  /** No more are searched for in the groups, which is slow for those that are in sync nowhere. */
-  private static final int CANDIDATES = 16;
+  private final ClusterMap map;
+  private final BitSet mainland;
 
-  private Succession() {}
-
-  /** The first that many live servers, of which those that are in sync with a peer go first. */
-  public static List<ServerInfo> first(int count, ClusterMap map) {
-    return first(count, map.servers(), map);
+  private Succession(ClusterMap map, BitSet mainland) {
+    this.map = map;
+    this.mainland = mainland;
   }
 
-  static List<ServerInfo> first(int count, List<ServerInfo> among, ClusterMap map) {
-    List<ServerInfo> candidates =
-        among.stream().filter(ServerInfo::live).limit(CANDIDATES).toList();
-    return Stream.concat(
-            candidates.stream().filter(server -> isInSyncWithAPeer(server.replica(), map)),
-            candidates.stream())
-        .distinct()
-        .limit(count)
-        .toList();
-  }
-
-  private static boolean isInSyncWithAPeer(Replica run, ClusterMap map) {
+  /** It reads every group. Of two equal sets it takes the one with the first server. */
+  public static Succession of(ClusterMap map) {
+    int[] ties = IntStream.range(0, map.servers().size()).toArray();
     for (Group group : map.groups()) {
-      if (group.inSync().size() > 1 && group.inSync().contains(run)) {
-        return true;
-      }
+      List<Integer> serving = map.serving(group);
+      serving.forEach(server -> tie(ties, serving.getFirst(), server));
     }
-    return false;
+    int[] sizes = new int[ties.length];
+    map.servers().stream()
+        .filter(ServerInfo::live)
+        .forEach(each -> sizes[firstOf(ties, each.id())]++);
+    int largest = IntStream.range(0, sizes.length).reduce(0, (a, b) -> sizes[b] > sizes[a] ? b : a);
+    var mainland = new BitSet();
+    IntStream.range(0, ties.length)
+        .filter(id -> firstOf(ties, id) == largest)
+        .forEach(mainland::set);
+    return new Succession(map, mainland);
+  }
+
+  private static void tie(int[] ties, int one, int other) {
+    int a = firstOf(ties, one);
+    int b = firstOf(ties, other);
+    ties[Math.max(a, b)] = Math.min(a, b);
+  }
+
+  /** The lowest id that is known to be connected to it. */
+  private static int firstOf(int[] ties, int server) {
+    int at = server;
+    while (ties[at] != at) {
+      ties[at] = ties[ties[at]];
+      at = ties[at];
+    }
+    return at;
+  }
+
+  /** The same for another version of the map, which costs little if only listings have moved. */
+  Succession in(ClusterMap other) {
+    boolean same =
+        other.groups().size() == map.groups().size()
+            && other.servers().size() == map.servers().size()
+            && other.serversChangedSince(map).isEmpty()
+            && other.groupsChangedSince(map).isEmpty();
+    return same ? new Succession(other, mainland) : of(other);
+  }
+
+  /** The live ones of these servers, with those of the mainland first. */
+  public Stream<ServerInfo> order(List<ServerInfo> servers) {
+    return Stream.concat(
+            servers.stream().filter(each -> mainland.get(each.id())),
+            servers.stream().filter(each -> !mainland.get(each.id())))
+        .filter(ServerInfo::live);
+  }
+
+  /** Whether most of the mainland is left without these servers. */
+  public boolean isMostlyHeard(List<Integer> missing) {
+    return 2 * missing.stream().filter(mainland::get).count() < mainland.cardinality();
   }
 }

@@ -3,6 +3,7 @@ package io.evenkeel.tree;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
@@ -68,6 +69,8 @@ public final class Tree {
   private final Set<Address> unreached = ConcurrentHashMap.newKeySet();
 
   private final AtomicInteger detours = new AtomicInteger();
+
+  private volatile Succession succession = Succession.of(ClusterMap.EMPTY);
 
   public Tree(Address self, MapSource maps, Calls calls) {
     this.self = self;
@@ -144,7 +147,9 @@ public final class Tree {
   }
 
   private @Nullable ServerInfo headOf(List<ServerInfo> subtree) {
-    return Succession.first(1, subtree, maps.current()).stream().findFirst().orElse(null);
+    Succession now = succession.in(maps.current());
+    succession = now;
+    return now.order(subtree).findFirst().orElse(null);
   }
 
   private CompletableFuture<Reply> ask(
@@ -256,17 +261,18 @@ public final class Tree {
       throw new IllegalStateException("this node does not answer that question");
     }
     List<CompletableFuture<Reply>> parts = new ArrayList<>();
-    for (ServerInfo passedOver : serversBetween(descend.first, descend.head - 1)) {
-      parts.add(askBelow(descend.question, List.of(passedOver), descend.budgetMillis));
-    }
-    List<ServerInfo> below = serversBetween(descend.head + 1, descend.last);
-    int size = Math.ceilDiv(below.size(), FAN_IN);
-    for (int from = 0; from < below.size(); from += size) {
-      parts.add(
-          askBelow(
-              descend.question,
-              below.subList(from, Math.min(below.size(), from + size)),
-              descend.budgetMillis));
+    for (List<ServerInfo> below :
+        List.of(
+            serversBetween(descend.first, descend.head - 1),
+            serversBetween(descend.head + 1, descend.last))) {
+      int size = Math.ceilDiv(below.size(), FAN_IN);
+      for (int from = 0; from < below.size(); from += size) {
+        parts.add(
+            askBelow(
+                descend.question,
+                below.subList(from, Math.min(below.size(), from + size)),
+                descend.budgetMillis));
+      }
     }
     parts.addFirst(answerHere(answerer, descend));
     return Futures.all(parts)

@@ -99,6 +99,21 @@ class KeepersTest {
     assertThat(newRouter().newest().docCount("title")).isEqualTo(30);
   }
 
+  @Test
+  void aRootThatHearsFewServersPublishesNoFirstCount() {
+    for (int other = 1; other < SERVERS; other++) {
+      world.cut(nodes[0].self(), nodes[other].self());
+    }
+    maps.apply(new Command.DeleteIndex(maps.current().indexes().getFirst().id()));
+    createIndex();
+    world.runFor(Duration.ofSeconds(30));
+    assertThat(newRouter().newest().version()).isZero();
+
+    world.heal();
+    world.runFor(Duration.ofSeconds(30));
+    assertThat(newRouter().newest().docCount("title")).isEqualTo(40);
+  }
+
   private void createIndex() {
     String definition = Schema.define("{}".getBytes(UTF_8));
     long version = maps.current().version();
