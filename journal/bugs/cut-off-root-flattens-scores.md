@@ -19,4 +19,4 @@ The root now comes from the largest set of servers that in-sync sets connect. A 
 
 **Test.** `SuccessionTest`, and `KeepersTest`'s `aFirstServerThatOnlyTheOtherServersCannotReachCountsNoNewIndex` and `aRootThatHearsFewServersPublishesNoFirstCount`.
 
-**Cost.** The root also changes when it is evicted from all its groups, or several times while a cluster starts, and a list of tasks then waits 24 s. While such a server is silent, a new index's first count takes 25 s, and searches that score get a 503 until then.
+**Cost.** The root also changes when it is evicted from all its groups, or several times while a cluster starts, and a list of tasks then waits 24 s. While a live server is silent, each count takes 5 s, and scores trail a load by that much. It took 25 s at first, which the tester's script showed as one flat answer.

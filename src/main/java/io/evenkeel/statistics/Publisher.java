@@ -204,7 +204,9 @@ public final class Publisher {
                       && (recounts.isDue(
                               size, isWhole(size, gathered.missing()), asked, loop.nowNanos())
                           || versions.newest() == null);
-              return size != null && due ? recount(size) : completedFuture(null);
+              return size != null && due
+                  ? recount(size, gathered.missing())
+                  : completedFuture(null);
             },
             loop);
   }
@@ -241,9 +243,11 @@ public final class Publisher {
                         .allMatch(owner -> map.serves(owner, group) && !absent.contains(owner)));
   }
 
-  private CompletableFuture<Void> recount(Size size) {
+  private CompletableFuture<Void> recount(Size size, List<Integer> silent) {
+    // A server that has not given its size would hold the count up for all of the longer time.
+    boolean anyIsSilent = silent.stream().anyMatch(id -> maps.current().server(id).live());
     long startNanos = loop.nowNanos();
-    return tree.gather(new AskCounts(edition), COUNT_TIMEOUT)
+    return tree.gather(new AskCounts(edition), anyIsSilent ? SIZE_TIMEOUT : COUNT_TIMEOUT)
         .thenAcceptAsync(
             gathered -> {
               recounts.ended(startNanos, loop.nowNanos());

@@ -94,7 +94,6 @@ class KeepersTest {
     }
     maps.apply(new Command.DeleteIndex(maps.current().indexes().getFirst().id()));
     createIndex();
-    world.runFor(Duration.ofSeconds(30)); // A count waits that long for a silent server.
 
     assertThat(newRouter().newest().docCount("title")).isEqualTo(30);
   }
