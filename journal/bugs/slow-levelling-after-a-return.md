@@ -37,6 +37,8 @@ a third too high for an index that it lacked, and it could grant moves up to 1.5
 
 `LedgerTest.aServerWhoseStakeCameTooLateTakesNoRoomFromThatDeal` fails without the first of those rules. That this caused the standstill is a fit, and no proof, so the bug stays partly fixed. A server that misses a census keeps only the little room that it held back, until the next.
 
+Twenty more runs of that command in a row, at loads of 19 to 166 on 32 cores, had 21 excesses at a return. Each lasted for one look, and no other promise was broken. At the old rate of 1 in 33, twenty runs would miss a standstill half of the time, so this is no proof either.
+
 `VerifyIT.promisesHoldWhileRealProcessesAreKilledAndFrozen` fails if it comes again, and the run's folder is kept.
 
 It costs writes a short wait just after a return.

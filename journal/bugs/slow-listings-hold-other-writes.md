@@ -40,3 +40,4 @@ It costs a group whose listings are not in memory one batch of delay, which is 2
 ## What remains shared
 
 A recount analyses on the counting thread the one batch of listings that is moving at that moment, which is at most 1 MiB. Four slow indexes at once can take all the threads.
+A batch is published only once every member can search all that was logged before it, in any index, so a slow index that is being built again can delay moves.

@@ -26,3 +26,5 @@ A named word now ends the doubt only once it is within its raised cap. Words are
 The first test had accepted a name in place of a level word, and on four servers the word was always named, so it asserted nothing. It now takes the listings of a server that is in every group, and accepts no name.
 
 Health also gave up on the names after 250 ms, so a busy cluster could be green and name nothing. A green waits 3 s for them.
+
+The tester's script showed in 2 of 4 later runs, at 1.31x and 1.33x. It counts first and reads health afterwards, so the last move can fall between them. With health read first, and ten times as often, no green came before a count above 1.3x in 5 redefinitions.
