@@ -8,6 +8,7 @@ import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.runtime.Headroom;
 import io.evenkeel.store.Owner;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -224,6 +225,26 @@ class MovesTest {
     rig.run(31);
     assertThat(rig.server(leaver).store().groups()).isEmpty();
     rig.settle();
+  }
+
+  @Test
+  @KnownBug("busy-id-stops-drain")
+  void aListingLeavesAFormerMemberThoughItIsEditedBeforeEveryMove() {
+    rig.put("a", "one");
+    int leaver = owner("a").server();
+    rig.start(3);
+    setMembers(rig.group().members().stream().map(each -> each == leaver ? 3 : each).toList());
+    rig.run(15);
+
+    for (int round = 0; round < 10; round++) {
+      long read = requireNonNull(rig.stored(rig.leader(), "a")).seqNo();
+      rig.put("a", "edit " + round);
+      var planned = List.of(new Move(rig.indexId(), "a", read, 3));
+      rig.await(rig.server(rig.leader()).replication().move(0, planned));
+      rig.run(1);
+    }
+
+    assertThat(owner("a").server()).isNotEqualTo(leaver);
   }
 
   @Test
