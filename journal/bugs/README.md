@@ -13,6 +13,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A network drop of under 2 s can bring deleted listings back](short-cut-revives-deleted.md) | Partly fixed |
 | [A cluster could not be recovered after every coordinator's disk was lost](all-coordinators-disks-lost.md) | Fixed |
 | [An export could not be restored once its mapping had been tightened](backup-drops-listings.md) | Fixed |
+| [A write by query took more listings once a new field was mapped](by-query-widens-at-a-new-field.md) | Fixed |
 | [A blank name deleted an index, and a null query every listing](blank-name-deletes-indexes.md) | Fixed |
 | [`certify` overwrote another authority's certificate and key](certify-replaces-bought-certificate.md) | Fixed |
 | [A server deleted its copy of a group before the new one was whole](copy-wipes-last-disk.md) | Fixed |
@@ -168,6 +169,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
+| [A second page over several indexes was rarely a 404](stale-note-ends-paging.md) | Partly fixed |
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
 | [One id that is written hundreds of times a second times out](hot-id-collapses.md) | Open |
 | [The id of a large search's scroll does not fit in a URL](long-scroll-id-in-a-url.md) | Open |

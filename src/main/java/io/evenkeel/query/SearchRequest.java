@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.evenkeel.query.aggs.Aggregations;
 import io.evenkeel.query.aggs.Rendering;
 import io.evenkeel.query.parse.SortField;
+import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
 import io.evenkeel.query.render.Highlighter;
 import io.evenkeel.query.render.SourceFilter;
@@ -78,6 +79,34 @@ public record SearchRequest(
         plan,
         0,
         size == 0 ? 0 : from + size,
+        source,
+        shown,
+        sortFields,
+        highlighter,
+        aggregations,
+        timeout,
+        extras);
+  }
+
+  /** The same search, of only the listings that another query matches too. */
+  public SearchRequest within(Node other) {
+    if (other.equals(plan.query())) {
+      return this;
+    }
+    var both = new Node.Bool(List.of(plan.query()), List.of(), List.of(other), List.of(), 0);
+    var narrowed =
+        new Plan(
+            both,
+            plan.postFilter(),
+            plan.sort(),
+            plan.after(),
+            plan.topN(),
+            plan.scored(),
+            plan.aggs());
+    return new SearchRequest(
+        narrowed,
+        from,
+        size,
         source,
         shown,
         sortFields,

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a next page needs, and its cursor has no room for. The {@linkplain Keepers keepers} remember
- * such notes, so that the page may go through any router. A key always stands for the same note.
- * Thread-safe.
+ * such notes, so that the page may go through any router. A newer note takes the key of an older
+ * one. Thread-safe.
  */
 public final class KeptNotes {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
@@ -52,7 +52,8 @@ public final class KeptNotes {
     }
 
     synchronized void put(String key, byte[] note) {
-      bytes += notes.putIfAbsent(key, note) == null ? weigh(Map.entry(key, note)) : 0;
+      byte[] older = notes.put(key, note);
+      bytes += older == null ? weigh(Map.entry(key, note)) : note.length - older.length;
       while (bytes > MOST_BYTES) {
         bytes -= weigh(notes.pollFirstEntry());
       }

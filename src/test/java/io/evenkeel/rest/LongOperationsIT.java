@@ -106,6 +106,18 @@ class LongOperationsIT {
   }
 
   @Test
+  void aDeleteByQueryTakesNoMoreWhenAFieldOfItsQueryIsMapped() {
+    String query =
+        "{'query': {'bool': {'should': [{'term': {'n': 0}}, {'match': {'note': {'query': '?', 'zero_terms_query': 'all'}}}]}}}";
+    String task = send("POST", "/jobs/_delete_by_query" + SLOWLY + 3, query).get("task").asText();
+    awaitDeleted(task, 5);
+
+    send("PUT", "/jobs/_mapping", "{'properties': {'note': {'type': 'text'}}}");
+
+    assertThat(finished(task).at("/response/deleted").asInt()).isEqualTo(LISTINGS / 3);
+  }
+
+  @Test
   void aTaskDoesNotStartOnceItsClientHasHungUp() throws IOException {
     List<NodeFolder> servers =
         IntStream.range(0, 3).mapToObj(i -> cluster.local().node("server-" + i)).toList();

@@ -15,6 +15,7 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
 import java.util.Collections;
@@ -137,6 +138,27 @@ class KeepersTest {
 
     assertThat(awaited(notes.remember("key", NOTE))).isTrue();
     assertThat(awaited(newRoutersNotes().find("key"))).contains(NOTE);
+  }
+
+  @Test
+  void aNewerNoteTakesTheKeyOfAnOlderOne() {
+    KeptNotes notes = newRoutersNotes();
+    awaited(notes.remember("key", new byte[] {9}));
+    world.runFor(Duration.ofSeconds(11));
+    awaited(notes.remember("key", NOTE));
+
+    assertThat(awaited(notes.find("key"))).contains(NOTE);
+    assertThat(awaited(newRoutersNotes().find("key"))).contains(NOTE);
+  }
+
+  @Test
+  @KnownBug("stale-note-ends-paging")
+  void aRouterThatKnewTheOlderNoteFindsTheNewerOne() {
+    KeptNotes notes = newRoutersNotes();
+    awaited(notes.remember("key", new byte[] {9}));
+    awaited(newRoutersNotes().remember("key", NOTE));
+
+    assertThat(awaited(notes.find("key"))).contains(NOTE);
   }
 
   @Test

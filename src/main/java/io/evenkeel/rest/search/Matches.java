@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,17 +83,35 @@ record Matches(
    * same {@link #weights}. Blocks.
    */
   SearchResult page(@Nullable JsonNode after, @Nullable Statistics fixed) {
+    return page(after, fixed, (_, request) -> request);
+  }
+
+  /** As {@link #page}, but fields that were mapped after {@link #index} was read add no match. */
+  SearchResult pageWithinFirstMapping(@Nullable JsonNode after, @Nullable Statistics fixed) {
+    return page(
+        after,
+        fixed,
+        (known, request) ->
+            known.info().definition().equals(index.info().definition())
+                ? request
+                : request.within(parse(fixed == null ? new NoStatistics() : fixed).plan().query()));
+  }
+
+  private SearchResult page(
+      @Nullable JsonNode after,
+      @Nullable Statistics fixed,
+      BiFunction<OpenIndex, SearchRequest, SearchRequest> narrow) {
     ObjectNode search = body.objectNode().setAll(body);
     byte[] bytes =
         Surrogates.escaped((after == null ? search : search.set("search_after", after)).toString())
             .getBytes(UTF_8);
     OpenIndex known = searcher.indexes().reopen(index);
-    CompletableFuture<SearchResult> first = search(known, bytes, fixed);
+    CompletableFuture<SearchResult> first = search(known, bytes, fixed, narrow);
     first.exceptionally(_ -> null).join();
     // If this router lacked a change to the mapping, the servers' replies have made it catch up.
     OpenIndex newest = searcher.indexes().reopen(index);
     SearchResult result =
-        (newest.info().equals(known.info()) ? first : search(newest, bytes, fixed)).join();
+        (newest.info().equals(known.info()) ? first : search(newest, bytes, fixed, narrow)).join();
     if (!result.missing().isEmpty()) {
       throw Searcher.incomplete(result);
     }
@@ -100,13 +119,16 @@ record Matches(
   }
 
   private CompletableFuture<SearchResult> search(
-      OpenIndex asKnown, byte[] bytes, @Nullable Statistics fixed) {
+      OpenIndex asKnown,
+      byte[] bytes,
+      @Nullable Statistics fixed,
+      BiFunction<OpenIndex, SearchRequest, SearchRequest> narrow) {
     return searcher.search(
         asKnown,
         nowMillis,
         fixed,
         null,
-        parser -> parser.withAliases(aliases).search(bytes, parameters),
+        parser -> narrow.apply(asKnown, parser.withAliases(aliases).search(bytes, parameters)),
         Runnable::run);
   }
 }
