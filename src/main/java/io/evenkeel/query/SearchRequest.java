@@ -93,10 +93,14 @@ public record SearchRequest(
     if (other.equals(plan.query())) {
       return this;
     }
-    var both = new Node.Bool(List.of(plan.query()), List.of(), List.of(other), List.of(), 0);
-    var narrowed =
+    return withQuery(new Node.Bool(List.of(plan.query()), List.of(), List.of(other), List.of(), 0));
+  }
+
+  /** The same search with another query. */
+  public SearchRequest withQuery(Node query) {
+    var changed =
         new Plan(
-            both,
+            query,
             plan.postFilter(),
             plan.sort(),
             plan.after(),
@@ -104,16 +108,7 @@ public record SearchRequest(
             plan.scored(),
             plan.aggs());
     return new SearchRequest(
-        narrowed,
-        from,
-        size,
-        source,
-        shown,
-        sortFields,
-        highlighter,
-        aggregations,
-        timeout,
-        extras);
+        changed, from, size, source, shown, sortFields, highlighter, aggregations, timeout, extras);
   }
 
   /** A search for only the total and the aggregations' results of another plan. */

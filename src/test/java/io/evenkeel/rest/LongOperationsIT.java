@@ -118,6 +118,21 @@ class LongOperationsIT {
   }
 
   @Test
+  void aReindexTakesNoFewerWhenAFieldOfItsQueryIsMapped() {
+    String body =
+        "{'source': {'index': 'jobs', 'size': 10, 'query': {'bool': {'must_not': {'match': {'note': {'query': '?', 'zero_terms_query': 'all'}}}}}}, 'dest': {'index': 'whole'}}";
+    String task =
+        send("POST", "/_reindex?wait_for_completion=false&requests_per_second=10", body)
+            .get("task")
+            .asText();
+
+    send("PUT", "/jobs/_mapping", "{'properties': {'note': {'type': 'text'}}}");
+
+    assertThat(finished(task).at("/response/created").asInt()).isEqualTo(LISTINGS);
+    send("DELETE", "/whole", "");
+  }
+
+  @Test
   void aTaskDoesNotStartOnceItsClientHasHungUp() throws IOException {
     List<NodeFolder> servers =
         IntStream.range(0, 3).mapToObj(i -> cluster.local().node("server-" + i)).toList();

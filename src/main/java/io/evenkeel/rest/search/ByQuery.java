@@ -221,7 +221,7 @@ public final class ByQuery implements Operation {
   }
 
   private Page page(Matches matches, @Nullable JsonNode after, @Nullable Statistics weights) {
-    SearchResult result = matches.pageWithinFirstMapping(after, weights);
+    SearchResult result = matches.pageByFirstMapping(after, weights, request.destination() == null);
     OpenIndex index = indexes.reopen(matches.index());
     Schema atFirst = matches.index().schema();
     if (index.schema().edition() != atFirst.edition()

@@ -86,32 +86,40 @@ record Matches(
     return page(after, fixed, (_, request) -> request);
   }
 
-  /** As {@link #page}, but fields that were mapped after {@link #index} was read add no match. */
-  SearchResult pageWithinFirstMapping(@Nullable JsonNode after, @Nullable Statistics fixed) {
+  /**
+   * As {@link #page}, but with the query as the mapping of {@link #index} reads it.
+   *
+   * @param newestToo whether a hit must also match the query as the newest mapping reads it
+   */
+  SearchResult pageByFirstMapping(
+      @Nullable JsonNode after, @Nullable Statistics fixed, boolean newestToo) {
     return page(
         after,
         fixed,
-        (known, request) ->
-            known.info().definition().equals(index.info().definition())
-                ? request
-                : request.within(parse(fixed == null ? new NoStatistics() : fixed).plan().query()));
+        (known, request) -> {
+          if (known.info().definition().equals(index.info().definition())) {
+            return request;
+          }
+          var first = parse(fixed == null ? new NoStatistics() : fixed).plan().query();
+          return newestToo ? request.within(first) : request.withQuery(first);
+        });
   }
 
   private SearchResult page(
       @Nullable JsonNode after,
       @Nullable Statistics fixed,
-      BiFunction<OpenIndex, SearchRequest, SearchRequest> narrow) {
+      BiFunction<OpenIndex, SearchRequest, SearchRequest> adjust) {
     ObjectNode search = body.objectNode().setAll(body);
     byte[] bytes =
         Surrogates.escaped((after == null ? search : search.set("search_after", after)).toString())
             .getBytes(UTF_8);
     OpenIndex known = searcher.indexes().reopen(index);
-    CompletableFuture<SearchResult> first = search(known, bytes, fixed, narrow);
+    CompletableFuture<SearchResult> first = search(known, bytes, fixed, adjust);
     first.exceptionally(_ -> null).join();
     // If this router lacked a change to the mapping, the servers' replies have made it catch up.
     OpenIndex newest = searcher.indexes().reopen(index);
     SearchResult result =
-        (newest.info().equals(known.info()) ? first : search(newest, bytes, fixed, narrow)).join();
+        (newest.info().equals(known.info()) ? first : search(newest, bytes, fixed, adjust)).join();
     if (!result.missing().isEmpty()) {
       throw Searcher.incomplete(result);
     }
@@ -122,13 +130,13 @@ record Matches(
       OpenIndex asKnown,
       byte[] bytes,
       @Nullable Statistics fixed,
-      BiFunction<OpenIndex, SearchRequest, SearchRequest> narrow) {
+      BiFunction<OpenIndex, SearchRequest, SearchRequest> adjust) {
     return searcher.search(
         asKnown,
         nowMillis,
         fixed,
         null,
-        parser -> narrow.apply(asKnown, parser.withAliases(aliases).search(bytes, parameters)),
+        parser -> adjust.apply(asKnown, parser.withAliases(aliases).search(bytes, parameters)),
         Runnable::run);
   }
 }
