@@ -149,6 +149,10 @@ class SeveralIndexesIT {
         {"actions": [{"remove": {"index": "fairs", "aliases": ["live", "nope"], "must_exist": true}}]}""";
 
     assertThat(cluster.send("POST", "/_aliases", both).status()).isEqualTo(404);
+    String inBoth =
+        """
+        {"actions": [{"remove": {"indices": ["fairs", "old"], "alias": "live", "must_exist": true}}]}""";
+    assertThat(cluster.send("POST", "/_aliases", inBoth).status()).isEqualTo(404);
     cluster.send("DELETE", "/fairs/_alias/live*,-live", "").orThrow();
 
     assertThat(cluster.send("GET", "/fairs/_alias", "").json().at("/fairs/aliases").toString())

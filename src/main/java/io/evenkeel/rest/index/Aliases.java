@@ -123,20 +123,21 @@ public record Aliases(Indexes indexes, Coordination coordination) {
     for (AliasChange action :
         actions.stream().sorted(Comparator.comparing(each -> !each.removesIndexes())).toList()) {
       boolean found = false;
-      ObjectNode had = Json.object();
+      boolean lacking = false;
       for (OpenIndex index : IndexExpression.concrete(action.indexes()).select(change.before())) {
         if (action.removesIndexes()) {
           change.delete(index);
         }
-        had.setAll(index.schema().aliases());
+        lacking |=
+            Boolean.TRUE.equals(action.mustExist())
+                && !missing(action.aliases(), index.schema().aliases()).isEmpty();
         found |=
             action.removesIndexes()
                 || action.applyTo(
                     change.aliasesOf(index),
                     alias -> !index.schema().aliasOptions(alias).isMissingNode());
       }
-      if (Boolean.TRUE.equals(action.mustExist())
-          && !(found && missing(action.aliases(), had).isEmpty())) {
+      if (lacking || (!found && Boolean.TRUE.equals(action.mustExist()))) {
         throw action.notFound();
       }
       any |= found || action.mustExist() != null;
