@@ -174,6 +174,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [One id that is written hundreds of times a second times out](hot-id-collapses.md) | Open |
 | [The id of a large search's scroll does not fit in a URL](long-scroll-id-in-a-url.md) | Open |
 | [A nested facet is refused if one of several indexes lacks the path](nested-facet-over-an-index-without-it.md) | Open |
+| [A restored map can lose the pins that were made after its backup](restored-map-loses-pins.md) | Open |
 | [One cut link makes a router refuse a third of its writes](router-cut-from-a-leader.md) | Open |
 | [A task could never write to an index with n-grams](background-copies-always-fail.md) | Fixed |
 | [An export through an alias failed when the alias moved](export-leaves-its-index.md) | Fixed |

@@ -15,14 +15,19 @@ A store that is damaged before that rewrite ends still has the old rows. Its res
 If RocksDB opens the store, the proof is a read of the key. If only the manifest is lost, `KeyReplay` works out the last step of each key from the tables and logs, and checks their number against the group's state.
 A count alone was rejected: a missing table with as many new ids as forgotten ones would have turned live listings into tombstones.
 
+A member that was minutes behind at the upgrade has the listing as live, and the others' rewritten stores have no row to make a tombstone from. So a rescue that RocksDB can open also stores the spans of keys that it could not read (`Holes`).
+When that copy pools another's listings, one that is older than its state, outside those spans and absent becomes a tombstone. This was tried on stores, and not on a cluster.
+
 **Still open.** Two cases, both only when the group has no sound copy and its holders are declared lost.
 
 - Every member that has the old row has also lost a table of keys, or the block that would hold the key. No fix is possible. A store in which A is live and B was deleted can differ from one in which B is live and A was deleted
   only in that table, so dropping the row can lose a live listing.
-- A member was so far behind at the upgrade that it has the listing as live, and no other member has a row to make a tombstone from. A fix would need each damaged copy to record where its holes lie. It was not tried.
+- A member was so far behind that it has the listing as live, and the copy that goes on cannot prove it absent: the key lies in a hole, RocksDB could not open the store, or it was damaged twice.
+  Another member's proof helps only if that member pooled first.
 
 **Test.** In `RescueTest`: `aListingThatAnEarlierReleaseDeletedIsNotRescued` and the three after it. Their set-up also lowers the group's count, as a real deletion does, and a tombstone among the spares counts as deleted.
+`aMemberThatIsBehindFillsTheHolesAndRevivesNothing` has the member that is behind.
 `aForgottenListingIsNotRescuedEvenIfTheTableOfKeysIsLost` is expected to fail.
 
-**Cost.** The first start after the upgrade rewrites the record store, about a quarter at a time, and needs that much spare disk. The store has one more row.
+**Cost.** The first start after the upgrade rewrites the record store, about a quarter at a time, and needs that much spare disk. The store has one more row, and so has each flawed copy.
 A rescue with no manifest, in a cluster that an earlier release made, reads the files a third time and takes about 40 bytes of heap for each listing.

@@ -114,9 +114,13 @@ public final class GroupRepair {
         : List.of(own);
   }
 
-  /** Keeps as spares those that are newer than what the copy has. */
+  /** Keeps as spares those that are newer than what the copy has, or their tombstones. */
   public List<Disk.Step> pool(List<Listing> listings) {
-    return spares.keep(listings);
+    Holes holes = store.read(Keys.of(slot, Keys.HOLES), Holes.CODEC);
+    return spares.keep(
+        holes == null
+            ? listings
+            : listings.stream().map(holes.absences(store.disk(), slot)::correct).toList());
   }
 
   /** Makes the copy a doubted one at that later point, so that it outlasts whoever knew of it. */

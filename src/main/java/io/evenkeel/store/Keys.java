@@ -18,6 +18,7 @@ final class Keys {
   static final byte RECEIPT = 5;
   static final byte FLAW = 6;
   static final byte SPARE = 7;
+  static final byte HOLES = 8;
 
   private static final int SECOND_SLOT = 1 << 30;
 

@@ -94,10 +94,16 @@ final class Rescue {
     }
     flush();
     if (!flawed.isEmpty()) {
-      gleaning.keep(flawed, kept.map().lineage().mayBeOfAnEarlierRelease() ? absences() : Map.of());
+      gleaning.keep(flawed, mayHaveForgotten() ? absences() : Map.of());
     }
     batch.add(RecordStore.stamp(RecordStore.FORMAT, clusterId, new byte[0]));
     flush();
+  }
+
+  /** Whether a release that forgot tombstones may have written to the groups. */
+  private boolean mayHaveForgotten() {
+    KeptMap.Kept kept = gleaning.kept();
+    return kept == null || kept.map().lineage().mayBeOfAnEarlierRelease();
   }
 
   private Map<Integer, Absences> absences() throws IOException {
@@ -150,7 +156,7 @@ final class Rescue {
 
   private Flaw copyRows(RocksRemains remains, int slot, GroupState state) {
     listings = 0;
-    boolean allRead =
+    List<Holes.Span> missed =
         remains.scan(
             Disk.Table.RECORDS,
             Keys.of(slot, Keys.LISTING),
@@ -165,13 +171,24 @@ final class Rescue {
             Keys.of(slot, Keys.RECEIPT),
             Keys.of(slot, Keys.RECEIPT + 1),
             row -> add(List.of(RecordStore.put(row.key(), row.value())), row));
+    boolean allRead = missed.isEmpty();
+    Flaw flaw = copyLog(remains, slot, state, allRead);
     if (remains.lacks(Keys.of(slot, Keys.FLAW)) && (!allRead || listings == state.size())) {
       absences.put(
           Keys.groupIn(slot),
           new Absences(
               state,
               each -> remains.lacks(Keys.listing(slot, each.indexId(), each.hash(), each.id()))));
+      if (flaw != Flaw.NONE && mayHaveForgotten()) {
+        byte[] holes = Holes.CODEC.encode(new Holes(state, missed));
+        batch.add(RecordStore.put(Keys.of(slot, Keys.HOLES), holes));
+      }
     }
+    return flaw;
+  }
+
+  /** Ends the copying, and judges the copy. */
+  private Flaw copyLog(RocksRemains remains, int slot, GroupState state, boolean allRead) {
     byte[] earlier = remains.get(Keys.of(slot, Keys.FLAW));
     boolean wasDoubted = earlier != null && RecordStore.FLAW.decode(earlier) == Flaw.DOUBTED;
     if (!copyUnapplied(remains, slot, state) || remains.doubted() || wasDoubted) {
@@ -186,16 +203,18 @@ final class Rescue {
   /** Copies the entries up to the first that is missing, and says whether none is. */
   private boolean copyUnapplied(RocksRemains remains, int slot, GroupState state) {
     position = state.applied().position();
-    return remains.scan(
-        Disk.Table.LOG,
-        Keys.entry(slot, position + 1),
-        Keys.slot(slot + 1),
-        row -> {
-          if (Arrays.equals(row.key(), Keys.entry(slot, position + 1))) {
-            position++;
-            add(List.of(new Disk.Step.Put(Disk.Table.LOG, row.key(), row.value())), row);
-          }
-        });
+    return remains
+        .scan(
+            Disk.Table.LOG,
+            Keys.entry(slot, position + 1),
+            Keys.slot(slot + 1),
+            row -> {
+              if (Arrays.equals(row.key(), Keys.entry(slot, position + 1))) {
+                position++;
+                add(List.of(new Disk.Step.Put(Disk.Table.LOG, row.key(), row.value())), row);
+              }
+            })
+        .isEmpty();
   }
 
   private void add(List<Disk.Step> steps, Disk.Row read) {

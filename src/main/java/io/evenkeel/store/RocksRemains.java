@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -74,9 +75,9 @@ final class RocksRemains implements AutoCloseable {
     }
   }
 
-  /** Gives the readable rows from one key up to another, and says whether those were all. */
-  boolean scan(Disk.Table table, byte[] from, byte[] to, Consumer<Disk.Row> reader) {
-    boolean whole = true;
+  /** Gives the readable rows from one key up to another, and says where it may have missed some. */
+  List<Holes.Span> scan(Disk.Table table, byte[] from, byte[] to, Consumer<Disk.Row> reader) {
+    var missed = new ArrayList<Holes.Span>();
     try (var end = new Slice(to);
         var options = new ReadOptions().setIterateUpperBound(end).setFillCache(false)) {
       for (byte[] at = from; at != null; ) {
@@ -88,12 +89,13 @@ final class RocksRemains implements AutoCloseable {
           rows.status();
           break;
         } catch (RocksDBException _) {
-          whole = false;
-          at = pastDamage(table, options, at, to);
+          byte[] past = pastDamage(table, options, at, to);
+          missed.add(new Holes.Span(at, past == null ? to : past));
+          at = past;
         }
       }
     }
-    return whole;
+    return missed;
   }
 
   /**

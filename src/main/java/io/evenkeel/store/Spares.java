@@ -39,9 +39,10 @@ record Spares(Disk disk, int slot) {
         .toList();
   }
 
+  /** Drops the {@link Holes} too. */
   Disk.Step dropAll() {
     return new Disk.Step.DeleteRange(
-        Disk.Table.RECORDS, Keys.of(slot, Keys.SPARE), Keys.of(slot, Keys.SPARE + 1));
+        Disk.Table.RECORDS, Keys.of(slot, Keys.SPARE), Keys.of(slot, Keys.HOLES + 1));
   }
 
   private @Nullable Listing stored(int kind, Listing like) {

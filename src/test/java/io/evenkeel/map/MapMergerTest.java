@@ -2,6 +2,7 @@ package io.evenkeel.map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.evenkeel.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -38,5 +39,16 @@ class MapMergerTest {
 
     assertThat(MapMerger.merge(restored, upgraded(30, SECOND)).indexes())
         .containsExactly(made, SECOND);
+  }
+
+  @Test
+  @KnownBug("restored-map-loses-pins")
+  void aPinThatWasMadeAfterTheBackupOutlivesARestoredMapThatRanAhead() {
+    ClusterMap backup = upgraded(10);
+    var kept =
+        new ClusterMap(
+            11, backup.servers(), backup.groups(), List.of(), List.of("nurse"), backup.lineage());
+
+    assertThat(MapMerger.merge(backup.withVersion(12), kept).pinnedWords()).contains("nurse");
   }
 }

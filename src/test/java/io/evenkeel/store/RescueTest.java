@@ -436,6 +436,37 @@ class RescueTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {".blob", ".sst"})
+  void aMemberThatIsBehindFillsTheHolesAndRevivesNothing(String damaged) throws IOException {
+    forgetADeletion();
+    open().close();
+    try (Stream<Path> files = Files.list(folder)) {
+      for (Path file : files.filter(each -> each.toString().endsWith(damaged)).toList()) {
+        byte[] bytes = Files.readAllBytes(file);
+        if (bytes.length > 10_000) {
+          bytes[bytes.length / 4] ^= 1;
+          Files.write(file, bytes);
+        }
+      }
+    }
+    new RocksFolder(folder).markDamaged("by a test", false);
+
+    try (RecordStore store = open()) {
+      assertThat(store.flaw(0)).isEqualTo(Flaw.HOLES);
+      var pooled = new ArrayList<>(IDS.stream().map(id -> listing(id, 1, 0)).toList());
+      pooled.addAll(List.of(listing("later", 1, LISTINGS), listing("next-epoch", 2, 0)));
+      RecordStore.writeNow(store.disk(), new GroupRepair(store, 0, logOf(store, 0)).pool(pooled));
+      goOnFrom(store, 0);
+
+      assertThat(pooled)
+          .filteredOn(each -> store.get(0, INDEX, each.hash(), each.id()).deleted())
+          .extracting(Listing::id)
+          .containsExactly(IDS.getFirst());
+      assertThat(store.disk().get(Disk.Table.RECORDS, Keys.of(0, Keys.HOLES))).isNull();
+    }
+  }
+
   @Test
   void aListingWhoseTableIsMissingIsNotTakenForDeleted() throws IOException {
     forgetADeletion();
@@ -502,8 +533,7 @@ class RescueTest {
     }
   }
 
-  /** Mends the copy as the member does that goes on when no sound one is left. */
-  private static void goOnFrom(RecordStore store, int group) {
+  private static GroupLog logOf(RecordStore store, int group) {
     var unheard =
         new GroupLog.Observer() {
           @Override
@@ -515,7 +545,12 @@ class RescueTest {
           @Override
           public void advanced() {}
         };
-    GroupLog log = GroupLog.open(store, group, new SimWorld(1).boot(new Address("a", 1)), unheard);
+    return GroupLog.open(store, group, new SimWorld(1).boot(new Address("a", 1)), unheard);
+  }
+
+  /** Mends the copy as the member does that goes on when no sound one is left. */
+  private static void goOnFrom(RecordStore store, int group) {
+    GroupLog log = logOf(store, group);
     var repair = new GroupRepair(store, group, log);
     for (byte[] from = GroupRepair.FIRST_PAGE; from != null; ) {
       GroupRepair.Page page = repair.page(log.last().position(), true, from, 50_000);
