@@ -26,6 +26,7 @@ When that copy pools another's listings, one that is older than its state, outsi
   Another member's proof helps only if that member pooled first.
 
 **Test.** In `RescueTest`: `aListingThatAnEarlierReleaseDeletedIsNotRescued` and the three after it. Their set-up also lowers the group's count, as a real deletion does, and a tombstone among the spares counts as deleted.
+With that, the first passed without the rewrite, so it also asserts that no row of the listing is left.
 `aMemberThatIsBehindFillsTheHolesAndRevivesNothing` has the member that is behind.
 `aForgottenListingIsNotRescuedEvenIfTheTableOfKeysIsLost` is expected to fail.
 

@@ -391,6 +391,9 @@ class RescueTest {
     open().close();
 
     assertOnlyTheOthersAreRescued();
+    try (RecordStore store = open()) {
+      assertThat(spares(store, 0)).extracting(Listing::id).doesNotContain(IDS.getFirst());
+    }
   }
 
   @Test
@@ -454,6 +457,7 @@ class RescueTest {
 
     try (RecordStore store = open()) {
       assertThat(store.flaw(0)).isEqualTo(Flaw.HOLES);
+      assertThat(spares(store, 0)).extracting(Listing::id).doesNotContain(IDS.getFirst());
       var pooled = new ArrayList<>(IDS.stream().map(id -> listing(id, 1, 0)).toList());
       pooled.addAll(List.of(listing("later", 1, LISTINGS), listing("next-epoch", 2, 0)));
       RecordStore.writeNow(store.disk(), new GroupRepair(store, 0, logOf(store, 0)).pool(pooled));
