@@ -1,6 +1,6 @@
 # `load` misread a few odd numbers
 
-Status: fixed
+Status: partly fixed
 Kind: wrong answer
 
 **Found by** a tester of the fixes to search answers.
@@ -12,6 +12,10 @@ Kind: wrong answer
 **Fix.** Such a row is reported, unless the number is a year or 0. In hits it stops `--type date`, as seconds do. Rows and definitions are read through `SpelledDecimals`.
 An id is still made from a decimal's value, so a feed that an earlier release loaded is replaced and not doubled.
 
-**Tests.** `InferenceTest.aNumberThatIsNoLikelyDateIsNotPassedOnAsMilliseconds` and the three after it.
+A tester of the fix found that MongoDB's `$numberDecimal` still lost its spelling, which is mended.
+
+**What is left.** A field with a `format` is not checked, though it may end with `epoch_millis`. The check could run for numbers that no other of its patterns reads. That was not tried.
+
+**Tests.** `InferenceTest.aNumberThatIsNoLikelyDateIsNotPassedOnAsMilliseconds` and the four after it, of which the first is a known bug.
 
 **Cost.** Milliseconds before 1979 or after 2099 need a `format` in `--definition`.

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.DoubleNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import io.evenkeel.runtime.SpelledDecimals;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Map;
@@ -54,6 +55,10 @@ final class Dialects {
       return NullNode.instance;
     }
     BigDecimal number = DecimalMark.POINT.parse(text.asText());
-    return number == null ? text : DecimalNode.valueOf(number);
+    if (number == null) {
+      return text;
+    }
+    boolean isJson = text.asText().matches("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][-+]?\\d+)?");
+    return DecimalNode.valueOf(isJson ? SpelledDecimals.spelled(number, text.asText()) : number);
   }
 }

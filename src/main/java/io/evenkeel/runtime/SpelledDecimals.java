@@ -27,6 +27,11 @@ public final class SpelledDecimals extends JsonParserDelegate {
     super(parser);
   }
 
+  /** The value, which prints as that text. */
+  public static BigDecimal spelled(BigDecimal value, String text) {
+    return new Spelled(value, text);
+  }
+
   @Override
   public BigDecimal getDecimalValue() throws IOException {
     return new Spelled(super.getDecimalValue(), getText());

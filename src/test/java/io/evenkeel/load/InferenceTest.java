@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.entry;
 
 import io.evenkeel.client.Json;
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.wire.Hashes;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -250,6 +251,22 @@ class InferenceTest {
   }
 
   @Test
+  @KnownBug("load-misreads-odd-numbers")
+  void norIsItInAFieldWhoseFormatEndsWithMilliseconds() throws IOException {
+    var survey = new Survey();
+    var row =
+        new Row.Listing(1, JsonRows.object("{\"closes\":202401311830}".getBytes(UTF_8)), null);
+    survey.accept(row);
+    String mappings =
+        "{\"properties\":{\"closes\":{\"type\":\"date\",\"format\":\"yyyy/MM/dd||epoch_millis\"}}}";
+    Converter converter =
+        new FieldPlan(survey, JsonRows.object(mappings.getBytes(UTF_8)), Sample.NO_CHOICES)
+            .converter();
+
+    assertThatThrownBy(() -> converter.convert(row.fields())).isInstanceOf(Converter.Misread.class);
+  }
+
+  @Test
   void aYearAndAZeroAreLeftToTheCluster() throws IOException {
     assertThat(asDates("Cook,2024\nCook,0\n"))
         .containsExactly("2: {'title':'Cook','closes':'2024'}", "3: {'title':'Cook','closes':'0'}");
@@ -263,6 +280,8 @@ class InferenceTest {
     for (String file : List.of(row, "[\n" + row + "]")) {
       assertThat(Sample.read(folder, file).rows().getFirst()).endsWith("{'k':" + number + "}");
     }
+    String wrapped = "{\"k\":{\"$numberDecimal\":\"" + number + "\"}}";
+    assertThat(Sample.read(folder, wrapped).rows().getFirst()).endsWith("{'k':" + number + "}");
     assertThat(Json.bytes(JsonRows.parse(row.getBytes(UTF_8)))).asString(UTF_8).isEqualTo(row);
   }
 

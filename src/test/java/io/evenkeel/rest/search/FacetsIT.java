@@ -3,6 +3,7 @@ package io.evenkeel.rest.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import java.util.List;
 import java.util.Random;
@@ -24,7 +25,8 @@ class FacetsIT {
         'employer': {'type': 'keyword'}, 'tags': {'type': 'keyword'},
         'revision': {'type': 'long'}}}}""";
 
-  private final Jobs jobs = new Jobs(TestCluster.shared());
+  private final TestCluster cluster = TestCluster.shared();
+  private final Jobs jobs = new Jobs(cluster);
 
   @Test
   void anAnswerShowsOneVersionOfEachListingThoughAllAreEditedAllTheTime() {
@@ -124,6 +126,33 @@ class FacetsIT {
         answer ->
             assertThat(answer.at("/aggregations/tags/doc_count_error_upper_bound").asLong())
                 .isZero());
+  }
+
+  @Test
+  @KnownBug(value = "large-page-outrun-by-edits", sometimes = true)
+  void aPageOfThousandsAgreesWithItsFacetThoughItsListingsAreEdited() {
+    jobs.send("PUT", "/jobs", MAPPINGS);
+    jobs.load("jobs", "", 5000, _ -> "{'revision': 0}");
+    var stop = new AtomicBoolean();
+    var editor =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int n = 1; !stop.get(); n++) {
+                cluster.send("PUT", "/jobs/_doc/" + n * 37 % 5000, "{\"revision\": " + n + "}");
+              }
+            });
+    try {
+      for (int search = 0; search < 3; search++) {
+        String body = "{\"size\": 5000, \"aggs\": {\"sum\": {\"sum\": {\"field\": \"revision\"}}}}";
+        JsonNode answer = cluster.send("POST", "/jobs/_search", body).json();
+        assertThat(answer.at("/_shards/failed").asInt(-1)).isZero();
+        assertThat(answer.at("/aggregations/sum/value").asLong())
+            .isEqualTo(sum(answer.get("hits"), "revision"));
+      }
+    } finally {
+      stop.set(true);
+      editor.join();
+    }
   }
 
   private void whileAllAreEdited(String search, Consumer<JsonNode> check) {
