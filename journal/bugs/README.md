@@ -9,18 +9,19 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 |---|---|
 | [Later writes are lost when every copy comes back from an older disk](all-copies-from-old-disks.md) | No fix is possible |
 | [`declare-lost` takes a healthy server without a word](declare-lost-of-a-healthy-server.md) | Not shown |
-| [A restored map can fork if most of a group is as old as the backup](maps-fork-behind-stale-servers.md) | Open |
-| [A network drop of under 2 s can bring deleted listings back](short-cut-revives-deleted.md) | Partly fixed |
+| [A delete by query widened when an alias in its query moved](alias-in-a-query-changes-meaning.md) | Fixed |
 | [A cluster could not be recovered after every coordinator's disk was lost](all-coordinators-disks-lost.md) | Fixed |
 | [An export could not be restored once its mapping had been tightened](backup-drops-listings.md) | Fixed |
-| [A write by query took more listings once a new field was mapped](by-query-widens-at-a-new-field.md) | Fixed |
 | [A blank name deleted an index, and a null query every listing](blank-name-deletes-indexes.md) | Fixed |
+| [A delete by query widened half-way when its index was redefined](by-query-changes-meaning.md) | Fixed |
+| [A write by query took more listings once a new field was mapped](by-query-widens-at-a-new-field.md) | Fixed |
 | [`certify` overwrote another authority's certificate and key](certify-replaces-bought-certificate.md) | Fixed |
 | [A server deleted its copy of a group before the new one was whole](copy-wipes-last-disk.md) | Fixed |
 | [A router that dropped off the network brought deleted listings back](cut-off-router-revives-deleted.md) | Fixed |
 | [A delete by query with `min_score` deleted listings that had not matched](delete-by-query-widens-as-it-goes.md) | Fixed |
 | [A delete through an alias went to the index that the alias had left](delete-through-switched-alias.md) | Fixed |
 | [After `groups` was edited in `cluster.json`, exports lacked listings](export-trusts-settings-file.md) | Fixed |
+| [A damaged copy that could not be read counted as pooled](failed-pooling-counts-as-done.md) | Fixed |
 | [One bad bit in an index file made a delete by query remove a good listing](flipped-index-bit-deletes-listing.md) | Fixed |
 | [An old external version brought back a deleted listing, late or after a restore](forgotten-tombstones.md) | Fixed |
 | [A frozen router applied a pipelined write after its client had closed](frozen-router-pipeline-revives-deleted.md) | Fixed |
@@ -28,6 +29,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A task started after its client had hung up](given-up-task-deletes-later-write.md) | Fixed |
 | [Health was green while groups lacked a zone](green-before-zones-are-whole.md) | Fixed |
 | [Health was green without asking the servers](green-without-asking-servers.md) | Fixed |
+| [Behind a proxy, a write that was given up still undid a later one](held-write-slips-past.md) | Fixed |
 | [The steps for a damaged group threw away its only copy](last-holder-is-not-waited-for.md) | Fixed |
 | [A damaged last copy was thrown away if nobody had pooled it](last-holder-still-thrown-away.md) | Fixed |
 | [A write that was delayed on its way could follow a newer one](late-write-follows-a-newer-one.md) | Fixed |
@@ -35,6 +37,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [`load` merged or doubled rows through their ids](load-picks-wrong-ids.md) | Fixed |
 | [`load` took a damaged gzip member for the end of the file](load-stops-at-damaged-gzip.md) | Fixed |
 | [A reindex that was reported lost went on writing](lost-task-runs-on.md) | Fixed |
+| [The steps for a damaged group emptied the sound groups of the same server](manual-steps-empty-sound-groups.md) | Fixed |
+| [A restored map could fork if most of a group was as old as the backup](maps-fork-behind-stale-servers.md) | Fixed |
 | [The backup of an index with a `$oid` field did not restore](mongo-fields-backup-does-not-restore.md) | Fixed |
 | [A move from OpenSearch left out a shard that was away](move-drops-a-shard.md) | Fixed |
 | [A move from OpenSearch missed the last writes](move-misses-last-writes.md) | Fixed |
@@ -49,16 +53,20 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Query strings and `multi_match` found other listings than OpenSearch's](query-string-differences.md) | Fixed |
 | [A group started again empty, though a server had its listings](replaced-member-not-asked.md) | Fixed |
 | [Parts of a request were dropped or garbled without a word](requests-read-in-part.md) | Fixed |
+| [A bad byte just after a rescue cost hundreds of listings](rescued-listings-sit-in-the-log.md) | Fixed |
 | [A restore left a shared alias on one index, opened it too early, and could not be run again](restore-mishandles-aliases.md) | Fixed |
 | [A restore after a wrong delete brought nothing back, with exit 0](restore-skips-deleted.md) | Fixed |
 | [Running servers followed the steps of a restored map, which was never merged](running-servers-follow-a-forked-map.md) | Fixed |
 | [`load` replaced another feed's listings](second-feed-overwrites.md) | Fixed |
 | [Two clusters made from the same settings took each other's disks](second-new-cluster.md) | Fixed |
 | [A second run of a server's name brought deleted listings back](second-run-of-a-name.md) | Fixed |
+| [A network drop of under 2 s can bring deleted listings back](short-cut-revives-deleted.md) | Fixed |
 | [A router that was frozen for under half a second brought deleted listings back](short-freeze-revives-deleted.md) | Fixed |
 | [A suspended machine could answer on an ended lease](suspended-machine.md) | Fixed |
 | [One bad bit on each of three servers took every listing away](three-bad-bytes.md) | Fixed |
+| [Over HTTPS, a write was applied after its client had closed](tls-close-revives-deleted.md) | Fixed |
 | [A router that could not confirm its map denied indexes, and used the one that an alias had left](unconfirmed-map.md) | Fixed |
+| [An upgrade with little spare disk called sound stores damaged](upgrade-calls-sound-stores-damaged.md) | Fixed |
 | [A write was applied after its client had hung up and deleted the listing](write-outlives-its-client.md) | Fixed |
 | [A write followed an index, and not the name that its client gave](writer-forgets-the-alias.md) | Fixed |
 
@@ -69,18 +77,21 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Damage to a mapped index file can give wrong hits until the next checksum round](damaged-mapped-page.md) | No fix is possible |
 | [A facet can count an older version after a get has shown the newer](facets-trail-an-unacknowledged-edit.md) | Partly fixed |
 | [A range facet on a float can differ from OpenSearch's at its bounds](float-range-facet-bounds.md) | Not shown |
-| [`load` misreads a few odd numbers](load-misreads-odd-numbers.md) | Open |
+| [A large page with facets names a healthy server under steady edits](large-page-outrun-by-edits.md) | Open |
+| [`load` misread a few odd numbers](load-misreads-odd-numbers.md) | Partly fixed |
 | [Pages by from, in order of score, can repeat or skip a listing](paging-by-from.md) | No fix is possible |
-| [A running task is denied after a cut of the first server](running-task-denied.md) | Open |
 | [Listings that an earlier release had deleted came back from a damaged store](upgraded-store-revives-deleted.md) | Partly fixed |
+| [Five small faults of aliases and tasks](aliases-and-tasks-small-cases.md) | Fixed |
 | [Collapsing joined the value -2^63 with the listings that have none](collapse-on-the-least-long.md) | Fixed |
 | [Paging by a very large long skipped listings or never ended](cursor-near-the-largest-long.md) | Fixed |
+| [A first server that reached no other gave a new index no statistics](cut-off-root-flattens-scores.md) | Fixed |
 | [Six small wrong answers about aliases and definitions](definition-wrong-answers.md) | Fixed |
 | [Small differences from OpenSearch in the document API](document-api-small-differences.md) | Fixed |
 | [`drain --wait` said that a full server held nothing, and never ended for a dead one](drain-wait.md) | Fixed |
 | [Facets showed an older version than the hits, and than the client's own edit](facets-show-older-versions.md) | Fixed |
 | [Health was green while a whole zone was down](green-with-a-zone-down.md) | Fixed |
 | [Health was green when every group had lost its third copy](green-with-two-copies.md) | Fixed |
+| [A cluster that grew to three machines and lost one was green with two copies](grown-cluster-green-with-two-copies.md) | Fixed |
 | [A text cut inside an emoji could not be found](half-emoji-hides-listing.md) | Fixed |
 | [A collapsed search showed one version of a listing and counted another](inner-hits-disagree-with-facets.md) | Fixed |
 | [`load` reported success although servers had not confirmed its refresh](load-ignores-its-refresh.md) | Fixed |
@@ -92,6 +103,8 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [One index's outage made another's searches partial](outage-of-another-index.md) | Fixed |
 | [Scrolls and search_after skipped or repeated unchanged listings](pages-lose-their-weights.md) | Fixed |
 | [A range facet from 1e19 counted the largest long](range-facet-beyond-the-longs.md) | Fixed |
+| [A reindex copied listings that its query excluded](reindex-copies-what-its-query-excludes.md) | Fixed |
+| [A running task is denied after a cut of the first server](running-task-denied.md) | Fixed |
 | [A dead server changed scores, pages and min_score totals](scores-change-when-a-server-dies.md) | Fixed |
 | [A scroll skipped or repeated listings when its sort field was mapped meanwhile](scroll-by-a-field-mapped-meanwhile.md) | Fixed |
 | [A search that met an index's deletion stalled, and failed if it then met a second](search-fails-at-alias-switch.md) | Fixed |
@@ -103,6 +116,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
+| [`export --overwrite` replaced a link, and opened a private backup to all](export-replaces-a-link.md) | Fixed |
 | [A listing's keyword could forge lines in servers' logs](forged-log-lines.md) | Fixed |
 | [The routers' HTTPS key was enough to join the cluster](https-key-joins-cluster.md) | Fixed |
 | [The write role could cancel the admin's redefinition](writer-cancels-redefinition.md) | Fixed |
@@ -111,8 +125,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
-| [One restored definition stops every server for over 20 s](restored-definition-stops-all-writes.md) | Open |
-| [Deleting many listings that are slow to analyse held up other indexes' writes](slow-listings-hold-other-writes.md) | Partly fixed |
 | [Small bulks of updates ran a router out of heap](bulk-updates-kill-router.md) | Fixed |
 | [Edits were refused for good when a word's mean was 33 and a third](cap-rounded-below-its-limit.md) | Fixed |
 | [A search of a few large listings ran past its limit of CPU time](costly-search-never-ends.md) | Fixed |
@@ -122,7 +134,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [A server that started on a full disk exited](full-disk.md) | Fixed |
 | [One highlighted search ended a router](highlight-kills-router.md) | Fixed |
 | [A rebuild of many indexes with large listings ran a server out of heap](indexes-analyse-large-listings-at-once.md) | Fixed |
+| [Many large updates at once stalled a router](large-updates-stall-router.md) | Fixed |
 | [A leading coordinator that was cut off from the servers kept the lead](leader-cut-off-from-the-servers.md) | Fixed |
+| [A leading coordinator that heard only its own machine's servers kept the lead](leader-hears-only-its-own-machine.md) | Fixed |
 | [One listing with long object names ended a router](long-field-names-kill-router.md) | Fixed |
 | [The keys of refused searches filled a router's heap](long-keys-fill-heap.md) | Fixed |
 | [A search waited 30 s for replies that were lost with a connection](lost-replies-hang-search.md) | Fixed |
@@ -133,13 +147,20 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [Old definitions filled the heap](old-definitions-fill-heap.md) | Fixed |
 | [One cut link made a green cluster refuse writes](one-cut-link-refuses-writes.md) | Fixed |
 | [One search could run every server out of heap](one-search-kills-servers.md) | Fixed |
+| [One cut link stopped the writes of a group of two for as long as it lasted](pair-link-cut-refuses-for-good.md) | Fixed |
 | [After the loss of every coordinator, the new ones never took the map from running servers](refounding-ignores-running-servers.md) | Fixed |
+| [One bad byte on a disk that was over half full kept its server out for good](rescue-fills-the-disk.md) | Fixed |
+| [One restored definition stopped every server for over 20 s](restored-definition-stops-all-writes.md) | Fixed |
+| [One small edit in each of many indexes ended every server](roomy-deltas-kill-servers.md) | Fixed |
 | [A router that could not reach the first server ranked nothing](router-cut-off-from-the-root.md) | Fixed |
 | [Listings that shared many values stopped every index's writes](shared-values-stop-writes.md) | Fixed |
+| [One phrase with slop ended every server, or a router](sloppy-phrases-fill-the-heap.md) | Fixed |
 | [After a restart of every server, one slow index kept all the others from answering](slow-index-stops-others-at-restart.md) | Fixed |
+| [Deleting many listings that are slow to analyse held up other indexes' writes](slow-listings-hold-other-writes.md) | Fixed |
 | [A slow redefinition stopped new indexes from answering, while green](slow-redefine-blocks-new-indexes.md) | Fixed |
 | [Deletes and moves of large listings ran servers out of heap](small-entries-read-large-listings.md) | Fixed |
 | [A million equally common words ran servers out of heap](steered-list-fills-the-heap.md) | Fixed |
+| [Two definitions with many stop filters ended every server, at every start](stop-filters-kill-nodes.md) | Fixed |
 | [A word at its limit held up writes for ever, or stayed above it unnamed](stuck-words.md) | Fixed |
 | [Two dozen indexes with large synonym lists ended every server, at every start](synonym-indexes-kill-servers.md) | Fixed |
 | [Tasks' descriptions ended one server after another](task-descriptions-kill-servers.md) | Fixed |
@@ -152,6 +173,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
+| [Health is green with a word above 1.3x after a lost server is replaced](green-after-loss-above-limit.md) | Open |
 | [After a server's return, words stood above 1.3x for seconds, or rose past it again](slow-levelling-after-a-return.md) | Partly fixed |
 | [A word that a redefinition makes is above 1.3x just after the switch](unlevel-after-a-redefinition.md) | Partly fixed |
 | [A word can be above 1.3x at the instant of a server's return](unlevel-at-a-return.md) | No fix is possible |
@@ -163,28 +185,34 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | Bug | Status |
 |---|---|
 | [`verify` took any 404 for success, and never sent some kinds of request](gaps-in-verify.md) | Fixed |
-| [Four tests had been loosened, or ran too few seeds](loosened-tests.md) | Fixed |
+| [Tests had been loosened, or ran too few seeds](loosened-tests.md) | Fixed |
+| [The simulator called a right total wrong](simulator-blames-a-later-map.md) | Fixed |
 
 ## Others
 
 | Bug | Status |
 |---|---|
-| [A second page over several indexes was rarely a 404](stale-note-ends-paging.md) | Partly fixed |
+| [One busy listing keeps a drain from ending](busy-id-stops-drain.md) | Open |
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
-| [One id that is written hundreds of times a second times out](hot-id-collapses.md) | Open |
-| [The id of a large search's scroll does not fit in a URL](long-scroll-id-in-a-url.md) | Open |
-| [A nested facet is refused if one of several indexes lacks the path](nested-facet-over-an-index-without-it.md) | Open |
 | [A restored map can lose the pins that were made after its backup](restored-map-loses-pins.md) | Open |
-| [One cut link makes a router refuse a third of its writes](router-cut-from-a-leader.md) | Open |
+| [A second page over several indexes was rarely a 404](stale-note-ends-paging.md) | Partly fixed |
 | [A task could never write to an index with n-grams](background-copies-always-fail.md) | Fixed |
 | [An export through an alias failed when the alias moved](export-leaves-its-index.md) | Fixed |
 | [A facet of several indexes was refused if one lacked its field](facet-on-a-field-that-one-index-lacks.md) | Fixed |
+| [Green came and went while groups changed hands](green-comes-and-goes.md) | Fixed |
+| [One id that is written hundreds of times a second times out](hot-id-collapses.md) | Fixed |
+| [A router never told the keepers a mark again](keepers-not-told-again.md) | Fixed |
+| [Bulks got 429s for a later request that there had not been](later-request-falsely-seen.md) | Fixed |
+| [The id of a large search's scroll did not fit in a URL](long-scroll-id-in-a-url.md) | Fixed |
+| [A nested facet or sort was refused if one of several indexes lacked the path](nested-facet-over-an-index-without-it.md) | Fixed |
 | [One accepted listing made every export of its index fail](one-listing-stops-exports.md) | Fixed |
 | [Paging by score got a 404 although its weights were still kept](pages-end-without-cause.md) | Fixed |
 | [`pin --from` took a byte order mark for part of the first word](pin-list-with-a-byte-order-mark.md) | Fixed |
 | [The list of pins could not be pinned again, and `pin Nurse` pinned nothing](pins-not-restored.md) | Fixed |
 | [A date mapping with print_format was refused](print-format-refused.md) | Fixed |
 | [The Python client's `Document.init()` failed when its index existed](python-init-fails-on-existing-index.md) | Fixed |
+| [While one index was rebuilt, the others refused writes by query](refresh-waits-for-another-index.md) | Fixed |
 | [The release archive had broken links, and unpacked where the systemd unit does not look](release-archive.md) | Fixed |
+| [One cut link makes a router refuse a third of its writes](router-cut-from-a-leader.md) | Fixed |
 | [A router started with a key that is not its certificate's](router-starts-with-a-wrong-key.md) | Fixed |
 | [An `up` that failed with a mistyped size left a cluster that could not start](up-saves-failed-size.md) | Fixed |

@@ -27,7 +27,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -143,6 +145,9 @@ final class WideSearches {
     private final StatisticsClients statistics;
     private ClusterMap settled = ClusterMap.EMPTY;
 
+    /** By version, each map that a search has named. A frame takes the newest of its searches'. */
+    private final NavigableMap<Long, ClusterMap> named = new TreeMap<>();
+
     Router(RouterProcess process) {
       node = process.node;
       fanOut = new FanOut(node, node.calls(), process.maps, Lane.CHEAP, directOwners);
@@ -152,6 +157,7 @@ final class WideSearches {
 
     CompletableFuture<Answer> search() {
       ClusterMap asOf = settled;
+      named.put(asOf.version(), asOf);
       long startNanos = cluster.world.nowNanos();
       var result = new CompletableFuture<Answer>();
       // In an event of its own, because a future would swallow the violation.
@@ -176,7 +182,9 @@ final class WideSearches {
       boolean complete = answer.coverage().missing().isEmpty();
       tally.count(complete ? COMPLETE : INCOMPLETE);
       Violation.unless(
-          !complete || answer.partial().total() == total(asOf),
+          !complete
+              || named.tailMap(asOf.version()).values().stream()
+                  .anyMatch(map -> answer.partial().total() == total(map)),
           () -> "a search at map " + asOf.version() + " did not count each share once");
     }
   }
