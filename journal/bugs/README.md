@@ -125,6 +125,9 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
+| [A server that reaches no other server keeps its groups of two, which refuse writes](cut-off-server-keeps-its-pairs.md) | Open |
+| [Servers that miss only the leading coordinator cannot evict a failed peer](leader-misses-a-few-servers.md) | Open |
+| [One bad byte on a disk that was over half full kept its server out for good](rescue-fills-the-disk.md) | Partly fixed |
 | [Small bulks of updates ran a router out of heap](bulk-updates-kill-router.md) | Fixed |
 | [Edits were refused for good when a word's mean was 33 and a third](cap-rounded-below-its-limit.md) | Fixed |
 | [A search of a few large listings ran past its limit of CPU time](costly-search-never-ends.md) | Fixed |
@@ -149,7 +152,6 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 | [One search could run every server out of heap](one-search-kills-servers.md) | Fixed |
 | [One cut link stopped the writes of a group of two for as long as it lasted](pair-link-cut-refuses-for-good.md) | Fixed |
 | [After the loss of every coordinator, the new ones never took the map from running servers](refounding-ignores-running-servers.md) | Fixed |
-| [One bad byte on a disk that was over half full kept its server out for good](rescue-fills-the-disk.md) | Fixed |
 | [One restored definition stopped every server for over 20 s](restored-definition-stops-all-writes.md) | Fixed |
 | [One small edit in each of many indexes ended every server](roomy-deltas-kill-servers.md) | Fixed |
 | [A router that could not reach the first server ranked nothing](router-cut-off-from-the-root.md) | Fixed |

@@ -1,6 +1,6 @@
 # One bad byte on a disk that was over half full kept its server out for good
 
-Status: fixed
+Status: partly fixed
 Kind: crash or hang
 
 **Found by** a tester of the operator's tools, from a lead of a tester of storage.
@@ -14,6 +14,9 @@ That takes two other members, or one in a group of two. Otherwise it keeps the s
 A rescue that frees the old files as it goes was rejected: every blob file mixes all the groups.
 
 A tester of that fix found a rescue that just fitted, and left no room for the new copies. A store that has been rescued is deleted on the same terms, if it takes more of the disk than is free.
+
+**What is left.** A third tester found that at 65% the disk still fills after the damaged store is deleted, in 2 of 2 runs. The failed rescue's rows are dropped, but keep their room until a compaction, which is the likely cause. Deleting that store too was not tried.
+`UnfinishedRescueTest` shows that room, and is a known bug.
 
 **Test.** `DamagedStoresIT.aDamagedStoreThatCannotBeReadBackIsDeletedOnceTwoOthersHaveItAll` and `RescueTest.aStoreThatWasRescuedIsInTheWayOnlyOnAFullDisk`.
 

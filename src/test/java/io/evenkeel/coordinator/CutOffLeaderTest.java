@@ -6,6 +6,7 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.Group;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -34,6 +35,12 @@ class CutOffLeaderTest {
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void soDoesOneThatStillHearsItsOwnMachine(int seed) {
     assertItGivesWay(seed, 2);
+  }
+
+  @Test
+  @KnownBug("leader-misses-a-few-servers")
+  void aServerThatOnlyTheLeaderMissesStaysUpAndCanPropose() {
+    assertItGivesWay(1, 1);
   }
 
   private static void assertItGivesWay(int seed, int serversCut) {

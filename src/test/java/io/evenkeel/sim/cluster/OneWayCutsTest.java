@@ -3,7 +3,9 @@ package io.evenkeel.sim.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.ClusterMap;
+import io.evenkeel.testing.KnownBug;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,6 +46,26 @@ class OneWayCutsTest {
       assertThat(run.writeStallMillis()).isLessThan(4_000);
       assertThat(run.cluster.map().groups()).noneMatch(group -> group.members().containsAll(pair));
       run.runMillis(10_000);
+    }
+  }
+
+  @Test
+  @KnownBug("cut-off-server-keeps-its-pairs")
+  void aServerThatReachesNoOtherIsNoGroupsOnlyCopyForLong() {
+    for (int id = 0; id < 6; id++) {
+      var run = new Outages(1, new SimCluster.Shape(3, 6, 1, 24, 2, 2)).settle();
+      ClusterMap map = run.cluster.map();
+      var alone = map.server(id);
+      map.servers().stream()
+          .filter(other -> !other.equals(alone))
+          .forEach(
+              other -> {
+                run.world.cut(alone.address(), other.address());
+                run.world.cut(other.address(), alone.address());
+              });
+      run.runMillis(90_000);
+
+      assertThat(run.cluster.map().groups()).noneMatch(group -> group.leader() == alone.id());
     }
   }
 }
