@@ -9,6 +9,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 |---|---|
 | [Later writes are lost when every copy comes back from an older disk](all-copies-from-old-disks.md) | No fix is possible |
 | [`declare-lost` takes a healthy server without a word](declare-lost-of-a-healthy-server.md) | Not shown |
+| [Behind a proxy, a delete by query that was given up deletes later writes](held-by-query-deletes-later-write.md) | Open |
 | [A delete by query widened when an alias in its query moved](alias-in-a-query-changes-meaning.md) | Fixed |
 | [A cluster could not be recovered after every coordinator's disk was lost](all-coordinators-disks-lost.md) | Fixed |
 | [An export could not be restored once its mapping had been tightened](backup-drops-listings.md) | Fixed |
@@ -194,6 +195,7 @@ One page for each bug: who found it, how it showed, its cause, its fix and the t
 
 | Bug | Status |
 |---|---|
+| [A bulk gets 429s for ids that no other request wrote](bulk-refused-for-another-id.md) | Open |
 | [One busy listing keeps a drain from ending](busy-id-stops-drain.md) | Open |
 | [Four answers that differ from OpenSearch's, and stay](differences-that-stay.md) | Not a bug |
 | [A restored map can lose the pins that were made after its backup](restored-map-loses-pins.md) | Open |

@@ -14,3 +14,5 @@ Kind: crash or hang
 **Test.** `JobTest.largeUpdatesTakeTurnsToParseTheirListings`, which ran out of heap without the fix.
 
 **Cost.** An update waits for a turn if it and its listing have over 256 KiB.
+
+**Rerun.** Beside a full test run, the tester's script passed, but 55 of its 128 updates and 2 of 14 small writes still got a 503. That was not traced.

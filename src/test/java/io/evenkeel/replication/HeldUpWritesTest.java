@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Permit;
+import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -149,6 +150,33 @@ class HeldUpWritesTest {
     rig.await(rig.otherRouter.write(rewrites)).forEach(Rig::written);
 
     rig.await(rig.router.write(edits)).forEach(Rig::written);
+  }
+
+  @Test
+  @KnownBug("bulk-refused-for-another-id")
+  void oneOverruledItemGetsNoOtherIdOfItsPartRefused() {
+    long arrival = rig.nowNanos(rig.router);
+    WriteOp again = arrived(rig.router, rig.op("b", "again"));
+    rig.run(1);
+    written(write(rig.otherRouter, rig.op("a", "newer")));
+    WriteOp merge = rig.op("a", "merged").arrived(new WriteOp.Arrival(arrival, false));
+    rig.await(rig.router.write(List.of(merge, again)));
+
+    assertThat(rig.write(again)).isInstanceOf(WriteResult.Written.class);
+  }
+
+  /** Its deletes are as a write by query makes them: for the version that it has just found. */
+  @Test
+  @KnownBug("held-by-query-deletes-later-write")
+  void aDeleteByQueryThatWasHeldUpSparesALaterWrite() {
+    var request = new WriteOp.Arrival(rig.nowNanos(rig.router), false);
+    rig.run(3);
+    WriteResult.Written later = written(write(rig.otherRouter, rig.op("a", "newer")));
+    var found = new Condition.IfSeqNo(later.seqNo(), later.term());
+
+    rig.write(WriteOp.delete(rig.indexId(), 1, "a", found).arrived(request));
+
+    assertThat(rig.get("a")).isEqualTo("newer");
   }
 
   /** The leader remembers the id, has forgotten it for others, or has died. */
