@@ -74,8 +74,12 @@ public sealed interface ClientMessage extends Message {
 
   /** What a server made of one part. */
   sealed interface Verdict {
-    /** Acknowledged. */
-    record Done(Receipt receipt, int copies) implements Verdict {}
+    /**
+     * Acknowledged.
+     *
+     * @param horizon that of a request that {@linkplain Part#settlesAll settles all}
+     */
+    record Done(Receipt receipt, int copies, @Nullable Horizon horizon) implements Verdict {}
 
     /** Logged, and waiting for a member. There is no need to send it again yet. */
     record Waiting(RequestId request) implements Verdict {}

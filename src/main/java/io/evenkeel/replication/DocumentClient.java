@@ -41,6 +41,13 @@ public interface DocumentClient {
       Permit permit);
 
   /**
+   * {@linkplain #settle Settles} every id, and gives the request's horizon in each group of the
+   * index. It fails with the error of a group that did not.
+   */
+  CompletableFuture<Map<Integer, Horizon>> settleAll(
+      long indexId, WriteOp.Arrival arrival, Permit permit);
+
+  /**
    * Reads, and gives one result per id, in order, by the timeout at the latest. It fails with a 413
    * if the listings could never fit the router's memory, and with a 429 if they do not fit now.
    *

@@ -1,18 +1,17 @@
 package io.evenkeel.rest;
 
-import io.evenkeel.map.Group;
 import io.evenkeel.replication.DocumentClient;
+import io.evenkeel.replication.Horizon;
 import io.evenkeel.replication.WriteOp;
-import io.evenkeel.replication.WriteResult;
 import io.evenkeel.rest.index.OpenIndex;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.search.SearchService;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 
 /** Makes acknowledged writes searchable, and brings the scoring statistics up to date with them. */
 public record Refresher(
@@ -29,23 +28,23 @@ public record Refresher(
 
   /**
    * Makes every earlier write searchable, or sure never to be applied. Blocks, and throws if it
-   * cannot.
+   * cannot. Returns the request's horizons by index id and group.
    */
-  public void showEarlierWrites(List<OpenIndex> indexes, WriteOp.Arrival arrival, Permit permit) {
-    Map<Integer, List<String>> allIds =
-        coordination.map().groups().stream().collect(Collectors.toMap(Group::id, _ -> List.of()));
-    // The indexes share each group's log, so one will do for all.
-    Map<Integer, WriteResult.Failed> unsettled =
-        documents.settle(indexes.getFirst().id(), allIds, arrival, permit).join();
-    if (!unsettled.isEmpty()) {
-      throw unsettled.values().iterator().next().toException();
+  public Map<Long, Map<Integer, Horizon>> showEarlierWrites(
+      List<OpenIndex> indexes, WriteOp.Arrival arrival, Permit permit) {
+    var settling = new HashMap<Long, CompletableFuture<Map<Integer, Horizon>>>();
+    for (OpenIndex index : indexes) {
+      settling.put(index.id(), documents.settleAll(index.id(), arrival, permit));
     }
+    var horizons = new HashMap<Long, Map<Integer, Horizon>>();
+    settling.forEach((indexId, each) -> horizons.put(indexId, each.join()));
     List<String> missing =
         documents.refreshAll(indexes.stream().map(OpenIndex::name).toList()).join();
     if (!missing.isEmpty()) {
       throw ApiException.unanswered(
           missing + " did not confirm that earlier writes are searchable");
     }
+    return horizons;
   }
 
   private CompletableFuture<Shards> finish(CompletableFuture<List<String>> missing) {

@@ -10,14 +10,20 @@ import org.jspecify.annotations.Nullable;
  */
 public record LiveEntry(Entry entry, List<byte[]> analyses, @Nullable Origin origin) {
   /**
-   * The latest request that the entry serves.
+   * When a request reached its router.
    *
-   * @param routerNanos when it reached that router, by the router's clock
+   * @param routerNanos on that router's clock
    * @param ageNanos how long that was before the entry was made, at least
-   * @param settled the hashes of the ids that it was answered from, and does not write
    */
-  public record Origin(
-      long indexId, long router, long routerNanos, long ageNanos, List<Long> settled) {}
+  public record Stamp(long router, long routerNanos, long ageNanos) {}
+
+  /**
+   * The request that an entry was made for.
+   *
+   * @param settled the hashes of the ids that no request well before {@code settler} may write any
+   *     more: that one was answered from them, or wrote the versions that the entry replaces
+   */
+  public record Origin(long indexId, Stamp request, List<Long> settled, Stamp settler) {}
 
   public static LiveEntry unanalysed(Entry entry) {
     return new LiveEntry(entry, List.of(), null);

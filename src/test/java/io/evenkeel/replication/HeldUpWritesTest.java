@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Permit;
-import io.evenkeel.testing.KnownBug;
+import io.evenkeel.store.Listing;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -153,7 +153,6 @@ class HeldUpWritesTest {
   }
 
   @Test
-  @KnownBug("bulk-refused-for-another-id")
   void oneOverruledItemGetsNoOtherIdOfItsPartRefused() {
     long arrival = rig.nowNanos(rig.router);
     WriteOp again = arrived(rig.router, rig.op("b", "again"));
@@ -165,18 +164,30 @@ class HeldUpWritesTest {
     assertThat(rig.write(again)).isInstanceOf(WriteResult.Written.class);
   }
 
-  /** Its deletes are as a write by query makes them: for the version that it has just found. */
-  @Test
-  @KnownBug("held-by-query-deletes-later-write")
-  void aDeleteByQueryThatWasHeldUpSparesALaterWrite() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHorizonPartsTheVersionsOfEarlierAndLaterRequests(boolean failover) {
     var request = new WriteOp.Arrival(rig.nowNanos(rig.router), false);
     rig.run(3);
-    WriteResult.Written later = written(write(rig.otherRouter, rig.op("a", "newer")));
-    var found = new Condition.IfSeqNo(later.seqNo(), later.term());
+    Stream.of("a", "c").forEach(id -> written(write(rig.otherRouter, rig.op(id, "meanwhile"))));
+    if (failover) {
+      rig.kill(rig.leader());
+    }
+    Horizon horizon = rig.await(rig.router.settleAll(rig.indexId(), request, Permit.ALWAYS)).get(0);
+    Stream.of("d", "e", "e").forEach(id -> written(write(rig.otherRouter, rig.op(id, "later"))));
 
-    rig.write(WriteOp.delete(rig.indexId(), 1, "a", found).arrived(request));
-
-    assertThat(rig.get("a")).isEqualTo("newer");
+    List<Listing> stored =
+        rig
+            .await(
+                rig.router.read(
+                    rig.indexId(), List.of("a", "b", "c", "d", "e"), Duration.ofSeconds(5)))
+            .stream()
+            .map(result -> ((ReadResult.Found) result).listing())
+            .toList();
+    assertThat(stored.stream().filter(horizon::mayPrecede).map(Listing::id))
+        .containsExactly("a", "c", "d", "e");
+    assertThat(stored.stream().filter(horizon::precedesAllOf).map(Listing::id))
+        .containsExactly("d");
   }
 
   /** The leader remembers the id, has forgotten it for others, or has died. */

@@ -106,6 +106,24 @@ class LongOperationsIT {
   }
 
   @Test
+  void aDeleteByQuerySparesWhatIsWrittenWhileItRuns() {
+    String task =
+        send("POST", "/jobs/_delete_by_query" + SLOWLY + "4&q=*&conflicts=proceed&refresh", "")
+            .get("task")
+            .asText();
+    awaitDeleted(task, 5);
+
+    // Its pages go by id, and these come last.
+    send("PUT", "/jobs/_doc/9", "{'n': 7}");
+    send("PUT", "/jobs/_doc/new?refresh", "{'n': 7}");
+
+    JsonNode report = finished(task).get("response");
+    assertThat(count("*")).isEqualTo(count("n:7")).isEqualTo(2);
+    assertThat(report.get("deleted").asInt() + report.get("version_conflicts").asInt())
+        .isEqualTo(LISTINGS);
+  }
+
+  @Test
   void aDeleteByQueryTakesNoMoreWhenAFieldOfItsQueryIsMapped() {
     String query =
         "{'query': {'bool': {'should': [{'term': {'n': 0}}, {'match': {'note': {'query': '?', 'zero_terms_query': 'all'}}}]}}}";

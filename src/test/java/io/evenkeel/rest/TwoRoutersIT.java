@@ -23,6 +23,8 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.opensearch.client.opensearch.core.search.TotalHitsRelation;
 
 /** Requests take turns between two routers. The last test kills the rest of the cluster. */
@@ -139,16 +141,21 @@ class TwoRoutersIT {
     assertThat(cluster.send("GET", "/jobs/_doc/1", "").status()).isEqualTo(404);
   }
 
-  @Test
+  @ParameterizedTest
   @Order(1)
-  void norDoesOneThatWaitedInAFrozenRoutersSocket() throws IOException {
+  @CsvSource({
+    "DELETE /jobs/_doc/1, a later request",
+    "POST /jobs/_delete_by_query?q=*, written after the request came"
+  })
+  void norDoesOneThatWaitedInAFrozenRoutersSocket(String request, String refusal)
+      throws IOException {
     cluster.deleteIndex();
     cluster.send("PUT", "/jobs/_doc/1", "{}").orThrow();
     NodeFolder router = cluster.local().node("router-0");
     try (var held = new Socket(InetAddress.getLoopbackAddress(), cluster.url().getPort())) {
       router.pause();
       try {
-        sendLast(held, "DELETE /jobs/_doc/1");
+        sendLast(held, request);
         Wait.sleep(Duration.ofSeconds(1));
         try (var other =
             new Socket(InetAddress.getLoopbackAddress(), cluster.url().getPort() + 1)) {
@@ -160,8 +167,7 @@ class TwoRoutersIT {
         router.resume();
       }
 
-      assertThat(new String(held.getInputStream().readAllBytes(), UTF_8))
-          .contains("a later request");
+      assertThat(new String(held.getInputStream().readAllBytes(), UTF_8)).contains(refusal);
     }
     assertThat(cluster.send("GET", "/jobs/_doc/1", "").status()).isEqualTo(200);
   }

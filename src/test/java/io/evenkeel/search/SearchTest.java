@@ -26,6 +26,7 @@ import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.replication.DocumentClient;
+import io.evenkeel.replication.Horizon;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.ScanPage;
 import io.evenkeel.replication.ShareGuard;
@@ -235,6 +236,12 @@ class SearchTest {
         Map<Integer, List<String>> idsByGroup,
         WriteOp.Arrival arrival,
         Permit permit) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Map<Integer, Horizon>> settleAll(
+        long indexId, WriteOp.Arrival arrival, Permit permit) {
       throw new UnsupportedOperationException();
     }
 

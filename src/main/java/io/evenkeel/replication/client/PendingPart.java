@@ -3,6 +3,7 @@ package io.evenkeel.replication.client;
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.ClientMessage.Verdict;
+import io.evenkeel.replication.Horizon;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.Versions;
 import io.evenkeel.replication.WriteErrors;
@@ -25,6 +26,9 @@ final class PendingPart {
   final long createdNanos;
   final Permit permit;
   final CompletableFuture<List<WriteResult>> results = new CompletableFuture<>();
+
+  /** That of its acknowledgement, once it has its results. */
+  @Nullable Horizon horizon;
 
   /** The attempts that were not declined, and so may have been admitted. */
   private final Set<Long> open = new HashSet<>();
@@ -139,6 +143,7 @@ final class PendingPart {
     for (Receipt.Item item : done.receipt().items()) {
       all.add(Versions.result(part.ops().get(all.size()), item, done.copies()));
     }
+    horizon = done.horizon();
     results.complete(all);
   }
 }

@@ -8,11 +8,13 @@ import io.evenkeel.map.MapSource;
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.ClientMessage.ScanGroup;
 import io.evenkeel.replication.DocumentClient;
+import io.evenkeel.replication.Horizon;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.ScanPage;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
+import io.evenkeel.replication.client.WriteSender.Settled;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Futures;
@@ -31,6 +33,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link DocumentClient} that talks to the servers. A node has at most one. */
@@ -110,7 +114,39 @@ public final class RemoteDocuments implements DocumentClient {
       Map<Integer, List<String>> idsByGroup,
       WriteOp.@Nullable Arrival arrival,
       Permit permit) {
-    var failures = new TreeMap<Integer, WriteResult.Failed>();
+    return settleEach(indexId, idsByGroup, arrival, permit)
+        .thenApply(all -> parts(all, Settled::failure));
+  }
+
+  @Override
+  public CompletableFuture<Map<Integer, Horizon>> settleAll(
+      long indexId, WriteOp.Arrival arrival, Permit permit) {
+    Map<Integer, List<String>> allIds =
+        maps.current().groups().stream().collect(Collectors.toMap(Group::id, _ -> List.of()));
+    return settleEach(indexId, allIds, arrival, permit)
+        .thenApply(
+            all -> {
+              Collection<WriteResult.Failed> failures = parts(all, Settled::failure).values();
+              if (!failures.isEmpty()) {
+                throw failures.iterator().next().toException();
+              }
+              return parts(all, Settled::horizon);
+            });
+  }
+
+  private static <T> Map<Integer, T> parts(
+      Map<Integer, Settled> byGroup, Function<Settled, @Nullable T> part) {
+    var found = new TreeMap<Integer, T>();
+    byGroup.forEach((group, settled) -> found.computeIfAbsent(group, _ -> part.apply(settled)));
+    return found;
+  }
+
+  private CompletableFuture<Map<Integer, Settled>> settleEach(
+      long indexId,
+      Map<Integer, List<String>> idsByGroup,
+      WriteOp.@Nullable Arrival arrival,
+      Permit permit) {
+    var byGroup = new TreeMap<Integer, Settled>();
     return completedFuture(idsByGroup.entrySet())
         .thenComposeAsync(
             all ->
@@ -118,41 +154,23 @@ public final class RemoteDocuments implements DocumentClient {
                     all.stream()
                         .map(
                             each ->
-                                settle(
-                                    indexId,
-                                    each.getKey(),
-                                    each.getValue(),
-                                    arrival,
-                                    permit,
-                                    failures))
+                                settle(indexId, each.getKey(), each.getValue(), arrival, permit)
+                                    .thenAccept(settled -> byGroup.put(each.getKey(), settled)))
                         .toList()),
             loop)
-        .thenApply(_ -> failures);
+        .thenApply(_ -> byGroup);
   }
 
-  private CompletableFuture<Void> settle(
-      long indexId,
-      int group,
-      List<String> ids,
-      WriteOp.@Nullable Arrival arrival,
-      Permit permit,
-      Map<Integer, WriteResult.Failed> failures) {
+  private CompletableFuture<Settled> settle(
+      long indexId, int group, List<String> ids, WriteOp.@Nullable Arrival arrival, Permit permit) {
     return turns
         .afterUnwanted(group)
         .thenCompose(
             inTime ->
                 inTime
                     ? writes.settle(group, indexId, ids, arrival, permit)
-                    : completedFuture(List.of(WriteErrors.refused(group, Obstacle.OVERLOADED))))
-        .thenAccept(
-            results -> {
-              if (!results.isEmpty() && results.getFirst() instanceof WriteResult.Failed failed) {
-                // Whether or not the empty part is logged, nothing was written.
-                failures.put(
-                    group,
-                    failed.isUnknown() ? WriteErrors.refused(group, Obstacle.NOT_LEADER) : failed);
-              }
-            });
+                    : completedFuture(
+                        new Settled(WriteErrors.refused(group, Obstacle.OVERLOADED), null)));
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.ClientMessage.Verdict;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.replication.ClientMessage.WriteReply;
+import io.evenkeel.replication.Horizon;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
@@ -81,18 +82,32 @@ final class WriteSender {
   CompletableFuture<List<WriteResult>> send(
       int group, long indexId, List<WriteOp> ops, long bytes, boolean bulk, Permit permit) {
     var request = new RequestId(router, nextNumber++);
-    return send(new Part(request, group, indexId, ops, List.of(), null, bulk), bytes, permit);
+    return send(new Part(request, group, indexId, ops, List.of(), null, bulk), bytes, permit)
+        .results;
   }
 
-  /** Commits a part with no writes. The result is empty unless that fails. */
-  CompletableFuture<List<WriteResult>> settle(
+  /** What became of a part with no writes. */
+  record Settled(WriteResult.@Nullable Failed failure, @Nullable Horizon horizon) {}
+
+  /** Commits a part with no writes. */
+  CompletableFuture<Settled> settle(
       int group, long indexId, List<String> ids, WriteOp.@Nullable Arrival arrival, Permit permit) {
     var request = new RequestId(router, nextNumber++);
     long bytes = ids.stream().mapToLong(String::length).sum();
-    return send(new Part(request, group, indexId, List.of(), ids, arrival, false), bytes, permit);
+    PendingPart pending =
+        send(new Part(request, group, indexId, List.of(), ids, arrival, false), bytes, permit);
+    return pending.results.thenApply(
+        results -> {
+          if (results.isEmpty() || !(results.getFirst() instanceof WriteResult.Failed failed)) {
+            return new Settled(null, pending.horizon);
+          }
+          // Whether or not the empty part is logged, nothing was written.
+          return new Settled(
+              failed.isUnknown() ? WriteErrors.refused(group, Obstacle.NOT_LEADER) : failed, null);
+        });
   }
 
-  private CompletableFuture<List<WriteResult>> send(Part part, long bytes, Permit permit) {
+  private PendingPart send(Part part, long bytes, Permit permit) {
     var pending = new PendingPart(part, bytes, permit, loop.nowNanos());
     Window window = windows.computeIfAbsent(new Lane(part.group(), part.bulk()), _ -> new Window());
     window.waiting.add(pending);
@@ -101,7 +116,7 @@ final class WriteSender {
       sweeping = true;
       loop.schedule(Timing.TICK, this::sweep);
     }
-    return pending.results;
+    return pending;
   }
 
   private void fill(Window window) {

@@ -6,6 +6,7 @@ import io.evenkeel.replication.ClientMessage.Part;
 import io.evenkeel.replication.ClientMessage.Verdict;
 import io.evenkeel.replication.ClientMessage.WriteAttempt;
 import io.evenkeel.replication.ClientMessage.WriteReply;
+import io.evenkeel.replication.Horizon;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.member.Arrivals;
@@ -116,8 +117,17 @@ public final class Admissions {
       return Obstacle.TOO_FEW_REPLICAS;
     }
     RequestId number = attempt.attempt();
-    leader.acknowledgeLater(receipt, verdict -> reply(from, number, List.of(verdict)));
+    leader.acknowledgeLater(
+        receipt, horizon(member, attempt, part), verdict -> reply(from, number, List.of(verdict)));
     return null;
+  }
+
+  private @Nullable Horizon horizon(Member member, WriteAttempt attempt, Part part) {
+    if (!part.settlesAll() || part.settler() == null) {
+      return null;
+    }
+    member.noteArrivals();
+    return member.arrivals.horizon(part.indexId(), timeOf(part.settler(), attempt));
   }
 
   private Arrivals.Time timeOf(WriteOp.Arrival arrival, WriteAttempt attempt) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.evenkeel.map.Replica;
 import io.evenkeel.replication.ClientMessage.Verdict;
+import io.evenkeel.replication.Horizon;
 import io.evenkeel.replication.PeerMessage.GroupMessage;
 import io.evenkeel.replication.PeerMessage.Health;
 import io.evenkeel.replication.Timing;
@@ -36,7 +37,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Leader implements Leading {
   private record Waiter(
-      long position, long sinceNanos, Receipt receipt, Consumer<Verdict> router) {}
+      long position,
+      long sinceNanos,
+      Receipt receipt,
+      @Nullable Horizon horizon,
+      Consumer<Verdict> router) {}
 
   final Member member;
   final Overtaking overtaking;
@@ -195,8 +200,8 @@ public final class Leader implements Leading {
   }
 
   /** Tells the router once everything logged so far can be acknowledged; never, if deposed. */
-  void acknowledgeLater(Receipt receipt, Consumer<Verdict> router) {
-    waiters.add(new Waiter(log.last().position(), host.now(), receipt, router));
+  void acknowledgeLater(Receipt receipt, @Nullable Horizon horizon, Consumer<Verdict> router) {
+    waiters.add(new Waiter(log.last().position(), host.now(), receipt, horizon, router));
     flushSoon();
   }
 
@@ -263,7 +268,7 @@ public final class Leader implements Leading {
     }
     while (!waiters.isEmpty() && waiters.getFirst().position <= released) {
       Waiter waiter = waiters.removeFirst();
-      waiter.router.accept(new Verdict.Done(waiter.receipt, needed.size() + 1));
+      waiter.router.accept(new Verdict.Done(waiter.receipt, needed.size() + 1, waiter.horizon));
     }
   }
 

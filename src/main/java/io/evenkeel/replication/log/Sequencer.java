@@ -97,22 +97,28 @@ final class Sequencer {
     return receipt;
   }
 
-  /** No version may count as older than the one that it replaced. */
+  /** No id may count as written earlier than by the version that was replaced. */
   private LiveEntry.@Nullable Origin origin(Part part) {
     return Stream.concat(
             Stream.ofNullable(part.settler()), part.ops().stream().map(WriteOp::arrival))
         .filter(Objects::nonNull)
         .max(Comparator.comparingLong(WriteOp.Arrival::nanos))
-        .map(last -> overruled.values().stream().reduce(times.apply(last), Arrivals.Time::orLater))
+        .map(times)
         .map(
-            time ->
+            request ->
                 new LiveEntry.Origin(
                     part.indexId(),
-                    time.router(),
-                    time.routerNanos(),
-                    member.host.now() - time.latestNanos(),
-                    part.settled().stream().map(Hashes::of).toList()))
+                    stamp(request),
+                    Stream.concat(part.settled().stream(), overruled.keySet().stream())
+                        .map(Hashes::of)
+                        .toList(),
+                    stamp(overruled.values().stream().reduce(request, Arrivals.Time::orLater))))
         .orElse(null);
+  }
+
+  private LiveEntry.Stamp stamp(Arrivals.Time time) {
+    return new LiveEntry.Stamp(
+        time.router(), time.routerNanos(), member.host.now() - time.latestNanos());
   }
 
   /** Returns null if the write has to wait. */

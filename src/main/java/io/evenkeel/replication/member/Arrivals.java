@@ -1,12 +1,13 @@
 package io.evenkeel.replication.member;
 
+import io.evenkeel.replication.Horizon;
 import io.evenkeel.replication.Timing;
 import io.evenkeel.store.Entry;
 import io.evenkeel.store.Listing;
 import io.evenkeel.store.LiveEntry;
 import io.evenkeel.store.LogPoint;
 import io.evenkeel.store.Marks;
-import java.util.Comparator;
+import io.evenkeel.store.Place;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -54,18 +55,12 @@ public final class Arrivals {
     }
   }
 
-  /** Versions are logged in this order, whatever a new leader drops. */
-  private record Place(long term, long seqNo) implements Comparable<Place> {
-    private static final Comparator<Place> ORDER =
-        Comparator.comparingLong(Place::term).thenComparingLong(Place::seqNo);
-
-    @Override
-    public int compareTo(Place other) {
-      return ORDER.compare(this, other);
-    }
-  }
-
   private record Note(long loggedNanos, Time request) {
+    static Note of(LiveEntry.Stamp request, long nowNanos) {
+      long latest = nowNanos - request.ageNanos();
+      return new Note(nowNanos, new Time(request.router(), request.routerNanos(), latest, latest));
+    }
+
     static Note unknown(long loggedNanos) {
       return new Note(loggedNanos, Time.by(loggedNanos));
     }
@@ -113,15 +108,15 @@ public final class Arrivals {
       }
       return;
     }
-    long latest = nowNanos - origin.ageNanos();
-    var request = new Time(origin.router(), origin.routerNanos(), latest, latest);
-    var note = new Note(nowNanos, request);
     long indexId = origin.indexId();
-    add(indexId, new Place(entry.point().epoch(), entry.marks().nextSeqNo(indexId)), note);
+    var end = new Place(entry.point().epoch(), entry.marks().nextSeqNo(indexId));
+    add(indexId, end, Note.of(origin.request(), nowNanos));
+    Note note = Note.of(origin.settler(), nowNanos);
     for (long hash : origin.settled()) {
       var id = new Id(indexId, hash);
       Note earlier = settled.get(id);
-      settled.putLast(id, earlier != null && earlier.request.isWellAfter(request) ? earlier : note);
+      settled.putLast(
+          id, earlier != null && earlier.request.isWellAfter(note.request) ? earlier : note);
       if (settled.size() > MOST_SETTLED) {
         anySettled(settled.pollFirstEntry().getValue().loggedNanos);
       }
@@ -149,14 +144,26 @@ public final class Arrivals {
   /** The latest request that wrote or settled that version, if it may have come well after this. */
   public Optional<Time> follower(Listing stored, Time request, long nowNanos) {
     TreeMap<Place, Note> notes = byIndex.get(stored.indexId());
-    Map.Entry<Place, Note> found =
-        notes == null ? null : notes.higherEntry(new Place(stored.term(), stored.seqNo()));
+    Map.Entry<Place, Note> found = notes == null ? null : notes.higherEntry(Place.of(stored));
     Note written = found == null ? Note.unknown(nowNanos) : found.getValue();
     return Stream.of(written, settled.get(new Id(stored.indexId(), stored.hash())), unknownSettled)
         .filter(Objects::nonNull)
         .map(Note::request)
         .filter(time -> time.isWellAfter(request))
         .reduce(Time::orLater);
+  }
+
+  /** Takes a request that came before the log {@linkplain #reached reached} its present end. */
+  public Horizon horizon(long indexId, Time request) {
+    TreeMap<Place, Note> notes = byIndex.getOrDefault(indexId, new TreeMap<>());
+    Place doubtful = Place.FIRST;
+    for (Map.Entry<Place, Note> note : notes.entrySet()) {
+      if (note.getValue().request.isWellAfter(request)) {
+        break;
+      }
+      doubtful = note.getKey();
+    }
+    return new Horizon(doubtful, notes.isEmpty() ? Place.FIRST : notes.lastKey());
   }
 
   /** Merges each index's old notes into one, and its oldest if there are too many. */

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.evenkeel.http.Errors;
 import io.evenkeel.replication.Condition;
 import io.evenkeel.replication.DocumentClient;
+import io.evenkeel.replication.Horizon;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.rest.Bytes;
@@ -53,13 +54,27 @@ public record Rewrites(
   /**
    * Each delete holds only for the version that was found, and only if its stored source matches
    * too. A hit is one server's word, whose search index may be damaged. One that does not match has
-   * no result.
+   * no result, and nor has one that was added since the request came. Any other that may have been
+   * written since is a conflict: the client may have given up on the request, and gone on.
+   *
+   * @param horizons the request's, by group
    */
-  public Map<String, Result> delete(List<Listing> found, Predicate<Listing> matches) {
+  public Map<String, Result> delete(
+      List<Listing> found, Predicate<Listing> matches, Map<Integer, Horizon> horizons) {
     return withSources(
         found,
         index,
         (hit, stored) -> {
+          Horizon horizon = requireNonNull(horizons.get(indexes.groupOf(hit.id())));
+          if (stored != null && horizon.precedesAllOf(stored)) {
+            return null;
+          }
+          if (horizon.mayPrecede(hit)) {
+            throw ApiException.conflict(
+                "["
+                    + hit.id()
+                    + "]: version conflict, the document was written after the request came");
+          }
           if (stored != null && stored.seqNo() == hit.seqNo() && !matches.test(stored)) {
             LOG.warn(
                 "A delete by query spared a hit that does not match: the search index of [{}] may be damaged on server {}",

@@ -10,6 +10,7 @@ import io.evenkeel.http.Route;
 import io.evenkeel.index.Recheck;
 import io.evenkeel.query.SearchParser;
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.replication.Horizon;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.rest.Invalid;
 import io.evenkeel.rest.Refresher;
@@ -45,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * One {@code _delete_by_query}, {@code _update_by_query} or {@code _reindex}. It pages through the
  * matches in order of id, and fetches each page while it writes the last. A hit is the current
  * version of a listing that still matches, and a delete or update holds only for that version, so
- * no edit made since is ever undone.
+ * no edit made since is ever undone. A delete also spares what was written since the request came.
  */
 public final class ByQuery implements Operation {
   /** The pauses before whatever met an overload is tried again. */
@@ -70,8 +71,11 @@ public final class ByQuery implements Operation {
   /** That of the client, if it waits for the end. */
   private final Permit client;
 
-  /** Its writes give way to no later request: each holds for one version, or copies the newest. */
+  /** Its writes do not yield, since it may run for longer than members remember arrivals. */
   private final WriteOp.Arrival arrival;
+
+  /** Where the request came among the versions, by index id and group. */
+  private Map<Long, Map<Integer, Horizon>> horizons = Map.of();
 
   /** The index that a reindex writes to, from its first write on. */
   private @Nullable OpenIndex target;
@@ -159,7 +163,7 @@ public final class ByQuery implements Operation {
     List<OpenIndex> read = sources.stream().map(Matches::index).toList();
     try {
       if (!sources.isEmpty()) {
-        refresher.showEarlierWrites(read, arrival, permit(task));
+        horizons = refresher.showEarlierWrites(read, arrival, permit(task));
       }
       for (Matches matches : sources) {
         doing = matches.index().name();
@@ -305,7 +309,8 @@ public final class ByQuery implements Operation {
     Destination destination = request.destination();
     if (destination == null) {
       return request.kind() == Kind.DELETE
-          ? rewrites.delete(found, page::matches)
+          ? rewrites.delete(
+              found, page::matches, Objects.requireNonNull(horizons.get(page.index().id())))
           : rewrites.index(found);
     }
     if (target == null) {

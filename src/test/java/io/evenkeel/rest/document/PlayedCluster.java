@@ -13,6 +13,7 @@ import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.MapHistory;
 import io.evenkeel.replication.ClientMessage.Obstacle;
 import io.evenkeel.replication.DocumentClient;
+import io.evenkeel.replication.Horizon;
 import io.evenkeel.replication.ReadResult;
 import io.evenkeel.replication.WriteErrors;
 import io.evenkeel.replication.WriteOp;
@@ -24,6 +25,7 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.store.Place;
 import java.lang.reflect.Proxy;
 import java.time.InstantSource;
 import java.util.List;
@@ -189,9 +191,20 @@ final class PlayedCluster {
     return switch (method) {
       case "write" -> ((List<?>) arguments[0]).stream().map(op -> admit((WriteOp) op)).toList();
       case "settle" -> settling.get();
+      case "settleAll" -> horizons();
       case "refreshAll" -> unrefreshed;
       default -> ((List<?>) arguments[1]).stream().map(id -> reads.apply((String) id)).toList();
     };
+  }
+
+  /** Those of a request that came after every write, unless the settling fails. */
+  Map<Integer, Horizon> horizons() {
+    WriteResult.Failed failure = settling.get().get(0);
+    if (failure != null) {
+      throw failure.toException();
+    }
+    var end = new Place(Long.MAX_VALUE, 0);
+    return Map.of(0, new Horizon(end, end));
   }
 
   private WriteResult admit(WriteOp op) {

@@ -100,9 +100,10 @@ class UnloggedOutcomesTest {
   void aDeleteByQuerySparesAHitWhoseStoredSourceDoesNotMatch() {
     List<Listing> hits = List.of(listing("a", "{}"));
 
-    assertThat(cluster.rewrites("jobs").delete(hits, _ -> false)).isEmpty();
+    assertThat(cluster.rewrites("jobs").delete(hits, _ -> false, cluster.horizons())).isEmpty();
     assertThat(sent).isEmpty();
-    assertThat(cluster.rewrites("jobs").delete(hits, _ -> true)).containsOnlyKeys("a");
+    assertThat(cluster.rewrites("jobs").delete(hits, _ -> true, cluster.horizons()))
+        .containsOnlyKeys("a");
   }
 
   private void commitOnSettling(ReadResult earlier) {
