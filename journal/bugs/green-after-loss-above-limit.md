@@ -1,6 +1,6 @@
 # Health is green with a word above 1.3x after a lost server is replaced
 
-Status: open
+Status: fixed
 Kind: balance
 
 **Found by** a tester of large clusters.
@@ -9,6 +9,14 @@ Kind: balance
 
 **Cause.** Writes claim no room while a member is away. After a return, the server's filling keeps health yellow until the words are level. A replacement owns no listings in the group, so nobody is marked as filling.
 
-**Fix.** None was tried. A replacement could be marked as filling too, but in a large cluster many filling servers turn off the claims of all.
+**Fix.** The doubt that a router had of [a redefined index](unlevel-after-a-redefinition.md) is now one rule, in `UncheckedWords`. Its causes are a group that lacks a copy, any change of a server but the start of a drain, a redefinition, and the router's own start.
+After any of them, health is yellow until one whole count has found every tracked word level, or named and near its best. It also covers a filling that is given up before its words are named. Nothing is added to the map.
 
-**Test.** `HealthTest.itIsNotGreenAtTheInstantThatALostMemberHasBeenReplaced` is expected to fail. It shows the missing yellow in the map, and counts no words.
+The count is made within the check of health, so a level cluster does not turn yellow for it. A handover is no cause.
+It starts no sooner than 500 ms after the groups last changed, so that the last unchecked writes are in it. That is a margin and no proof: a leader that gets the map later still is not healthy by [the promise's terms](../../docs/guarantees.md).
+
+Marking a replacement as filling was rejected: in a large cluster many filling servers turn off the claims of all.
+
+**Test.** `LeavingServersIT.afterALossHealthIsGreenOnlyOnceAWordThatCameMeanwhileIsLevelOrNamed` had green at 151, 149 and 0 without the fix. It replaces a test that asked for yellow in the map alone, and counted no words. `UncheckedWordsTest` has the rule's cases.
+
+**Cost.** While the words are in doubt, each check of health that would be green takes a balance report, and up to 500 ms more. Green comes later by the time that levelling takes: after a loss, a replacement can be given listings only some 6 s after it is in sync.

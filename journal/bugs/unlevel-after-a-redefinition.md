@@ -10,11 +10,12 @@ Words are counted only from the switch. On an idle cluster the census then took 
 A change of any index now brings two counts at once, and a word over its limit gets [forced moves](stuck-words.md), or is named. The same case was level 2.5 s after the switch.
 
 Health stayed green and silent for those seconds. A router now doubts each edition of a redefined index until one whole count has found its words level, or named as unlevelable. Until then its health is yellow, and `problems` names the words.
-That needs nothing in the map, and a router that starts later checks for itself. The count includes [words that the census has yet to list](slow-levelling-after-a-return.md#the-rise). The tester's case holds, and so does its control.
+That is now [one rule for all unchecked writes](green-after-loss-above-limit.md). It needs nothing in the map, and a router that starts later checks for itself. The count includes [words that the census has yet to list](slow-levelling-after-a-return.md#the-rise). The tester's case holds, and so does its control.
 
 `RedefinedWordIT.healthIsGreenOnlyOnceItIsLevel` shows it. It costs one balance report for each check of health while an index is in doubt.
 
 The excess at the switch itself remains. To prevent it, servers would have to count the next definition's words beside the present ones, and every write would have to claim room under both until the switch. That was not attempted.
+No smaller design was found. Holding all writes before the switch spares the claims, but not the second counts, census and planning, and would stop writes for as long as the moves take.
 Marking the servers as filling was rejected: in a large cluster it turns off the claims of all indexes.
 
 `RedefinedWordIT.itIsLevelFromTheSwitch` is expected to fail.

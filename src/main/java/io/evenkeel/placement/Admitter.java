@@ -64,6 +64,10 @@ final class Admitter implements Placer {
     if (index == null) {
       return BY_HASH.admit(write);
     }
+    Listing before = write.step().before();
+    if (before != null && moves.holds(write.group(), before)) {
+      return WAIT;
+    }
     if (loads.isPromised() && intents.isAsking(write.step())) {
       return WAIT;
     }

@@ -10,8 +10,8 @@ import io.evenkeel.map.Health;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.map.ServerInfo;
-import io.evenkeel.placement.RedefinedWords;
 import io.evenkeel.placement.TreeBalanceClient;
+import io.evenkeel.placement.UncheckedWords;
 import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.runtime.SharedCall;
@@ -67,7 +67,7 @@ public final class Coordination {
   private final SharedCall<RollCall> rollCalls;
   private final SharedCall<Unsearchable> unsearchable;
   private final CatchUp catchUp;
-  private final RedefinedWords redefined;
+  private final UncheckedWords unchecked;
   private volatile boolean warmingUp;
   private final AtomicInteger failedChecks = new AtomicInteger();
   private final AtomicReference<Poll> lastPoll =
@@ -87,7 +87,7 @@ public final class Coordination {
     this.standings = standings;
     rollCalls = new SharedCall<>(() -> RollCall.take(tree, maps));
     unsearchable = new SharedCall<>(() -> Unsearchable.gather(tree));
-    redefined = new RedefinedWords(new TreeBalanceClient(tree, maps));
+    unchecked = new UncheckedWords(new TreeBalanceClient(tree, maps), maps);
     catchUp = new CatchUp(maps, coordinators, this::isCoordinated, rollCalls::get);
   }
 
@@ -120,11 +120,8 @@ public final class Coordination {
     boolean due =
         health.status() == Health.Status.GREEN
             && cluster.placement() == ClusterConfig.Placement.TWO_CHOICE;
-    Health found = health;
-    for (String problem : due ? redefined.problems(map).join() : List.<String>of()) {
-      found = found.with(Health.Status.YELLOW, problem);
-    }
-    return found;
+    Optional<String> problem = due ? unchecked.problem(map).join() : Optional.empty();
+    return problem.map(found -> health.with(Health.Status.YELLOW, found)).orElse(health);
   }
 
   /** Blocks until a checkup meets the condition or the time is up, and returns the last one. */

@@ -3,7 +3,6 @@ package io.evenkeel.map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.evenkeel.map.Health.Status;
-import io.evenkeel.testing.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -80,21 +79,6 @@ class HealthTest {
 
     ClusterMap growing = handingOver(List.of(0, 1), List.of(1, 2, 3)).map();
     assertThat(Health.of(growing, 4).status()).isEqualTo(Status.YELLOW);
-  }
-
-  /** No write claimed room while the member was away, and no census has found the words level. */
-  @Test
-  @KnownBug("green-after-loss-above-limit")
-  void itIsNotGreenAtTheInstantThatALostMemberHasBeenReplaced() {
-    MapState state = handingOver(List.of(0, 1, 2), List.of(1, 2, 3));
-    state.apply(List.of(new Command.DeclareLost(0)));
-    List<Replica> copies =
-        IntStream.of(1, 2, 3).mapToObj(id -> state.map().server(id).replica()).toList();
-    state.apply(
-        List.of(new Command.ChangeGroup(0, state.map().group(0).epoch(), 1, copies, false)));
-
-    ClusterMap map = state.map();
-    assertThat(Health.of(map, 4).withFilling(map).status()).isEqualTo(Status.YELLOW);
   }
 
   private static MapState handingOver(List<Integer> from, List<Integer> to) {

@@ -7,8 +7,8 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.MapSource;
 import io.evenkeel.map.Outcome;
 import io.evenkeel.runtime.Headroom;
+import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.store.Owner;
-import io.evenkeel.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -228,23 +228,26 @@ class MovesTest {
   }
 
   @Test
-  @KnownBug("busy-id-stops-drain")
-  void aListingLeavesAFormerMemberThoughItIsEditedBeforeEveryMove() {
+  void aTombstoneLeavesAFormerMemberThoughItsIdIsDeletedWithoutAPause() {
     rig.put("a", "one");
+    rig.delete("a", Condition.NONE);
     int leaver = owner("a").server();
     rig.start(3);
     setMembers(rig.group().members().stream().map(each -> each == leaver ? 3 : each).toList());
-    rig.run(15);
 
-    for (int round = 0; round < 10; round++) {
-      long read = requireNonNull(rig.stored(rig.leader(), "a")).seqNo();
-      rig.put("a", "edit " + round);
-      var planned = List.of(new Move(rig.indexId(), "a", read, 3));
-      rig.await(rig.server(rig.leader()).replication().move(0, planned));
-      rig.run(1);
+    for (int router = 2; router < 8; router++) {
+      keepDeleting("a", rig.router("router-" + router, MemoryBudget.ofHeap()));
     }
+    rig.run(12);
 
     assertThat(owner("a").server()).isNotEqualTo(leaver);
+  }
+
+  private void keepDeleting(String id, DocumentClient router) {
+    var _ =
+        router
+            .write(List.of(WriteOp.delete(rig.indexId(), 1, id, Condition.NONE)))
+            .thenRun(() -> keepDeleting(id, router));
   }
 
   @Test

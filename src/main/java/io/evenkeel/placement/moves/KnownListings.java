@@ -28,6 +28,10 @@ public final class KnownListings {
       return new Known(live.fullId(), live.seqNo(), live.owner(), words, bytes);
     }
 
+    Known on(Owner owner) {
+      return new Known(id, seqNo, owner, words, bytes);
+    }
+
     @Override
     public int owner() {
       return placed.server();
@@ -62,6 +66,12 @@ public final class KnownListings {
   public synchronized long @Nullable [] wordsOf(Listing listing) {
     Known known = byId.get(listing.fullId());
     return known != null && known.seqNo() == listing.seqNo() ? known.words() : null;
+  }
+
+  /** The listing's words in that version or a later one, or null. */
+  synchronized @Nullable Known from(ListingId id, long seqNo) {
+    Known known = byId.get(id);
+    return known != null && known.seqNo() >= seqNo ? known : null;
   }
 
   /** Adds a listing, unless a later version of it is known. */
@@ -102,9 +112,7 @@ public final class KnownListings {
       if (now.deleted() && known.seqNo() <= now.seqNo()) {
         remove(now.fullId());
       } else if (now.owner().generation() > known.placed().generation()) {
-        byId.put(
-            now.fullId(),
-            new Known(now.fullId(), known.seqNo(), now.owner(), known.words(), known.bytes()));
+        byId.put(now.fullId(), known.on(now.owner()));
       }
     }
   }

@@ -37,6 +37,7 @@ final class LedGroup {
   private static final long LONGEST_TURN_NANOS = Duration.ofMillis(250).toNanos();
 
   final KnownListings known;
+  final Holds holds;
   final Planner<Known> planner;
 
   private final int id;
@@ -58,6 +59,7 @@ final class LedGroup {
     this.turns = turns;
     this.onLearnt = onLearnt;
     known = new KnownListings(knownBytes);
+    holds = new Holds(tools.loop());
     planner = new Planner<>(tools.loads(), id, tools.loop().nowNanos());
   }
 

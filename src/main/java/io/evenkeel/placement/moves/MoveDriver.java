@@ -30,7 +30,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,6 +65,14 @@ public final class MoveDriver {
       Tickets tickets,
       Consumer<Set<Long>> stuck,
       boolean steers) {}
+
+  /** A move, and the room that it claims for that version of its listing. */
+  private record Asked(Known listing, int target, boolean mustLeave, Ticket ticket) {
+    Move move() {
+      long seqNo = mustLeave && ticket.claims().isEmpty() ? Move.ANY_VERSION : listing.seqNo();
+      return new Move(listing.id().indexId(), listing.id().id(), seqNo, target);
+    }
+  }
 
   private final MapSource maps;
   private final Tools tools;
@@ -111,6 +118,10 @@ public final class MoveDriver {
             tools.loop().schedule(LANDING, tools.loads().abandoning(group));
             hurry();
           }
+          // Another server may have led in between, and the versions known here may be lost.
+          if (epochs.getOrDefault(group, epoch) > epoch + 1) {
+            reset(group);
+          }
         });
     ClusterMap map = maps.current();
     led.keySet().retainAll(epochs.keySet());
@@ -133,6 +144,11 @@ public final class MoveDriver {
   /** The known listings of a group that this server leads. Any thread may ask. */
   public KnownListings known(int group) {
     return groupOf(group).known;
+  }
+
+  /** Whether a write over this listing must wait until its move is logged. Any thread may ask. */
+  public boolean holds(int group, Listing logged) {
+    return groupOf(group).holds.has(logged);
   }
 
   /**
@@ -247,56 +263,65 @@ public final class MoveDriver {
             : group.plan(map, candidates, started.settledGeneration(id), started.headroom(id));
     if (!moves.isEmpty()) {
       moving.add(id);
-      List<Ticket> asked = moves.stream().map(move -> ticket(move, map, id)).toList();
-      var _ =
-          tools
-              .tickets()
-              .ask(asked)
-              .thenCompose(
-                  answers -> {
-                    List<Move> granted = granted(moves, asked, answers);
-                    if (granted.isEmpty() && !map.group(id).leavingOwners().isEmpty()) {
-                      asked.forEach(ticket -> tools.stuck().accept(answers.obstacles(ticket)));
-                    }
-                    return started.move(id, granted);
-                  })
-              .thenAcceptAsync(count -> moved(id, asked, count), tools.loop());
+      carryOut(moves, map, id, group, started);
     }
+  }
+
+  /** Claims the room for a batch, and logs the moves that get it. */
+  private void carryOut(
+      List<Planned<Known>> moves, ClusterMap map, int id, LedGroup group, Mover started) {
+    List<Integer> leaving = map.group(id).leavingOwners();
+    group.holds.only(
+        moves.stream().map(Planned::listing).filter(it -> leaving.contains(it.owner())).toList());
+    List<Asked> asked = moves.stream().map(move -> ask(move, map, id, group.known)).toList();
+    List<Ticket> tickets = asked.stream().map(Asked::ticket).toList();
+    var _ =
+        tools
+            .tickets()
+            .ask(tickets)
+            .thenCompose(
+                answers -> {
+                  List<Asked> granted =
+                      asked.stream().filter(each -> answers.granted(each.ticket)).toList();
+                  group.holds.only(
+                      granted.stream().filter(Asked::mustLeave).map(Asked::listing).toList());
+                  if (granted.isEmpty() && !leaving.isEmpty()) {
+                    tickets.forEach(ticket -> tools.stuck().accept(answers.obstacles(ticket)));
+                  }
+                  return started.move(id, granted.stream().map(Asked::move).toList());
+                })
+            .thenAcceptAsync(
+                count -> {
+                  group.holds.only(List.of());
+                  moved(id, tickets, count);
+                },
+                tools.loop());
   }
 
   /**
    * A move needs room only on its target, because it changes no mean. A filling server is asked
    * even while writes claim nothing: all its leaders pour listings into it at once, and one that
    * has just moved cannot move back for some seconds. Only a leaving server's listings must go
-   * regardless.
+   * regardless. Under hash placement no server answers claims.
    */
-  private Ticket ticket(Planned<Known> move, ClusterMap map, int group) {
-    Known listing = move.listing();
+  private Asked ask(Planned<Known> move, ClusterMap map, int group, KnownListings known) {
+    Known planned = move.listing();
+    boolean mustLeave = map.group(group).leavingOwners().contains(planned.owner());
+    // Its writes are held by now, so the latest version stays the latest.
+    Known latest = mustLeave ? known.from(planned.id(), planned.seqNo()) : null;
+    Known listing = latest == null ? planned : latest.on(planned.placed());
     boolean claims =
-        tools.loads().binds(move.target())
-            || (map.server(move.target()).filling()
-                && !map.group(group).leavingOwners().contains(listing.owner()));
-    return tools
-        .tickets()
-        .issue(
-            new Subject(
-                listing.id().indexId(), Hashes.of(listing.id().id()), listing.seqNo(), true),
-            claims ? Map.of(move.target(), Claim.gaining(listing.words())) : Map.of());
-  }
-
-  private static List<Move> granted(
-      List<Planned<Known>> moves, List<Ticket> asked, Tickets.Answers answers) {
-    return IntStream.range(0, moves.size())
-        .filter(i -> answers.granted(asked.get(i)))
-        .mapToObj(moves::get)
-        .map(
-            move ->
-                new Move(
-                    move.listing().id().indexId(),
-                    move.listing().id().id(),
-                    move.listing().seqNo(),
-                    move.target()))
-        .toList();
+        tools.steers()
+            && (tools.loads().binds(move.target())
+                || (map.server(move.target()).filling() && !mustLeave));
+    Ticket ticket =
+        tools
+            .tickets()
+            .issue(
+                new Subject(
+                    listing.id().indexId(), Hashes.of(listing.id().id()), listing.seqNo(), true),
+                claims ? Map.of(move.target(), Claim.gaining(listing.words())) : Map.of());
+    return new Asked(listing, move.target(), mustLeave, ticket);
   }
 
   private void moved(int group, List<Ticket> asked, int count) {

@@ -51,7 +51,8 @@ final class StoredListings {
   }
 
   /**
-   * Shows the visitor the next live listings that are wanted, until it returns false.
+   * Shows the visitor the next live listings that are wanted, until it returns false. Each is in
+   * the version whose words are at hand: one that is edited often is never known as it is stored.
    *
    * @param learner learns the words of the listings with some ids, or of the first few, and gives
    *     the first
@@ -77,14 +78,17 @@ final class StoredListings {
           break;
         }
         if (!listing.deleted() && wanted.test(listing)) {
-          long[] words = wordsOf(listing);
-          if (stop == null && words != null) {
+          Known version = known.from(listing.fullId(), listing.seqNo());
+          if (stop == null && version == null) {
+            version = takeLearnt(listing);
+          }
+          if (stop == null && version != null) {
             nextHash = listing.hash() + 1;
-            stop = visitor.test(Known.of(listing, words)) ? null : Stop.ENOUGH;
+            stop = visitor.test(version.on(listing.owner())) ? null : Stop.ENOUGH;
           } else {
             stop = stop == null ? Stop.LEARNING : stop;
             ahead.add(listing.id());
-            allAtHand &= words != null;
+            allAtHand &= version != null;
           }
         } else if (stop == null) {
           nextHash = listing.hash() + 1;
@@ -97,11 +101,12 @@ final class StoredListings {
     return stop == null ? Stop.ENOUGH : stop;
   }
 
-  private long @Nullable [] wordsOf(Listing listing) {
-    return learning
-        .join()
-        .filter(first -> first.id().equals(listing.fullId()) && first.seqNo() == listing.seqNo())
-        .map(Known::words)
-        .orElseGet(() -> known.wordsOf(listing));
+  /** It may have been edited since it was learnt, so the next round learns it again. */
+  private @Nullable Known takeLearnt(Listing listing) {
+    Known first = learning.join().filter(each -> each.id().equals(listing.fullId())).orElse(null);
+    if (first != null) {
+      learning = completedFuture(Optional.empty());
+    }
+    return first;
   }
 }

@@ -134,14 +134,13 @@ public final class Upkeep {
           });
     }
 
-    /** Those of the stored tombstones that nothing later in the log has replaced. */
-    private Stream<Listing> unchanged(Map<Long, String> tombstones) {
-      return tombstones.entrySet().stream()
+    /** Those of the stored tombstones that are still deleted, if only by a later delete. */
+    private Stream<Listing> stillDeleted(Map<Long, String> tombstones) {
+      return tombstones.values().stream()
           .mapMulti(
-              (each, sink) -> {
-                String id = each.getValue();
+              (id, sink) -> {
                 Listing listing = log.listingAt(Long.MAX_VALUE, indexId, Hashes.of(id), id);
-                if (listing != null && listing.seqNo() == each.getKey()) {
+                if (listing != null && listing.deleted()) {
                   sink.accept(listing);
                 }
               });
@@ -159,7 +158,7 @@ public final class Upkeep {
       }
       if (candidates.length > 0) {
         moves.move(
-            unchanged(some)
+            stillDeleted(some)
                 .filter(each -> leaving.contains(each.owner().server()))
                 .map(each -> new Move(indexId, each.id(), Placer.byHash(each.hash(), candidates)))
                 .toList());

@@ -8,8 +8,15 @@ import io.evenkeel.map.Command;
 import io.evenkeel.map.IndexInfo;
 import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
+import io.evenkeel.placement.claims.Protocol.Answer;
+import io.evenkeel.placement.claims.Protocol.Ask;
+import io.evenkeel.placement.claims.Protocol.Item;
+import io.evenkeel.placement.claims.Protocol.Subject;
 import io.evenkeel.placement.claims.Tickets;
+import io.evenkeel.placement.moves.KnownListings.Known;
 import io.evenkeel.placement.rule.Leaders;
+import io.evenkeel.replication.Move;
+import io.evenkeel.replication.Mover;
 import io.evenkeel.runtime.Address;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.sim.SimNode;
@@ -23,6 +30,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +43,8 @@ class MoveDriverTest {
   private final SimNode loop = world.boot(new Address("planner", 1));
   private final LocalCoordinator maps = new LocalCoordinator(Layout.example(3, 1, 3, 1), loop);
   private final Queue<Runnable> analyses = new ArrayDeque<>();
+  private final List<Item> asks = new ArrayList<>();
+  private final CompletableFuture<Answer> answer = new CompletableFuture<>();
   private final IndexInfo index = createIndex();
   private final Listing stored = listing(0, "a");
   private final List<Listing> listings = new ArrayList<>(List.of(stored));
@@ -111,8 +121,120 @@ class MoveDriverTest {
     assertThat(listings).isEmpty();
   }
 
+  @Test
+  void aListingThatIsEditedWheneverItIsLearntDoesNotStopTheSweep() {
+    LedGroup group = group(1 << 20);
+    dropServerZero();
+
+    assertThat(plan(group)).isEmpty();
+    runAnalyses();
+    listings.set(0, version(0, "a", 2, Owner.of(0)));
+
+    assertThat(plan(group)).containsExactly("a");
+  }
+
+  @Test
+  void aLeavingListingClaimsRoomForItsLatestVersionAndTakesNoWriteUntilItsMoveIsLogged() {
+    var leader = new Leader();
+    MoveDriver driver = evacuating(leader, true);
+    Listing latest = version(0, "a", 7, Owner.of(0));
+
+    assertThat(asks).singleElement().extracting(Item::subject).returns(7L, Subject::seqNo);
+    assertThat(asks.getFirst().claim().gained()).containsExactly(1);
+    assertThat(driver.holds(0, latest)).isTrue();
+    assertThat(driver.holds(0, listing(1, "b"))).isFalse();
+
+    answer.complete(new Answer(List.of(asks.getFirst().ticket()), List.of()));
+    world.runFor(Duration.ofMillis(100));
+    assertThat(leader.moves).singleElement().returns(7L, Move::seqNo);
+    assertThat(driver.holds(0, latest)).isTrue();
+    assertThat(driver.holds(0, version(0, "a", 7, Owner.of(0).movedTo(1, 1)))).isFalse();
+
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(driver.holds(0, latest)).as("if the batch is never published").isFalse();
+  }
+
+  @Test
+  void aListingThatFindsNoRoomTakesWritesAgain() {
+    MoveDriver driver = evacuating(new Leader(), true);
+
+    answer.complete(new Answer(List.of(), List.of()));
+    world.runFor(Duration.ofMillis(100));
+
+    assertThat(driver.holds(0, stored)).isFalse();
+  }
+
+  @Test
+  void underHashPlacementAListingLeavesInAnyVersionAndClaimsNothing() {
+    var leader = new Leader();
+    evacuating(leader, false);
+
+    assertThat(asks).isEmpty();
+    assertThat(leader.moves).singleElement().returns(Move.ANY_VERSION, Move::seqNo);
+  }
+
+  /** It has planned the move of a listing of server 0. Its version 7 is logged but not stored. */
+  private MoveDriver evacuating(Leader leader, boolean steers) {
+    for (int server : leader.candidates(0)) {
+      SimNode desk = world.boot(maps.current().server(server).address());
+      desk.calls()
+          .serve(
+              Ask.class,
+              desk,
+              ask -> {
+                asks.addAll(ask.items());
+                return answer;
+              });
+    }
+    dropServerZero();
+    var own =
+        new MoveDriver.Tools(
+            loop, analyses::add, tools.records(), tools.loads(), tools.tickets(), _ -> {}, steers);
+    var driver = new MoveDriver(maps, own);
+    driver.lead(maps.current().groups());
+    driver.known(0).add(new Known(stored.fullId(), 7, stored.owner(), new long[] {1}, 1));
+    driver.moveWith(leader);
+    world.runFor(Duration.ofMillis(100));
+    return driver;
+  }
+
+  /** Takes batches, and never publishes one. */
+  private static final class Leader implements Mover {
+    final List<Move> moves = new ArrayList<>();
+
+    @Override
+    public int[] candidates(int group) {
+      return new int[] {1, 2};
+    }
+
+    @Override
+    public long settledGeneration(int group) {
+      return 0;
+    }
+
+    @Override
+    public float headroom(int group) {
+      return 1;
+    }
+
+    @Override
+    public long moved(int group) {
+      return 0;
+    }
+
+    @Override
+    public CompletableFuture<Integer> move(int group, List<Move> batch) {
+      moves.addAll(batch);
+      return new CompletableFuture<>();
+    }
+  }
+
   private Listing listing(long hash, String id) {
-    return new Listing(index.id(), hash, id, SOURCE, 1, false, 1, 1, 1, Owner.of(0));
+    return version(hash, id, 1, Owner.of(0));
+  }
+
+  private Listing version(long hash, String id, long seqNo, Owner owner) {
+    return new Listing(index.id(), hash, id, SOURCE, 1, false, seqNo, 1, 1, owner);
   }
 
   private LedGroup group(long knownBytes) {

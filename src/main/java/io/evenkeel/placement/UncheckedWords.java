@@ -1,0 +1,133 @@
+package io.evenkeel.placement;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.evenkeel.index.Edition;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.map.Group;
+import io.evenkeel.map.Health;
+import io.evenkeel.map.IndexInfo;
+import io.evenkeel.map.MapSource;
+import io.evenkeel.map.ServerInfo;
+import io.evenkeel.placement.steering.Tally;
+import io.evenkeel.runtime.SharedCall;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Tells a router's health whether the words are level again after writes that claimed no room for
+ * them. There are such writes while a server is away or filling, and before a redefinition's
+ * switch. After any sign of either in the map, the words are in doubt until one whole count has
+ * found them level, or as level as they can be. Claims keep them so from then on. A router's first
+ * map is such a sign, since it cannot know what came before. Thread-safe.
+ */
+public final class UncheckedWords {
+  private static final double PROMISED_RATIO = 1.3;
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  /** For the map that ends the unchecked writes to reach the leaders, and the last to land. */
+  private static final Duration LANDING = Duration.ofMillis(500);
+
+  private static final String UNCOUNTED =
+      "The words have yet to be counted since a server or an index changed. They may be uneven.";
+
+  private final SharedCall<Balance> reports;
+  private final Set<Edition> redefinitions = new HashSet<>();
+  private ClusterMap last = ClusterMap.EMPTY;
+  private long changedAtNanos = System.nanoTime();
+
+  // Versions of the map. The words are in doubt while the first is the later.
+  private long doubtedAt;
+  private long levelAt;
+
+  public UncheckedWords(BalanceClient client, MapSource maps) {
+    reports = new SharedCall<>(() -> client.balance(Tally.TRACKED_WORDS));
+    maps.subscribe(Runnable::run, this::follow);
+  }
+
+  /**
+   * What is wrong with the words, if the map is otherwise green. It asks only while they are in
+   * doubt, and never fails.
+   */
+  public CompletableFuture<Optional<String>> problem(ClusterMap green) {
+    if (!isInDoubt(green)) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    long waitNanos = nanosUntilLanded();
+    return CompletableFuture.runAsync(
+            () -> {}, CompletableFuture.delayedExecutor(waitNanos, NANOSECONDS, Runnable::run))
+        .thenCompose(_ -> reports.get())
+        .thenApply(report -> judge(green, report))
+        .copy() // A count that comes too late for this caller still ends the doubt.
+        .orTimeout(waitNanos + PATIENCE.toNanos(), NANOSECONDS)
+        .exceptionally(_ -> Optional.of(UNCOUNTED));
+  }
+
+  /** A handover or a drain is no cause for doubt, because claims go on. */
+  private synchronized void follow(ClusterMap map) {
+    if (map.version() <= last.version()) {
+      return;
+    }
+    List<Group> changed = map.groupsChangedSince(last);
+    if (!changed.isEmpty()) {
+      changedAtNanos = System.nanoTime();
+    }
+    if (changed.stream().anyMatch(group -> map.serving(group).size() < group.members().size())
+        || map.serversChangedSince(last).stream()
+            .anyMatch(server -> server.state() != ServerInfo.State.DRAINING)) {
+      doubtedAt = map.version();
+    }
+    last = map;
+  }
+
+  private boolean isInDoubt(ClusterMap map) {
+    List<Edition> redefined =
+        map.indexes().stream().map(Edition::searched).filter(each -> each.number() > 0).toList();
+    synchronized (this) {
+      follow(map);
+      redefinitions.removeIf(edition -> edition.hasEnded(map));
+      if (redefinitions.addAll(redefined)) {
+        doubtedAt = Math.max(doubtedAt, map.version());
+        changedAtNanos = System.nanoTime();
+      }
+      if (map.indexes().isEmpty()) {
+        foundLevel(map);
+      }
+      return doubtedAt > levelAt;
+    }
+  }
+
+  private synchronized long nanosUntilLanded() {
+    return Math.max(0, changedAtNanos + LANDING.toNanos() - System.nanoTime());
+  }
+
+  private synchronized void foundLevel(ClusterMap map) {
+    levelAt = Math.max(levelAt, map.version());
+  }
+
+  private Optional<String> judge(ClusterMap map, Balance report) {
+    if (map.servers().stream()
+        .filter(ServerInfo::live)
+        .anyMatch(server -> report.missing().contains(server.name()))) {
+      return Optional.of(UNCOUNTED);
+    }
+    List<String> indexes = map.indexes().stream().map(IndexInfo::name).toList();
+    List<String> over =
+        report.words().stream()
+            .filter(word -> indexes.contains(word.index()))
+            .filter(word -> word.ratio() > PROMISED_RATIO && !word.nearItsBest())
+            .map(word -> "%s in [%s]".formatted(word.word(), word.index()))
+            .toList();
+    if (over.isEmpty()) {
+      foundLevel(map);
+      return Optional.empty();
+    }
+    return Optional.of(
+        "Moves have yet to level these words since a server or an index changed: %s."
+            .formatted(Health.names(over)));
+  }
+}

@@ -1,0 +1,169 @@
+package io.evenkeel.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.evenkeel.client.Request;
+import io.evenkeel.config.ClusterConfig.Placement;
+import io.evenkeel.local.Wait;
+import io.evenkeel.map.ClusterMap;
+import io.evenkeel.testing.TestCluster;
+import io.evenkeel.wire.Hashes;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** One of four servers is drained or lost while listings are written. */
+class LeavingServersIT {
+  private static final List<String> SERVERS =
+      List.of("server-0", "server-1", "server-2", "server-3");
+  private static final String MAPPING =
+      "{\"mappings\": {\"dynamic\": false, \"properties\": {\"tag\": {\"type\": \"keyword\"}}}}";
+  private static final String ALL = "{}";
+  private static final String LATE = "{\"query\": {\"term\": {\"tag\": \"late\"}}}";
+  private static final int EDITORS = 12;
+
+  /** Each sends an id's writes one at a time, so it takes several to leave no gap. */
+  private static final int ROUTERS = 4;
+
+  @ParameterizedTest
+  @EnumSource(Placement.class)
+  void aDrainEndsThoughOneOfItsListingsIsEditedWithoutAPause(Placement placement) {
+    try (TestCluster cluster = TestCluster.start(SERVERS.size(), ROUTERS, placement, false)) {
+      cluster.send("PUT", "/jobs", MAPPING).orThrow();
+      write(cluster, IntStream.range(0, 400).mapToObj(Integer::toString).toList(), "plain");
+      String busy = on(cluster, "server-3", "_search", ALL).at("/hits/hits/0/_id").asText();
+      var editing = new AtomicBoolean(true);
+      var edits = new AtomicLong();
+
+      try (var editors = Executors.newFixedThreadPool(EDITORS)) {
+        for (int editor = 0; editor < EDITORS; editor++) {
+          editors.execute(
+              () -> {
+                while (editing.get()) {
+                  // It changes no word, and so does not pause to claim room.
+                  String listing =
+                      "{\"tag\": \"busy\", \"n\": %d}".formatted(edits.incrementAndGet());
+                  cluster.send("PUT", "/jobs/_doc/" + busy, listing);
+                }
+              });
+        }
+        try {
+          cluster.send("POST", "/_evenkeel/drain/server-3", "").orThrow();
+
+          assertThat(Wait.until(Duration.ofMinutes(2), () -> hasLeft(cluster, "server-3")))
+              .as("%s", status(cluster).path("problems"))
+              .isTrue();
+          long before = versionOf(cluster, busy);
+          assertThat(Wait.until(Duration.ofMinutes(1), () -> versionOf(cluster, busy) > before))
+              .as("the edits go on")
+              .isTrue();
+        } finally {
+          editing.set(false);
+        }
+      }
+
+      cluster.send("POST", "/jobs/_refresh", "").orThrow();
+      JsonNode all = cluster.send("POST", "/jobs/_count", ALL).orThrow().json();
+      assertThat(all.path("count").asInt()).isEqualTo(400);
+    }
+  }
+
+  /**
+   * The word is in one group, so two servers have all of it until the replacement can be given
+   * some. Nothing is written after that, so it only gets more level once health has been read.
+   */
+  @Test
+  void afterALossHealthIsGreenOnlyOnceAWordThatCameMeanwhileIsLevelOrNamed() {
+    try (TestCluster cluster = TestCluster.start(SERVERS.size(), 1)) {
+      cluster.send("PUT", "/jobs", MAPPING).orThrow();
+      int groups = status(cluster).at("/groups/total").asInt();
+      List<String> ofOneGroup =
+          IntStream.iterate(0, number -> number + 1)
+              .mapToObj(Integer::toString)
+              .filter(id -> ClusterMap.groupIndex(Hashes.of(id), groups) == 0)
+              .limit(330)
+              .toList();
+      write(cluster, ofOneGroup.subList(0, 30), "early");
+      String lost =
+          SERVERS.stream().filter(each -> count(cluster, each, ALL) > 0).findFirst().orElseThrow();
+      cluster.local().node(lost).kill();
+      assertThat(Wait.until(Duration.ofMinutes(1), () -> stateOf(cluster, lost).equals("down")))
+          .isTrue();
+      write(cluster, ofOneGroup.subList(30, 330), "late");
+
+      cluster.send("POST", "/_evenkeel/lost/" + lost, "").orThrow();
+      Request green = Request.get("/_cluster/health?wait_for_status=green&timeout=5s");
+      JsonNode[] health = new JsonNode[1];
+      assertThat(
+              Wait.until(
+                  Duration.ofMinutes(2),
+                  () -> {
+                    health[0] = cluster.client().send(green).json();
+                    return health[0].path("status").asText().equals("green");
+                  }))
+          .isTrue();
+
+      List<Integer> counts =
+          SERVERS.stream()
+              .filter(each -> !each.equals(lost))
+              .map(each -> count(cluster, each, LATE))
+              .toList();
+      if (!health[0].path("unlevelable_words").toString().contains("tag=late")) {
+        assertThat(counts).as("with a mean of 100, at %s", health[0]).allMatch(each -> each <= 130);
+      }
+    }
+  }
+
+  private static JsonNode status(TestCluster cluster) {
+    return cluster.send("GET", "/_evenkeel/status", "").orThrow().json();
+  }
+
+  private static boolean hasLeft(TestCluster cluster, String server) {
+    return stateOf(cluster, server).equals("gone");
+  }
+
+  private static String stateOf(TestCluster cluster, String server) {
+    return status(cluster)
+        .path("servers")
+        .valueStream()
+        .filter(each -> each.path("name").asText().equals(server))
+        .map(each -> each.path("state").asText())
+        .findAny()
+        .orElse("gone");
+  }
+
+  private static long versionOf(TestCluster cluster, String id) {
+    return cluster.send("GET", "/jobs/_doc/" + id, "").json().path("_version").asLong();
+  }
+
+  private static int count(TestCluster cluster, String server, String query) {
+    return on(cluster, server, "_count", query).path("count").asInt();
+  }
+
+  private static JsonNode on(TestCluster cluster, String server, String endpoint, String body) {
+    String path = "/jobs/%s?preference=_only_nodes:%s".formatted(endpoint, server);
+    return cluster.send("POST", path, body).orThrow().json();
+  }
+
+  /** Writes them until all are taken. */
+  private static void write(TestCluster cluster, List<String> ids, String tag) {
+    String lines =
+        ids.stream()
+            .map(id -> "{\"index\": {\"_id\": \"%s\"}}\n{\"tag\": \"%s\"}\n".formatted(id, tag))
+            .collect(Collectors.joining());
+    Request bulk = Request.ndjson("/jobs/_bulk?refresh=true", lines);
+    assertThat(
+            Wait.until(
+                Duration.ofMinutes(1),
+                () -> !cluster.client().send(bulk).json().path("errors").asBoolean(true)))
+        .isTrue();
+  }
+}
