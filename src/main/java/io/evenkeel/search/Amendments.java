@@ -11,18 +11,24 @@ import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
 import io.evenkeel.replication.ReadResult;
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.schema.LuceneLayout;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.search.SearchResult.Shown;
 import io.evenkeel.store.Excerpt;
 import io.evenkeel.store.Listing;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
@@ -30,14 +36,19 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The listings that a router searches by itself, for one request with aggregations.
+ * What one request has read in its earlier rounds, and the listings that its router searches by
+ * itself.
  *
  * <p>An outdated hit can be put right, but not what it added to the aggregations. Searching again
  * would meet the next edit. So the servers are asked again without those listings, and the versions
- * that were read are searched here. Used by one thread at a time.
+ * that were read are searched here.
+ *
+ * <p>A version that was read during a request may be shown by it, whatever is written afterwards.
+ * So a round reads only the hits that no earlier one has confirmed, and only an edit of those can
+ * cost another round. Used by one thread at a time.
  */
 final class Amendments {
-  /** A search is made again this often at least, and for this long, before owners are named. */
+  /** A search is made again this often at least, and for this long, before it is refused. */
   private static final int FEWEST_ROUNDS = 5;
 
   private static final Duration PATIENCE = Duration.ofSeconds(5);
@@ -45,13 +56,22 @@ final class Amendments {
   /** Lets a feed that is editing the very listings that come first get past them. */
   private static final Duration PAUSE = Duration.ofMillis(20);
 
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(4);
+
   /** How many current listings are taken in with each outdated one, as the likeliest to be next. */
   private static final int SPARES = 4;
+
+  private record Version(Listing listing, boolean whole) {}
 
   private final SearchService.Parts parts;
   private final IndexInfo index;
   private final Executor indexing;
-  private final Map<String, ReadResult> byId = new HashMap<>();
+  private final Map<String, Version> confirmed = new HashMap<>();
+
+  /** The listings that the servers are to leave out. */
+  private final Set<String> taken = new HashSet<>();
+
+  private final Set<Integer> unconfirmedServers = new TreeSet<>();
 
   /** Apart, so that a facet cuts off no value that their servers would have kept. */
   private final Map<Integer, ListingsIndex> byOwner = new TreeMap<>();
@@ -67,22 +87,57 @@ final class Amendments {
   }
 
   boolean isEmpty() {
-    return byId.isEmpty();
+    return taken.isEmpty();
   }
 
-  boolean mayGoOn() {
-    return rounds < FEWEST_ROUNDS || parts.loop().nowNanos() - untilNanos < 0;
+  /** Keeps confirmed hits for the next round. */
+  void keep(Collection<Shown> hits) {
+    hits.forEach(each -> confirmed.put(each.hit().id(), new Version(each.listing(), each.whole())));
   }
 
-  /** Takes in the outdated listings and some of the others, ready for the next round. */
+  /** What to show for a hit, if this request has already read that version. */
+  @Nullable Shown recall(Hit hit) {
+    Version known = confirmed.get(hit.id());
+    return known == null || known.listing.seqNo() != hit.seqNo()
+        ? null
+        : new Shown(hit, known.listing, known.whole);
+  }
+
+  /** Has no later round count a hit that nobody could vouch for. */
+  void leaveOut(Hit unconfirmed) {
+    taken.add(unconfirmed.id());
+    unconfirmedServers.add(unconfirmed.server());
+  }
+
+  /** Once one read has waited in vain, no other waits as long. */
+  Duration readTimeout() {
+    return unconfirmedServers.isEmpty() ? READ_TIMEOUT : READ_TIMEOUT.dividedBy(20);
+  }
+
+  /** The owners of the hits that were left out. */
+  Set<Integer> unconfirmedServers() {
+    return unconfirmedServers;
+  }
+
+  /**
+   * Takes in the outdated listings and some of the others, ready for the next round. Throws a 503
+   * if there have been too many.
+   */
   CompletableFuture<Void> add(List<String> outdated, List<String> others, Duration timeout) {
-    if (rounds++ == 0) {
+    if (rounds == 0) {
       untilNanos = parts.loop().nowNanos() + PATIENCE.toNanos();
+    } else if (rounds >= FEWEST_ROUNDS && parts.loop().nowNanos() - untilNanos >= 0) {
+      throw new ApiException(
+          503,
+          "search_phase_execution_exception",
+          "in each of %d tries, new hits changed or went unconfirmed before they could be read. Try again, or ask for hits and aggregations in separate searches"
+              .formatted(rounds + 1));
     }
+    rounds++;
     List<String> ids =
         Stream.concat(outdated.stream(), others.stream())
             .distinct()
-            .filter(id -> !byId.containsKey(id))
+            .filter(id -> !taken.contains(id))
             .limit((1L + SPARES) * outdated.size())
             .toList();
     CompletableFuture<Void> added =
@@ -96,9 +151,10 @@ final class Amendments {
 
   private void add(String id, ReadResult read) {
     if (!(read instanceof ReadResult.Unconfirmed)) {
-      byId.put(id, read);
+      taken.add(id);
     }
     if (read instanceof ReadResult.Found(Listing listing)) {
+      confirmed.put(id, new Version(listing, true));
       long bytes =
           byOwner
               .computeIfAbsent(
@@ -112,14 +168,9 @@ final class Amendments {
     }
   }
 
-  /** The whole version that this request shows, or null if that is left to the servers. */
-  @Nullable ReadResult get(String id) {
-    return byId.get(id);
-  }
-
   /** The plan over all other listings. A global aggregation ignores the query, so it filters. */
   Plan forServers(Plan plan) {
-    Node ids = Nodes.termSet(LuceneLayout.ID, byId.keySet());
+    Node ids = Nodes.termSet(LuceneLayout.ID, taken);
     List<AggPlan> aggs =
         plan.aggs().stream()
             .map(
@@ -153,7 +204,7 @@ final class Amendments {
             .mapToObj(i -> unfiltered(plan.aggs().get(i), theirs.aggs().get(i)))
             .toList();
     for (ListingsIndex listings : byOwner.values()) {
-      Partial own = listings.search(plan.withTopN(plan.topN() == 0 ? 0 : byId.size()));
+      Partial own = listings.search(plan.withTopN(plan.topN() == 0 ? 0 : taken.size()));
       total += own.total();
       hits.addAll(own.hits());
       aggs = Sums.plus(aggs, own.aggs());

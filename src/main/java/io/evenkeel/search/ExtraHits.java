@@ -1,9 +1,9 @@
 package io.evenkeel.search;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.evenkeel.map.IndexInfo;
-import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.Collapse;
 import io.evenkeel.query.Extras;
 import io.evenkeel.query.SearchRequest;
@@ -17,14 +17,11 @@ import io.evenkeel.replication.ReadResult;
 import io.evenkeel.search.SearchResult.Shown;
 import io.evenkeel.store.Excerpt;
 import io.evenkeel.store.Listing;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -40,7 +37,6 @@ import org.jspecify.annotations.Nullable;
  * takes its place. So the whole search is made again, with {@link Amendments}.
  */
 final class ExtraHits {
-  private static final Duration CONFIRM_TIMEOUT = Duration.ofSeconds(4);
   private static final int TRIES_BEFORE_SETTLING = 2;
   private static final int MOST_TRIES = 20;
 
@@ -51,7 +47,6 @@ final class ExtraHits {
   private final Function<SearchRequest, CompletableFuture<SearchResult>> search;
   private final Executor worker;
   private final Amendments amendments;
-  private final long startNanos;
 
   /**
    * One try's findings, which are all from one search.
@@ -78,7 +73,6 @@ final class ExtraHits {
     this.search = search;
     this.worker = worker;
     this.amendments = amendments;
-    startNanos = parts.loop().nowNanos();
   }
 
   /** Answers a request, given a {@code search} that confirms only a plan's own hits. */
@@ -193,76 +187,65 @@ final class ExtraHits {
     List<Hit> hits = new ArrayList<>(found.firsts());
     hits.addAll(request.previewAggregations(found.merged()));
     found.inner().values().forEach(lists -> lists.forEach(it -> hits.addAll(hitsOf(it).hits())));
-    List<String> ids = hits.stream().map(Hit::id).distinct().toList();
-    CompletableFuture<List<ReadResult>> reads =
-        ids.isEmpty()
-            ? completedFuture(List.of())
-            : parts.read(index, ids, Excerpt.WHOLE, CONFIRM_TIMEOUT);
-    return reads.thenCompose(
-        results -> {
-          Map<String, ReadResult> byId = new HashMap<>();
-          IntStream.range(0, ids.size())
-              .forEach(
-                  i ->
-                      byId.put(
-                          ids.get(i),
-                          Objects.requireNonNullElse(amendments.get(ids.get(i)), results.get(i))));
-          return settle(found, hits, byId);
-        });
-  }
-
-  private CompletableFuture<SearchResult> settle(
-      Found found, List<Hit> hits, Map<String, ReadResult> reads) {
     Map<String, Listing> listings = new HashMap<>();
-    List<Hit> dropped = new ArrayList<>();
+    List<Hit> unread = new ArrayList<>();
     for (Hit hit : hits) {
-      if (reads.get(hit.id()) instanceof ReadResult.Found(Listing listing)
-          && listing.seqNo() == hit.seqNo()) {
-        listings.put(hit.id(), listing);
+      Shown known = amendments.recall(hit);
+      if (known != null && known.whole()) {
+        listings.put(hit.id(), known.listing());
       } else {
-        dropped.add(hit);
+        unread.add(hit);
       }
     }
-    boolean unreachable =
-        reads.values().stream().anyMatch(ReadResult.Unconfirmed.class::isInstance);
-    if (!dropped.isEmpty() && !unreachable && mayTryAgain()) {
-      return amendments
-          .add(
-              dropped.stream().map(Hit::id).toList(),
-              List.copyOf(listings.keySet()),
-              CONFIRM_TIMEOUT)
-          .thenCompose(_ -> attempt());
+    List<String> ids = unread.stream().map(Hit::id).distinct().toList();
+    return parts
+        .read(index, ids, Excerpt.WHOLE, amendments.readTimeout())
+        .thenCompose(
+            results -> {
+              Map<String, ReadResult> byId = new HashMap<>();
+              IntStream.range(0, ids.size()).forEach(i -> byId.put(ids.get(i), results.get(i)));
+              return settle(found, listings, unread, byId);
+            });
+  }
+
+  /** Adds the hits that were just read to the confirmed listings, or tries again. */
+  private CompletableFuture<SearchResult> settle(
+      Found found, Map<String, Listing> listings, List<Hit> hits, Map<String, ReadResult> reads) {
+    List<Shown> current = new ArrayList<>();
+    List<String> outdated = new ArrayList<>();
+    for (Hit hit : hits) {
+      switch (requireNonNull(reads.get(hit.id()))) {
+        case ReadResult.Found(Listing listing) when listing.seqNo() == hit.seqNo() -> {
+          listings.put(hit.id(), listing);
+          current.add(new Shown(hit, listing, true));
+        }
+        case ReadResult.Found _, ReadResult.Absent _ -> outdated.add(hit.id());
+        case ReadResult.Unconfirmed _ -> amendments.leaveOut(hit);
+      }
     }
-    dropped.forEach(hit -> listings.remove(hit.id()));
-    return completedFuture(result(found, listings, dropped));
+    if (current.size() == hits.size()) {
+      return completedFuture(result(found, listings));
+    }
+    amendments.keep(found.main().page());
+    amendments.keep(current);
+    return amendments
+        .add(outdated, List.copyOf(listings.keySet()), amendments.readTimeout())
+        .thenCompose(_ -> attempt());
   }
 
-  private boolean mayTryAgain() {
-    Duration timeout = request.timeout();
-    return amendments.mayGoOn()
-        && (timeout == null || parts.loop().nowNanos() - startNanos < timeout.toNanos());
-  }
-
-  /** The owners of hits that are still dropped are named as missing. */
-  private SearchResult result(Found found, Map<String, Listing> listings, List<Hit> dropped) {
+  private SearchResult result(Found found, Map<String, Listing> listings) {
     SearchResult main = found.main();
-    var missing = new TreeSet<>(Comparator.comparingInt(ServerInfo::id));
-    missing.addAll(main.missing());
-    dropped.forEach(hit -> missing.add(parts.maps().current().server(hit.server())));
     List<Shown> page = new ArrayList<>(main.page());
     for (Hit first : found.firsts()) {
-      Listing listing = listings.get(first.id());
-      if (listing != null) {
-        page.add(new Shown(first, listing, true));
-      }
+      page.add(new Shown(first, requireNonNull(listings.get(first.id())), true));
     }
     return new SearchResult(
         request,
         found.merged(),
         page,
         collapse == null ? main.maxScore() : collapse.found(found.merged()).maxScore(),
-        Math.max(main.servers(), missing.size()),
-        List.copyOf(missing),
+        main.servers(),
+        main.missing(),
         main.timedOut(),
         main.slowest(),
         new SearchResult.Inner(listings, found.inner()));

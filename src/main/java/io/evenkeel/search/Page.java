@@ -31,7 +31,6 @@ final class Page {
   /** Has every candidate's id, and what to show for it once it is confirmed. */
   private final Map<String, @Nullable Shown> confirmed;
 
-  private final Set<Integer> unconfirmedServers = new TreeSet<>();
   private final Set<Integer> staleServers = new TreeSet<>();
 
   // The last hit, if unseen ones may follow it. An edit that sorts beyond cannot be shown: as a
@@ -41,6 +40,7 @@ final class Page {
   private final List<String> staleIds = new ArrayList<>();
   private int uncounted;
   private boolean metAnEdit;
+  private boolean metAnUnconfirmed;
 
   /**
    * The hits are in order, and {@code more} says whether others may follow them.
@@ -66,9 +66,16 @@ final class Page {
       confirmed.put(hit.id(), null);
       if (confirmed.size() > candidates.size()) {
         candidates.add(hit);
+      } else {
+        staleIds.add(hit.id());
       }
     }
     uncounted = hits.size() - candidates.size();
+  }
+
+  /** The hits that are left, on the page or not. */
+  List<Hit> candidates() {
+    return candidates;
   }
 
   /** The hits that are on the page, as things stand. */
@@ -107,7 +114,10 @@ final class Page {
         }
       }
       case ReadResult.Absent _ -> dropStale(hit);
-      case ReadResult.Unconfirmed _ -> drop(hit, unconfirmedServers);
+      case ReadResult.Unconfirmed _ -> {
+        metAnUnconfirmed = true;
+        drop(hit);
+      }
     }
   }
 
@@ -123,13 +133,18 @@ final class Page {
 
   private void dropStale(Hit hit) {
     staleIds.add(hit.id());
-    drop(hit, staleServers);
+    staleServers.add(hit.server());
+    drop(hit);
   }
 
-  private void drop(Hit hit, Set<Integer> blamed) {
+  private void drop(Hit hit) {
     candidates.remove(hit);
-    blamed.add(hit.server());
     uncounted++;
+  }
+
+  /** Whether the indexes counted a hit that cannot be shown as they have it. */
+  boolean hasDropped() {
+    return !staleIds.isEmpty() || metAnUnconfirmed;
   }
 
   /** How many hits the indexes counted that turned out not to match, or could not be confirmed. */
@@ -153,19 +168,14 @@ final class Page {
     return shown;
   }
 
-  /** The ids of hits that had been edited or deleted. */
+  /** The ids of hits that had been edited or deleted, or that came twice. */
   List<String> staleIds() {
     return staleIds;
   }
 
-  /** The owners of hits that had been edited or deleted. */
-  Set<Integer> staleServers() {
-    return staleServers;
-  }
-
-  /** The owners of hits that nobody could vouch for. */
-  Set<Integer> unconfirmedServers() {
-    return unconfirmedServers;
+  /** Whether a hit was dropped because nobody could vouch for it. */
+  boolean lacksAnUnconfirmedHit() {
+    return metAnUnconfirmed;
   }
 
   /**

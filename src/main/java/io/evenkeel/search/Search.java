@@ -46,7 +46,6 @@ final class Search {
   private static final int MAP_RETRIES = 2;
   private static final Duration RETRY_PAUSE = Duration.ofMillis(30);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration CONFIRM_TIMEOUT = Duration.ofSeconds(4);
 
   /**
    * From the first short page. By then every delete that emptied the page has reached the indexes.
@@ -66,6 +65,8 @@ final class Search {
   private long refillUntilNanos;
   private int spareHits = SPARE_HITS;
   private int mapRetries;
+  private int refills;
+  private int amended;
   private long paidBytes;
 
   /** Edited hits are checked again on the worker, because that takes too long for a loop. */
@@ -87,13 +88,17 @@ final class Search {
     plan = Cursors.unmarked(request.plan());
   }
 
-  /** Searches, for no longer than the request allows. */
-  CompletableFuture<SearchResult> start() {
+  /** Searches, for no longer than the request allows from its start. */
+  CompletableFuture<SearchResult> start(long startNanos) {
     ClusterMap asOf = parts.settled().having(index);
     Duration timeout = request.timeout();
     if (timeout != null) {
-      deadlineNanos = parts.loop().nowNanos() + timeout.toNanos();
-      Loop.Timer timer = parts.loop().schedule(timeout, () -> result.complete(timedOut(asOf)));
+      deadlineNanos = startNanos + timeout.toNanos();
+      Duration left = atMost(timeout);
+      if (!left.isPositive()) {
+        return completedFuture(timedOut(asOf));
+      }
+      Loop.Timer timer = parts.loop().schedule(left, () -> result.complete(timedOut(asOf)));
       result.whenComplete((_, _) -> timer.cancel());
     }
     Futures.relay(Futures.attempt(() -> run(asOf)), result);
@@ -214,6 +219,12 @@ final class Search {
   private CompletableFuture<SearchResult> confirm(Answer answer) {
     List<Hit> hits = answer.partial().hits();
     var page = new Page(plan, hits, answer.more(), request.from(), request.size(), this::recheck);
+    for (Hit hit : page.hits()) {
+      Shown known = amendments.recall(hit);
+      if (known != null) {
+        page.accept(hit, new ReadResult.Found(known.listing()), known.whole());
+      }
+    }
     return fill(answer, page);
   }
 
@@ -221,14 +232,12 @@ final class Search {
     List<Hit> hits = page.unconfirmed();
     if (hasTimedOut()) {
       return result;
-    } else if (hits.isEmpty() && outdatesAggregations(page) && amendments.mayGoOn()) {
+    } else if (!plan.aggs().isEmpty() && page.hasDropped()) {
       return amend(page);
     } else if (hits.isEmpty()) {
-      boolean refill = page.isShort() && page.unconfirmedServers().isEmpty() && mayRefill();
-      return refill ? searchDeeper() : completedFuture(result(answer, page));
+      boolean refill = page.isShort() && !page.lacksAnUnconfirmedHit() && mayRefill();
+      return refill ? searchDeeper(page) : completedFuture(result(answer, page));
     }
-    Duration timeout =
-        page.unconfirmedServers().isEmpty() ? CONFIRM_TIMEOUT : CONFIRM_TIMEOUT.dividedBy(20);
     boolean whole =
         request.needsWholeListings()
             || page.needsWholeListings()
@@ -236,7 +245,8 @@ final class Search {
     List<String> ids = new ArrayList<>(hits.size());
     hits.forEach(hit -> ids.add(hit.id()));
     return parts
-        .read(index, ids, whole ? Excerpt.WHOLE : request.source(), atMost(timeout))
+        .read(
+            index, ids, whole ? Excerpt.WHOLE : request.source(), atMost(amendments.readTimeout()))
         .thenCompose(
             reads ->
                 whole && hasAnEdit(hits, reads)
@@ -258,39 +268,50 @@ final class Search {
   private CompletableFuture<SearchResult> accept(
       Answer answer, Page page, List<Hit> hits, List<ReadResult> reads, boolean whole) {
     for (int i = 0; i < hits.size(); i++) {
-      ReadResult amended = amendments.get(hits.get(i).id());
-      page.accept(hits.get(i), amended == null ? reads.get(i) : amended, whole || amended != null);
+      page.accept(hits.get(i), reads.get(i), whole);
+      if (reads.get(i) instanceof ReadResult.Unconfirmed) {
+        amendments.leaveOut(hits.get(i));
+      }
     }
     return fill(answer, page);
   }
 
-  private boolean outdatesAggregations(Page page) {
-    return !plan.aggs().isEmpty() && !page.staleServers().isEmpty();
-  }
-
+  /**
+   * Searches again, because the aggregations have counted a hit that cannot be shown. A feed may be
+   * working its way down the hits, so later rounds go deeper and take in listings ahead of it.
+   */
   private CompletableFuture<SearchResult> amend(Page page) {
+    amendments.keep(page.shown());
+    if (amended++ > 0) {
+      deepen();
+    }
     return amendments
         .add(
             page.staleIds(),
-            page.hits().reversed().stream().map(Hit::id).toList(),
-            atMost(CONFIRM_TIMEOUT))
+            page.candidates().reversed().stream().map(Hit::id).toList(),
+            atMost(amendments.readTimeout()))
         .thenCompose(_ -> hasTimedOut() ? result : run(parts.settled().having(index)));
   }
 
   /** The first round asks each owner for few hits, so however long it took, a full one follows. */
   private boolean mayRefill() {
     long now = parts.loop().nowNanos();
-    if (spareHits == SPARE_HITS) {
+    if (refills++ == 0) {
       refillUntilNanos = now + REFILL_TIMEOUT.toNanos();
     }
     return now - refillUntilNanos < 0;
   }
 
-  private CompletableFuture<SearchResult> searchDeeper() {
+  private CompletableFuture<SearchResult> searchDeeper(Page page) {
+    amendments.keep(page.shown());
     CompletableFuture<Void> ready =
         spareHits > plan.topN() * 4 ? parts.loop().after(RETRY_PAUSE) : completedFuture(null);
-    spareHits = Math.min(MAX_SPARE_HITS, 2 * spareHits + plan.topN());
+    deepen();
     return ready.thenCompose(_ -> run(parts.settled().having(index)));
+  }
+
+  private void deepen() {
+    spareHits = Math.min(MAX_SPARE_HITS, 2 * spareHits + plan.topN());
   }
 
   /** Without the cursor, since a listing that has moved before it is still in the total. */
@@ -300,12 +321,9 @@ final class Search {
 
   private SearchResult result(Answer answer, Page page) {
     var missing = new TreeSet<>(answer.coverage().missing());
-    missing.addAll(page.unconfirmedServers());
-    if (page.isShort() && page.unconfirmedServers().isEmpty()) {
+    missing.addAll(amendments.unconfirmedServers());
+    if (page.isShort() && !page.lacksAnUnconfirmedHit()) {
       missing.addAll(page.shortOf());
-    }
-    if (outdatesAggregations(page)) {
-      missing.addAll(page.staleServers());
     }
     List<Shown> shown = page.shown();
     float maxScore = request.bestScore(answer.partial());

@@ -52,6 +52,9 @@ public final class SearchService {
 
     CompletableFuture<List<ReadResult>> read(
         IndexInfo index, List<String> ids, Excerpt excerpt, Duration timeout) {
+      if (ids.isEmpty()) {
+        return CompletableFuture.completedFuture(List.of());
+      }
       var read = documents.read(index.id(), ids, excerpt, timeout, payer);
       // The reads' loop serves both lanes, so a large page is put together on its own lane's.
       return ids.size() > PlanCost.MAX_CHEAP_HITS
@@ -156,8 +159,11 @@ public final class SearchService {
                   ? Pins.mark(index, used.version())
                   : 0;
           var amendments = new Amendments(parts, index, amending);
+          long startNanos = parts.loop.nowNanos();
           Function<SearchRequest, CompletableFuture<SearchResult>> plain =
-              each -> new Search(parts, index, each, mark, amendments, onlyServers, caller).start();
+              each ->
+                  new Search(parts, index, each, mark, amendments, onlyServers, caller)
+                      .start(startNanos);
           return ExtraHits.search(parts, index, parsed, amendments, plain, caller);
         };
     return Futures.attempt(

@@ -86,11 +86,11 @@ class PageTest {
   }
 
   @Test
-  void aHitThatNobodyVouchesForIsLeftOutAndItsServerNamed() {
+  void aHitThatNobodyVouchesForIsLeftOut() {
     changed.put("c", ReadResult.UNCONFIRMED);
     Page page = fill(false, 1, 2);
     assertThat(ids(page)).containsExactly("b", "d");
-    assertThat(page.unconfirmedServers()).containsExactly((int) 'c');
+    assertThat(page.lacksAnUnconfirmedHit()).isTrue();
   }
 
   private Page fill(boolean more, int from, int size) {

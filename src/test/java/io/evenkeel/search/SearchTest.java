@@ -12,6 +12,7 @@ import io.evenkeel.fanout.Lane;
 import io.evenkeel.fanout.Scope;
 import io.evenkeel.fanout.ShareIndex;
 import io.evenkeel.fanout.ShareServer;
+import io.evenkeel.index.ListingsIndex;
 import io.evenkeel.map.ClusterMap;
 import io.evenkeel.map.Command;
 import io.evenkeel.map.IndexInfo;
@@ -19,9 +20,11 @@ import io.evenkeel.map.Layout;
 import io.evenkeel.map.LocalCoordinator;
 import io.evenkeel.map.ServerInfo;
 import io.evenkeel.query.SearchParser;
+import io.evenkeel.query.SearchRequest;
 import io.evenkeel.query.plan.NoStatistics;
 import io.evenkeel.query.plan.Node;
 import io.evenkeel.query.plan.Plan;
+import io.evenkeel.query.result.AggPartial;
 import io.evenkeel.query.result.AnswerWriter;
 import io.evenkeel.query.result.Hit;
 import io.evenkeel.query.result.Partial;
@@ -33,9 +36,11 @@ import io.evenkeel.replication.ShareGuard;
 import io.evenkeel.replication.WriteOp;
 import io.evenkeel.replication.WriteResult;
 import io.evenkeel.runtime.Address;
+import io.evenkeel.runtime.ApiException;
 import io.evenkeel.runtime.MemoryBudget;
 import io.evenkeel.runtime.Permit;
 import io.evenkeel.schema.Schema;
+import io.evenkeel.search.SearchResult.Shown;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
 import io.evenkeel.store.Excerpt;
@@ -47,24 +52,35 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Twelve servers, of which the first holds every match. So asking each for few hits falls short.
  */
 class SearchTest {
   private static final int MATCHES = 100_000;
-  private static final IndexInfo INDEX = new IndexInfo(1, "jobs", Schema.define(new byte[0]), 1, 0);
+  private static final String MAPPINGS =
+      "{\"mappings\": {\"properties\": {\"revision\": {\"type\": \"long\"}}}}";
+  private static final IndexInfo INDEX =
+      new IndexInfo(1, "jobs", Schema.define(MAPPINGS.getBytes(UTF_8)), 1, 0);
+  private static final String SUM = "'sum': {'sum': {'field': 'revision'}}";
 
   private final SimWorld world = new SimWorld(1);
   private ShareGuard guard = (_, _, _) -> true;
   private Consumer<LocalCoordinator> afterStart = _ -> {};
   private int plansRunOnServerOne;
+  private final Map<String, Listing> stored = new TreeMap<>();
+  private long revisions;
 
   @Test
   void aShortFirstRoundIsFollowedByAFullOneHoweverLongItTook() {
@@ -135,20 +151,150 @@ class SearchTest {
     assertThat(completed.join().partial().total()).isOne();
   }
 
+  @Test
+  void aLargePageAgreesWithItsFacetThoughEveryRoundMeetsEdits() {
+    IntStream.range(0, 3000).forEach(this::store);
+
+    SearchResult result =
+        searchStored(
+                "{'size': 3000, 'aggs': {%s}}".formatted(SUM),
+                () -> IntStream.range(0, 20).forEach(_ -> store((int) revisions * 37 % 3000)),
+                _ -> true)
+            .join();
+
+    assertThat(result.missing()).isEmpty();
+    assertThat(result.page()).hasSize(3000);
+    assertFacetIsOf(result.page().stream().map(Shown::listing).toList(), result);
+  }
+
+  @Test
+  void aPageGetsAheadOfAFeedThatRenewsWhateverComesFirst() {
+    IntStream.range(0, 5000).forEach(this::store);
+
+    SearchResult result =
+        searchStored(
+                "{'sort': 'revision', 'aggs': {'least': {'min': {'field': 'revision'}}}}",
+                () -> IntStream.range(0, 50).forEach(_ -> store((int) revisions % 5000)),
+                _ -> true)
+            .join();
+
+    assertThat(result.missing()).isEmpty();
+    assertThat(result.page()).hasSize(10);
+    assertThat(stats(result).count()).isEqualTo(5000);
+    assertThat(stats(result).min()).isEqualTo(result.page().getFirst().listing().seqNo());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{'aggs': {%s}}", "{'size': 0, 'aggs': {%s, 'top': {'top_hits': {}}}}"})
+  void aSearchWhoseEveryHitIsGoneBeforeItIsReadIsRefused(String body) {
+    store(0);
+
+    var result =
+        searchStored(
+            body.formatted(SUM),
+            () -> {
+              stored.clear();
+              store((int) revisions);
+            },
+            _ -> true);
+
+    assertThat(result).isCompletedExceptionally();
+    assertThat(result.exceptionNow())
+        .isInstanceOfSatisfying(ApiException.class, it -> assertThat(it.status()).isEqualTo(503));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{'aggs': {%s}}", "{'size': 0, 'aggs': {%s, 'top': {'top_hits': {}}}}"})
+  void aHitThatNobodyVouchesForIsInNoFacetAndItsServerIsNamed(String body) {
+    IntStream.range(0, 3).forEach(this::store);
+
+    SearchResult result = searchStored(body.formatted(SUM), () -> {}, id -> !id.equals("1")).join();
+
+    assertThat(result.missing()).map(ServerInfo::id).containsExactly(0);
+    assertFacetIsOf(List.of(stored.get("0"), stored.get("2")), result);
+  }
+
+  @Test
+  void aHitThatNobodyVouchesForNamesItsServerWithoutAFacetToo() {
+    IntStream.range(0, 3).forEach(this::store);
+
+    SearchResult result = searchStored("{}", () -> {}, id -> !id.equals("1")).join();
+
+    assertThat(result.missing()).map(ServerInfo::id).containsExactly(0);
+    assertThat(result.page()).hasSize(2);
+  }
+
+  @Test
+  void theRoundsForTopHitsShareTheRequestsTimeout() {
+    store(0);
+
+    var result =
+        searchStored(
+            "{'timeout': '3s', 'size': 0, 'aggs': {'top': {'top_hits': {}}}}",
+            () -> {
+              stored.clear();
+              store((int) revisions);
+            },
+            _ -> true);
+
+    assertThat(result.join().timedOut()).isTrue();
+  }
+
+  private static void assertFacetIsOf(List<Listing> listings, SearchResult result) {
+    assertThat(result.merged().total()).isEqualTo(listings.size());
+    assertThat(stats(result).count()).isEqualTo(listings.size());
+    assertThat(stats(result).sum()).isEqualTo(listings.stream().mapToLong(Listing::seqNo).sum());
+  }
+
+  private static AggPartial.Stats stats(SearchResult result) {
+    return (AggPartial.Stats) result.merged().aggs().getFirst();
+  }
+
+  /** A listing's revision is its sequence number. */
+  private void store(int number) {
+    String id = Integer.toString(number);
+    byte[] source = ("{\"revision\": " + ++revisions + "}").getBytes(UTF_8);
+    stored.put(id, new Listing(1, number, id, source, 1, false, revisions, 1, 1, Owner.of(0)));
+  }
+
+  /** Searches real listings, which are written to after each look at them. */
+  private CompletableFuture<SearchResult> searchStored(
+      String body, Runnable write, Predicate<String> vouched) {
+    BiConsumer<Plan, AnswerWriter> index =
+        (plan, answer) -> {
+          var listings = new ListingsIndex(Schema.parse(INDEX.definition()));
+          stored.values().forEach(listings::add);
+          answer.write(listings.search(plan));
+          write.run();
+        };
+    Function<String, ReadResult> find =
+        id -> stored.containsKey(id) ? new ReadResult.Found(stored.get(id)) : ReadResult.ABSENT;
+    return search(
+        body.replace('\'', '"'),
+        Duration.ofMillis(500),
+        index,
+        new Records(id -> vouched.test(id) ? find.apply(id) : ReadResult.UNCONFIRMED));
+  }
+
   private Amendments amendments(Predicate<String> deleted, Executor indexing) {
     var maps = new LocalCoordinator(Layout.example(12, 48, 3, 1), world::nowNanos);
     SimNode router = world.boot(new Address("router", 1));
     var fanOut = new FanOut(router, router.calls(), maps, Lane.CHEAP, 64);
-    return new Amendments(parts(router, maps, fanOut, deleted), INDEX, indexing);
+    return new Amendments(parts(router, maps, fanOut, Records.without(deleted)), INDEX, indexing);
   }
 
   private static SearchService.Parts parts(
-      SimNode router, LocalCoordinator maps, FanOut fanOut, Predicate<String> deleted) {
+      SimNode router, LocalCoordinator maps, FanOut fanOut, Records records) {
     return new SearchService.Parts(
-        router, maps, new SettledMap(router, maps), fanOut, new Records(deleted), null);
+        router, maps, new SettledMap(router, maps), fanOut, records, null);
   }
 
   private SearchResult search(Duration frameTime, Predicate<String> deleted) {
+    return search("{}", frameTime, SearchTest::manyMatches, Records.without(deleted)).join();
+  }
+
+  private CompletableFuture<SearchResult> search(
+      String body, Duration frameTime, BiConsumer<Plan, AnswerWriter> index, Records records) {
     ClusterMap laidOut = Layout.example(12, 48, 3, 1);
     var map =
         new ClusterMap(
@@ -164,9 +310,9 @@ class SearchTest {
           maps,
           (_, _, shares) -> {
             plansRunOnServerOne += server.id() == 1 && shares.size() > 3 ? 1 : 0;
-            return new Matches(shares.getFirst().owner() == 0 ? MATCHES : 0);
+            return new Matches(shares.getFirst().owner() == 0 ? index : SearchTest::noMatches);
           },
-          (group, index, version) -> guard.canAnswer(group, index, version),
+          (group, indexId, version) -> guard.canAnswer(group, indexId, version),
           new ShareServer.Threads(searching, searching));
     }
     SimNode router = world.boot(new Address("router", 1));
@@ -176,19 +322,33 @@ class SearchTest {
     var first =
         fanOut.search(Job.inFull(Plan.of(Node.ALL, 0)), INDEX.id(), map, Scope.ALL, deadlineNanos);
     assertThat(world.runUntil(first::isDone, FanOut.LONGEST_WAIT)).isTrue();
-    var parts = parts(router, maps, fanOut, deleted);
+    var parts = parts(router, maps, fanOut, records);
     var request =
         new SearchParser("jobs", Schema.parse(INDEX.definition()), new NoStatistics(), 0)
-            .search("{}".getBytes(UTF_8), Map.of());
-    var result =
-        new Search(parts, INDEX, request, 1, new Amendments(parts, INDEX, router), null, router)
-            .start();
+            .search(body.getBytes(UTF_8), Map.of());
+    var amendments = new Amendments(parts, INDEX, router);
+    long startNanos = router.nowNanos();
+    Function<SearchRequest, CompletableFuture<SearchResult>> plain =
+        each -> new Search(parts, INDEX, each, 1, amendments, null, router).start(startNanos);
+    var result = ExtraHits.search(parts, INDEX, request, amendments, plain, router);
     afterStart.accept(maps);
     assertThat(world.runUntil(result::isDone, Duration.ofSeconds(20))).isTrue();
-    return result.join();
+    return result;
   }
 
-  private record Matches(int count) implements ShareIndex.Snapshot {
+  private static void manyMatches(Plan plan, AnswerWriter answer) {
+    List<Hit> hits =
+        IntStream.range(0, plan.topN())
+            .mapToObj(rank -> new Hit(Integer.toString(rank), rank, 1, 0, 1, List.of()))
+            .toList();
+    answer.write(new Partial(MATCHES, hits, List.of()));
+  }
+
+  private static void noMatches(Plan plan, AnswerWriter answer) {
+    answer.write(new ListingsIndex(Schema.parse(INDEX.definition())).search(plan));
+  }
+
+  private record Matches(BiConsumer<Plan, AnswerWriter> index) implements ShareIndex.Snapshot {
     @Override
     public List<Integer> refused() {
       return List.of();
@@ -196,18 +356,23 @@ class SearchTest {
 
     @Override
     public void search(Plan plan, AnswerWriter answer) {
-      List<Hit> hits =
-          IntStream.range(0, Math.min(count, plan.topN()))
-              .mapToObj(rank -> new Hit(Integer.toString(rank), rank, 1, 0, 1, List.of()))
-              .toList();
-      answer.write(new Partial(count, hits, List.of()));
+      index.accept(plan, answer);
     }
 
     @Override
     public void close() {}
   }
 
-  private record Records(Predicate<String> deleted) implements DocumentClient {
+  private record Records(Function<String, ReadResult> find) implements DocumentClient {
+    static Records without(Predicate<String> deleted) {
+      return new Records(
+          id ->
+              deleted.test(id)
+                  ? ReadResult.ABSENT
+                  : new ReadResult.Found(
+                      new Listing(1, 0, id, "{}".getBytes(UTF_8), 1, false, 1, 1, 1, Owner.of(0))));
+    }
+
     @Override
     public CompletableFuture<List<ReadResult>> read(
         long indexId,
@@ -215,14 +380,7 @@ class SearchTest {
         Excerpt excerpt,
         Duration timeout,
         MemoryBudget.Claim payer) {
-      return completedFuture(ids.stream().map(this::find).toList());
-    }
-
-    private ReadResult find(String id) {
-      return deleted.test(id)
-          ? ReadResult.ABSENT
-          : new ReadResult.Found(
-              new Listing(1, 0, id, "{}".getBytes(UTF_8), 1, false, 1, 1, 1, Owner.of(0)));
+      return completedFuture(ids.stream().map(find).toList());
     }
 
     @Override

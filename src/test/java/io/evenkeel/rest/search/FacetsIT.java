@@ -3,7 +3,6 @@ package io.evenkeel.rest.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.testing.TestCluster;
 import java.util.List;
 import java.util.Random;
@@ -129,7 +128,6 @@ class FacetsIT {
   }
 
   @Test
-  @KnownBug(value = "large-page-outrun-by-edits", sometimes = true)
   void aPageOfThousandsAgreesWithItsFacetThoughItsListingsAreEdited() {
     jobs.send("PUT", "/jobs", MAPPINGS);
     jobs.load("jobs", "", 5000, _ -> "{'revision': 0}");
