@@ -1,6 +1,6 @@
 # `load` misread a few odd numbers
 
-Status: partly fixed
+Status: fixed
 Kind: wrong answer
 
 **Found by** a tester of the fixes to search answers.
@@ -14,8 +14,9 @@ An id is still made from a decimal's value, so a feed that an earlier release lo
 
 A tester of the fix found that MongoDB's `$numberDecimal` still lost its spelling, which is mended.
 
-**What is left.** A field with a `format` is not checked, though it may end with `epoch_millis`. The check could run for numbers that no other of its patterns reads. That was not tried.
+Another found that a field with a `format` was not checked, though the one guessed from `2024/01/31` ends with `epoch_millis`. Now a number there is reported unless it is 0, likely milliseconds, or
+fits an earlier pattern (`MixedFormat`). Tools share no code with the cluster, so `load` tries those patterns itself.
 
-**Tests.** `InferenceTest.aNumberThatIsNoLikelyDateIsNotPassedOnAsMilliseconds` and the four after it, of which the first is a known bug.
+**Tests.** `InferenceTest.aNumberThatIsNoLikelyDateIsNotPassedOnAsMilliseconds` and the five after it.
 
-**Cost.** Milliseconds before 1979 or after 2099 need a `format` in `--definition`.
+**Cost.** Milliseconds before 1979 or after 2099 need the `format` `epoch_millis` alone, or must be written as dates.

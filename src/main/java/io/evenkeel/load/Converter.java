@@ -23,7 +23,7 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder) {
       Set.of("double", "float", "half_float", "scaled_float");
   private static final Set<String> OTHERS = Set.of("date", "boolean", "geo_point", "object");
 
-  record Field(String type, DecimalMark mark) {}
+  record Field(String type, DecimalMark mark, @Nullable MixedFormat format) {}
 
   /** A value that the cluster would take, as something that it is unlikely to mean. */
   static final class Misread extends Exception {
@@ -63,6 +63,10 @@ record Converter(Map<String, Field> fields, DateOrder dateOrder) {
       for (int i = 0; i < array.size(); i++) {
         array.set(i, convert(path, array.get(i)));
       }
+    } else if (field != null && field.format() != null && field.format().misreads(value.asText())) {
+      throw new Misread(
+          "%s in %s would be read as milliseconds; write it in the field's format"
+              .formatted(Quote.of(value.asText()), Quote.of(path)));
     } else if (value.isNumber() && type.equals("date")) {
       // The cluster reads any number as milliseconds.
       NumericDate kind = kindOf(path, value.decimalValue());

@@ -7,6 +7,7 @@ import java.io.PrintStream;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -34,6 +35,7 @@ final class FieldPlan {
   private final Map<String, FieldSurvey> surveyed;
   private final Choices choices;
   private final Map<String, String> types = new LinkedHashMap<>();
+  private final Map<String, @Nullable MixedFormat> formats = new HashMap<>();
   private final Map<String, String> additions = new LinkedHashMap<>();
 
   /** Takes the mappings that the index has, or is going to be created with. */
@@ -67,7 +69,11 @@ final class FieldPlan {
     var fields = new LinkedHashMap<String, Converter.Field>();
     surveyed
         .keySet()
-        .forEach(path -> fields.put(path, new Converter.Field(typeToRespellAs(path), mark(path))));
+        .forEach(
+            path ->
+                fields.put(
+                    path,
+                    new Converter.Field(typeToRespellAs(path), mark(path), formats.get(path))));
     return new Converter(fields, dateOrder());
   }
 
@@ -98,6 +104,7 @@ final class FieldPlan {
     }
     // Dates in a format of the index's own are for the cluster to read.
     types.put(path, mapping.has("format") ? "" : type);
+    formats.put(path, MixedFormat.of(mapping.path("format").asText()));
   }
 
   private void add(String path) {

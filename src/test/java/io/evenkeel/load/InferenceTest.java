@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.entry;
 
 import io.evenkeel.client.Json;
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.wire.Hashes;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -250,20 +249,52 @@ class InferenceTest {
     assertThatThrownBy(() -> Sample.read(folder, hit, asDate)).hasMessageContaining("milliseconds");
   }
 
-  @Test
-  @KnownBug("load-misreads-odd-numbers")
-  void norIsItInAFieldWhoseFormatEndsWithMilliseconds() throws IOException {
+  @ParameterizedTest
+  @CsvSource({
+    "yyyy/MM/dd||epoch_millis, 202401311830",
+    "yyyy/MM/dd||epoch_millis, '\"20240131\"'",
+    "yyyy/MM/dd||epoch_millis, '[1706725800000, 1706725800]'",
+    "yyyy/MM/dd||epoch_millis, 2024",
+    "yyyyMMdd||epoch_millis, 20240230",
+    "yyyyMM||epoch_millis, 202413",
+    "epoch_millis||yyyyMMdd, 20240131",
+    "strict_date_optional_time||date_time||epoch_millis, 45322.5"
+  })
+  void norIsItInAFieldWhoseFormatEndsWithMilliseconds(String format, String value) {
+    assertThatThrownBy(() -> convertedIn(format, value))
+        .isInstanceOf(Converter.Misread.class)
+        .hasMessageContaining("milliseconds");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "yyyy/MM/dd||epoch_millis, 1706725800000",
+    "yyyy/MM/dd||epoch_millis, 0",
+    "yyyy/MM/dd||epoch_millis, null",
+    "yyyy/MM/dd||epoch_millis, '\"2024/01/31\"'",
+    "yyyyMMddHHmm||epoch_millis, 202401311830",
+    "yyyyMM||epoch_millis, 202412",
+    "basic_date||epoch_millis, 19600229",
+    "strict_date_optional_time||epoch_millis, 2024",
+    "epoch_second||epoch_millis, 1706725800",
+    "epoch_millis, -5"
+  })
+  void aValueThatItsFieldsFormatIsMeantForIsPassedOn(String format, String value) throws Exception {
+    assertThat(convertedIn(format, value)).isEqualTo(value);
+  }
+
+  private static String convertedIn(String format, String value)
+      throws IOException, Converter.Misread {
     var survey = new Survey();
     var row =
-        new Row.Listing(1, JsonRows.object("{\"closes\":202401311830}".getBytes(UTF_8)), null);
+        new Row.Listing(1, JsonRows.object(("{\"closes\":" + value + "}").getBytes(UTF_8)), null);
     survey.accept(row);
     String mappings =
-        "{\"properties\":{\"closes\":{\"type\":\"date\",\"format\":\"yyyy/MM/dd||epoch_millis\"}}}";
-    Converter converter =
-        new FieldPlan(survey, JsonRows.object(mappings.getBytes(UTF_8)), Sample.NO_CHOICES)
-            .converter();
-
-    assertThatThrownBy(() -> converter.convert(row.fields())).isInstanceOf(Converter.Misread.class);
+        "{\"properties\":{\"closes\":{\"type\":\"date\",\"format\":\"%s\"}}}".formatted(format);
+    new FieldPlan(survey, JsonRows.object(mappings.getBytes(UTF_8)), Sample.NO_CHOICES)
+        .converter()
+        .convert(row.fields());
+    return row.fields().get("closes").toString();
   }
 
   @Test
