@@ -1,6 +1,6 @@
 # A second page over several indexes was rarely a 404
 
-Status: partly fixed
+Status: fixed
 Kind: other
 
 **Found by** a tester of recent fixes.
@@ -9,10 +9,9 @@ Kind: other
 
 **Cause.** The cursor's mark is a short hash of each index's version, and is the key of a note that lists them. When two hashes were equal, the older note stayed, and its versions were long gone.
 
-**Fix.** The newer note replaces the older one.
+**Fix.** The newer note replaces the older one. That was not enough: a router that knew the older note trusted its own memory, a keeper could have missed the newer, and a router told no second note under one key within 10 s.
+Now a note counts only if all its versions are found. The router tries its own and then each keeper's, and tells a note again if its content differs.
 
-**Still open.** A router trusts its own memory before the keepers'. One that knew the older note, and gave no first page with the newer one, still answers 404.
+**Tests.** `KeepersTest.aNewerNoteTakesTheKeyOfAnOlderOne` and the three after it.
 
-**Tests.** `KeepersTest.aNewerNoteTakesTheKeyOfAnOlderOne`, and `aRouterThatKnewTheOlderNoteFindsTheNewerOne` for the open part.
-
-**Cost.** A cursor that still holds the older mark gets the newer weights.
+**Cost.** A cursor that still holds the older mark can get the newer weights. A page that ends in a 404 first asks the keepers for their notes.

@@ -15,6 +15,7 @@ import io.evenkeel.statistics.StatisticsClients;
 import io.evenkeel.wire.Codec;
 import io.evenkeel.wire.Hashes;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -82,9 +83,11 @@ public final class Pins {
 
   /** The statistics that a mark of one index stands for. */
   CompletableFuture<Statistics> find(IndexInfo index, int mark) {
-    return of(index)
-        .pinned(shifted(mark, -reading(Schema.parse(index.definition()))))
-        .thenApply(found -> found.orElseThrow(Pins::expired));
+    return kept(index, mark).thenApply(found -> found.orElseThrow(Pins::expired));
+  }
+
+  private CompletableFuture<Optional<Statistics>> kept(IndexInfo index, int mark) {
+    return of(index).pinned(shifted(mark, -reading(Schema.parse(index.definition()))));
   }
 
   /** The newest statistics of an index, once there are any. */
@@ -109,19 +112,23 @@ public final class Pins {
                       .remember(mark + " of " + ids, COMBINATIONS.encode(new Combination(marks)))
                       .thenApply(_ -> new Pinned(newest, mark))
                   : notes()
-                      .find(wanted + " of " + ids)
-                      .thenApply(note -> COMBINATIONS.decode(note.orElseThrow(Pins::expired)))
-                      .thenCompose(earlier -> findEach(indexes, earlier.marks))
-                      .thenApply(found -> new Pinned(found, wanted));
+                      .find(
+                          wanted + " of " + ids,
+                          note -> allKept(indexes, COMBINATIONS.decode(note).marks))
+                      .thenApply(found -> new Pinned(found.orElseThrow(Pins::expired), wanted));
             });
   }
 
-  private CompletableFuture<List<Statistics>> findEach(
+  private CompletableFuture<Optional<List<Statistics>>> allKept(
       List<IndexInfo> indexes, List<Integer> marks) {
     return Futures.all(
-        IntStream.range(0, marks.size())
-            .mapToObj(i -> find(indexes.get(i), marks.get(i)))
-            .toList());
+            IntStream.range(0, marks.size())
+                .mapToObj(i -> kept(indexes.get(i), marks.get(i)))
+                .toList())
+        .thenApply(
+            each ->
+                Optional.of(each.stream().flatMap(Optional::stream).toList())
+                    .filter(found -> found.size() == marks.size()));
   }
 
   private StatisticsClient of(IndexInfo index) {

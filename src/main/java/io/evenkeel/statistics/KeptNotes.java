@@ -12,12 +12,16 @@ import io.evenkeel.runtime.Calls;
 import io.evenkeel.runtime.Clock;
 import io.evenkeel.runtime.Futures;
 import io.evenkeel.runtime.Request;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +41,7 @@ public final class KeptNotes {
   /** Null unless the keeper was asked, and knows. */
   record Known(byte @Nullable [] note) {}
 
-  private record Told(String key, Replica keeper) {}
+  private record Told(String key, int noteHash, Replica keeper) {}
 
   /** The notes that were used last. */
   private static final class Memory {
@@ -112,7 +116,7 @@ public final class KeptNotes {
   }
 
   private CompletableFuture<Known> tell(ServerInfo keeper, Exchange exchange) {
-    var key = new Told(exchange.key, keeper.replica());
+    var key = new Told(exchange.key, Arrays.hashCode(exchange.note), keeper.replica());
     CompletableFuture<Known> reply = told.getIfPresent(key);
     if (reply == null || reply.isCompletedExceptionally()) {
       reply = calls.call(keeper.address(), exchange, TIMEOUT);
@@ -121,25 +125,47 @@ public final class KeptNotes {
     return reply;
   }
 
-  /** The note, unless no keeper knows it. Fails with a 503 if one that might did not say. */
+  /** The note of a key that is never used for another. */
   public CompletableFuture<Optional<byte[]>> find(String key) {
-    byte[] note = own.get(key);
-    if (note != null) {
-      return completedFuture(Optional.of(note));
-    }
-    var first = new CompletableFuture<Optional<byte[]>>();
+    return find(key, note -> completedFuture(Optional.of(note)));
+  }
+
+  /**
+   * What a note stands for, unless no note of that key is of any use. This router or a keeper may
+   * have missed the newest, so each one's is tried. Fails with a 503 if one that might know did not
+   * say.
+   *
+   * @param reading gives nothing for a note that is out of date
+   */
+  public <T> CompletableFuture<Optional<T>> find(
+      String key, Function<byte[], CompletableFuture<Optional<T>>> reading) {
+    Map<ByteBuffer, CompletableFuture<Optional<T>>> readings = new ConcurrentHashMap<>();
+    Function<byte @Nullable [], CompletableFuture<Optional<T>>> once =
+        note ->
+            note == null
+                ? completedFuture(Optional.empty())
+                : readings.computeIfAbsent(ByteBuffer.wrap(note), _ -> reading.apply(note));
+    return once.apply(own.get(key))
+        .exceptionally(_ -> Optional.empty())
+        .thenCompose(found -> found.isPresent() ? completedFuture(found) : askKeepers(key, once));
+  }
+
+  private <T> CompletableFuture<Optional<T>> askKeepers(
+      String key, Function<byte @Nullable [], CompletableFuture<Optional<T>>> reading) {
+    var first = new CompletableFuture<Optional<T>>();
     var answered =
         Keepers.of(maps.current()).stream()
             .map(
                 keeper ->
                     calls
                         .call(keeper.address(), new Exchange(key, null), TIMEOUT)
+                        .thenCompose(known -> reading.apply(known.note))
                         .handle(
-                            (known, _) -> {
-                              if (known != null && known.note != null) {
-                                first.complete(Optional.of(known.note));
+                            (found, failure) -> {
+                              if (failure == null && found.isPresent()) {
+                                first.complete(found);
                               }
-                              return known != null;
+                              return failure == null;
                             }))
             .toList();
     var _ =

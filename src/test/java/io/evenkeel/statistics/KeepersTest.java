@@ -15,11 +15,12 @@ import io.evenkeel.runtime.Address;
 import io.evenkeel.schema.Schema;
 import io.evenkeel.sim.SimNode;
 import io.evenkeel.sim.SimWorld;
-import io.evenkeel.testing.KnownBug;
 import io.evenkeel.tree.Tree;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
@@ -152,13 +153,39 @@ class KeepersTest {
   }
 
   @Test
-  @KnownBug("stale-note-ends-paging")
   void aRouterThatKnewTheOlderNoteFindsTheNewerOne() {
     KeptNotes notes = newRoutersNotes();
     awaited(notes.remember("key", new byte[] {9}));
     awaited(newRoutersNotes().remember("key", NOTE));
 
-    assertThat(awaited(notes.find("key"))).contains(NOTE);
+    assertThat(awaited(notes.find("key", KeepersTest::ifCurrent))).contains(NOTE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void soDoesOneThatAsksKeepersOfWhichOnlyOneHasTheNewer(int told) {
+    awaited(newRoutersNotes().remember("key", new byte[] {9}));
+    Address keeper = Keepers.of(maps.current()).get(told).address();
+    world.filter((from, to, _) -> from.host().startsWith("router") && !to.equals(keeper));
+    awaited(newRoutersNotes().remember("key", NOTE));
+    world.filter((_, _, _) -> false);
+
+    assertThat(awaited(newRoutersNotes().find("key", KeepersTest::ifCurrent))).contains(NOTE);
+  }
+
+  @Test
+  void aNewerNoteIsToldHoweverSoonItFollows() {
+    KeptNotes notes = newRoutersNotes();
+    awaited(notes.remember("key", new byte[] {9}));
+    assertThat(awaited(notes.find("key", KeepersTest::ifCurrent))).isEmpty();
+    awaited(notes.remember("key", NOTE));
+
+    assertThat(awaited(newRoutersNotes().find("key"))).contains(NOTE);
+  }
+
+  private static CompletableFuture<Optional<byte[]>> ifCurrent(byte[] note) {
+    return CompletableFuture.completedFuture(
+        Optional.of(note).filter(each -> Arrays.equals(each, NOTE)));
   }
 
   @Test
