@@ -17,7 +17,7 @@ those versions itself, and adds the two answers (`Amendments`). `top_hits` and `
 **What the first fix broke.** A tester of the fix found three things. The router took in every hit of the page, indexed them again in each round, and did so on the threads that
 all searches share: one edit on a page of 1,000 held another client up for 29 s. It cut a facet's values as if all those listings were one server's, so an exact count came out low.
 And 20 rounds without a pause were too few against a feed that renews the very listings that sort first. It now takes at most four current listings with each outdated one,
-indexes each once, by owner, on two threads of its own, and goes on for 5 s. After that it names the owners. Its facets can then [differ from its hits](large-page-outrun-by-edits.md).
+indexes each once, by owner, on two threads of its own, and goes on for 5 s. A large page [could still be outrun](large-page-outrun-by-edits.md).
 
 **Tests.** `CountedEditsTest.anEditIsAcknowledgedOnlyOnceNoMembersIndexShowsTheOlderVersion`, and the first three of `FacetsIT`.
 

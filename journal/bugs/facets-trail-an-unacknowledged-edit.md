@@ -20,6 +20,18 @@ search (`Trailing`). It then owes what they promised, or refuses the group if it
 **What is left.** A facet is no read: while an edit is unacknowledged and unread, two members can count it differently, which shows when a share is covered.
 And a member that has evicted both others asks nobody. It can count the older version if they showed the edit without it, and then both failed.
 
+**Which promise that breaks.** The brief says that an acknowledged delete never reappears, and that an edit never shows its older version after the newer one has been returned to that client.
+The first holds, since both gaps close at the acknowledgement. So does the second for every listing that is returned: by a get, a hit, a scroll or an export. It is broken if a count is taken to show a version, and we do take it so.
+In the first gap only a count has shown the newer one. In the second a read has, and two of three servers have failed. In neither has the edit's writer had a reply.
+
+**What closing the first must cost.** A share is covered when its owner is slow or silent, so the owner cannot be told, and clients carry no token. An owner that has logged an edit therefore cannot know whether a neighbour has
+counted it. Before each search it must wait for its index or ask its peers. Or else the neighbour must wait for the owner's word or lease, which is the wait that covering is there to avoid. Showing an edit only once all indexes are
+ready moves the doubt to the moment of showing. At 40,000 edits a second some server always has one under way, and each search waits for the slowest. So either nearly every search waits, or every failover does, for seconds.
+
+**What closing the second must cost.** The last member has the edit in its log, and cannot tell whether the others showed it or never had it. Counting the older version is wrong in the first case. Counting the newer shows, in the second,
+a write that is on one disk. All that is left is to name the group's servers until it has a second member, and under steady edits that follows most losses of two members. The brief allows that. We chose to keep the group's
+listings searchable.
+
 **Failed attempts.** Waiting for a silent member's lease was built. A read then took 2.6 s whenever a member froze with an edit under way, where `FailoverTest` allows 100 ms.
 Having a sole member refuse too was built: with two of three servers dead and an edit under way, the third never answered for the group again.
 Holding each search until the index has every logged edit would close the first gap. It was not built: every search would wait behind a bulk of edits, and all through a failover.

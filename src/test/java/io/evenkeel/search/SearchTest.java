@@ -181,7 +181,7 @@ class SearchTest {
     assertThat(result.missing()).isEmpty();
     assertThat(result.page()).hasSize(10);
     assertThat(stats(result).count()).isEqualTo(5000);
-    assertThat(stats(result).min()).isEqualTo(result.page().getFirst().listing().seqNo());
+    assertThat(stats(result).min()).isEqualTo((double) result.page().getFirst().listing().seqNo());
   }
 
   @ParameterizedTest
@@ -243,7 +243,8 @@ class SearchTest {
   private static void assertFacetIsOf(List<Listing> listings, SearchResult result) {
     assertThat(result.merged().total()).isEqualTo(listings.size());
     assertThat(stats(result).count()).isEqualTo(listings.size());
-    assertThat(stats(result).sum()).isEqualTo(listings.stream().mapToLong(Listing::seqNo).sum());
+    assertThat(stats(result).sum())
+        .isEqualTo(listings.stream().mapToDouble(each -> (double) each.seqNo()).sum());
   }
 
   private static AggPartial.Stats stats(SearchResult result) {
