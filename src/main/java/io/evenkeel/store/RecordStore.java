@@ -62,7 +62,12 @@ public final class RecordStore implements RecordReader, AutoCloseable {
 
   /** Opens or creates a real store in the folder. Of a damaged one it keeps what can be read. */
   public static RecordStore open(Path folder, String clusterId) {
-    return open(folder, clusterId, RocksDisk::purge);
+    try {
+      return open(folder, clusterId, RocksDisk::purge);
+    } catch (StoreException e) {
+      Rescue.discardUnfinished(new RocksFolder(folder));
+      throw e;
+    }
   }
 
   /**

@@ -46,8 +46,7 @@ final class Rescue {
   /** Does whatever is left to do for the store that is open in that folder. */
   static void into(RocksDisk disk, Path folder, String clusterId) {
     try {
-      for (RocksFolder aside :
-          new RocksFolder(folder).asides().stream().filter(RocksFolder::isUnrescued).toList()) {
+      for (RocksFolder aside : sourcesOf(new RocksFolder(folder))) {
         if (disk.get(Disk.Table.RECORDS, Keys.STAMP) == null) {
           from(aside, disk, clusterId);
           disk.flush(); // A bad byte in the write-ahead log would cost the rest of a large batch.
@@ -56,6 +55,30 @@ final class Rescue {
       }
     } catch (IOException e) {
       throw new StoreException("cannot read the damaged stores beside " + folder + ": " + e, e);
+    }
+  }
+
+  /**
+   * Empties a closed store that a rescue had begun to fill, since all its rows are in the source.
+   * Deleting only the rows would free no room until a compaction, which a full disk cannot make.
+   */
+  static void discardUnfinished(RocksFolder folder) {
+    try {
+      if (!sourcesOf(folder).isEmpty() && lacksStamp(folder)) {
+        folder.empty();
+      }
+    } catch (IOException | RocksDBException | StoreException e) {
+      LOG.debug("{} is left as it is", folder.path(), e);
+    }
+  }
+
+  private static List<RocksFolder> sourcesOf(RocksFolder folder) throws IOException {
+    return folder.asides().stream().filter(RocksFolder::isUnrescued).toList();
+  }
+
+  private static boolean lacksStamp(RocksFolder folder) throws IOException, RocksDBException {
+    try (var store = new RocksRemains(folder)) {
+      return !store.doubted() && store.lacks(Keys.STAMP);
     }
   }
 

@@ -296,6 +296,18 @@ record RocksFolder(Path path) {
     IOUtils.rm(path);
   }
 
+  /** Deletes the files but not the folder, which may be a link or a mount point. */
+  void empty() throws IOException {
+    try (var _ = new SyncMark(path)) {
+      for (Path file : files()) {
+        if (!file.endsWith(SyncMark.NAME)) {
+          Files.delete(file);
+        }
+      }
+      Files.delete(path.resolve(SyncMark.NAME));
+    }
+  }
+
   private String asidePrefix() {
     return path.getFileName() + ".damaged-";
   }
